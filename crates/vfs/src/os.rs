@@ -1,0 +1,166 @@
+//! The Linux implementation of the file system interface.
+
+use std::any::Any;
+use std::fs;
+use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::FallocateFlags;
+use rustix::io::{Errno, ReadWriteFlags};
+
+use crate::{Advice, File, FileSystem, OpenMode};
+
+/// The file system of the operating system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsFileSystem;
+
+impl FileSystem for OsFileSystem {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::File::options();
+        options.read(true).write(mode != OpenMode::Read);
+        options
+            .create(mode == OpenMode::Create)
+            .truncate(mode == OpenMode::Create);
+        if mode == OpenMode::WriteDirect {
+            options.custom_flags(libc::O_DIRECT);
+        }
+        match options.open(path) {
+            Ok(file) => Ok(Arc::new(OsFile(file))),
+            // `EINVAL` means that the file system has no direct I/O.
+            Err(error)
+                if mode == OpenMode::WriteDirect && error.kind() == io::ErrorKind::InvalidInput =>
+            {
+                self.open(path, OpenMode::Write)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn exists(&self, path: &Path) -> io::Result<bool> {
+        fs::exists(path)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir_all(path)
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir_all(path)
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<String>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let directory = fs::File::open(path)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+
+    fn get_file_identity(&self, path: &Path) -> io::Result<u128> {
+        // Inode numbers are reused, so the birth time is included where it is recorded.
+        let metadata = fs::metadata(path)?;
+        let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
+        let birth_time_ns = birth_time
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_nanos();
+        Ok(birth_time_ns << 64 | u128::from(metadata.ino()))
+    }
+}
+
+#[derive(Debug)]
+struct OsFile(fs::File);
+
+impl OsFile {
+    fn write_back(&self, offset: u64, length: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: The call takes no pointers, and `self.0` keeps the descriptor open.
+        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), offset as _, length as _, flags) }
+        {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn try_read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let length = buffer.len();
+        let slices = &mut [IoSliceMut::new(buffer)];
+        match rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) {
+            Ok(read_length) => Ok(read_length == length),
+            Err(Errno::AGAIN | Errno::OPNOTSUPP | Errno::INTR) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.0, FallocateFlags::empty(), 0, length) {
+            Err(Errno::OPNOTSUPP) => self.set_length(length.max(self.get_length()?)),
+            result => Ok(result?),
+        }
+    }
+
+    fn advise(&self, advice: Advice, offset: u64, length: u64) -> io::Result<()> {
+        let advice = match advice {
+            Advice::RandomAccess => rustix::fs::Advice::Random,
+            Advice::WillNeed => rustix::fs::Advice::WillNeed,
+            Advice::DontNeed => rustix::fs::Advice::DontNeed,
+            Advice::WriteBack => return self.write_back(offset, length),
+        };
+        Ok(rustix::fs::fadvise(
+            &self.0,
+            offset,
+            NonZeroU64::new(length),
+            advice,
+        )?)
+    }
+}

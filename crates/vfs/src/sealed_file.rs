@@ -1,0 +1,149 @@
+//! Small checksummed files that are replaced atomically.
+//!
+//! ```text
+//! magic: [u8; 8] | format version: u32 | contents | XXH3-64 of the preceding bytes: u64
+//! ```
+
+use std::path::Path;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{FileSystem, IoContext, OpenMode, StorageError};
+
+/// Identifies one kind of sealed file.
+#[derive(Clone, Copy, Debug)]
+pub struct SealedFormat {
+    /// The first bytes of the file.
+    pub magic: [u8; 8],
+    /// The format version of the contents.
+    pub version: u32,
+}
+
+impl SealedFormat {
+    /// Returns the bytes of a sealed file that holds `contents`.
+    pub fn seal(&self, contents: &[u8]) -> Vec<u8> {
+        let mut bytes = [&self.magic, &self.version.to_le_bytes()[..], contents].concat();
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Verifies the bytes of a sealed file and returns its contents. `path` names it in errors.
+    pub fn unseal<'a>(&self, bytes: &'a [u8], path: &Path) -> Result<&'a [u8], StorageError> {
+        let (version, contents) = bytes
+            .split_last_chunk()
+            .filter(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(**checksum))
+            .and_then(|(body, _)| body.strip_prefix(&self.magic)?.split_first_chunk())
+            .ok_or_else(|| StorageError::corrupt(path, 0, "checksum or magic mismatch"))?;
+        match u32::from_le_bytes(*version) {
+            version if version == self.version => Ok(contents),
+            version => Err(StorageError::UnsupportedFormat {
+                path: path.to_owned(),
+                version,
+                expected: self.version,
+            }),
+        }
+    }
+
+    /// Durably and atomically replaces the file at `path` with one that holds `contents`.
+    pub fn write_file(
+        &self,
+        file_system: &dyn FileSystem,
+        path: &Path,
+        contents: &[u8],
+    ) -> Result<(), StorageError> {
+        replace_file(file_system, path, &self.seal(contents))
+    }
+
+    /// Returns the verified contents of the file at `path`, or `None` if it does not exist.
+    pub fn read_file(
+        &self,
+        file_system: &dyn FileSystem,
+        path: &Path,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        if !file_system.exists(path).context("access", path)? {
+            return Ok(None);
+        }
+        let file = file_system
+            .open(path, OpenMode::Read)
+            .context("open", path)?;
+        let mut bytes = vec![0; file.get_length().context("access", path)? as usize];
+        file.read_exact_at(&mut bytes, 0).context("read", path)?;
+        Ok(Some(self.unseal(&bytes, path)?.to_vec()))
+    }
+}
+
+/// Durably and atomically replaces the file at `path` with `bytes`, by way of `<path>.tmp`.
+pub fn replace_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    bytes: &[u8],
+) -> Result<(), StorageError> {
+    let temporary_path = path.with_added_extension("tmp");
+    let file = file_system
+        .open(&temporary_path, OpenMode::Create)
+        .context("create", &temporary_path)?;
+    file.write_all_at(bytes, 0)
+        .context("write", &temporary_path)?;
+    file.sync_data().context("sync", &temporary_path)?;
+    file_system
+        .rename(&temporary_path, path)
+        .context("replace", path)?;
+    let directory = path.parent().expect("a file path has a parent directory");
+    file_system
+        .sync_directory(directory)
+        .context("sync", directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OsFileSystem;
+
+    const FORMAT: SealedFormat = SealedFormat {
+        magic: *b"WBTESTFL",
+        version: 1,
+    };
+
+    #[test]
+    fn returns_last_written_contents() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        assert_eq!(FORMAT.read_file(&OsFileSystem, &path).unwrap(), None);
+        FORMAT
+            .write_file(&OsFileSystem, &path, b"first contents")
+            .unwrap();
+        FORMAT.write_file(&OsFileSystem, &path, b"second").unwrap();
+        assert_eq!(
+            FORMAT.read_file(&OsFileSystem, &path).unwrap().unwrap(),
+            b"second"
+        );
+    }
+
+    #[test]
+    fn reports_every_bit_flip_and_truncation_as_corruption() {
+        let bytes = FORMAT.seal(b"contents");
+        for bit_index in 0..bytes.len() * 8 {
+            let mut damaged = bytes.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            for input in [&damaged[..], &bytes[..bit_index / 8]] {
+                assert!(
+                    FORMAT
+                        .unseal(input, Path::new("file"))
+                        .unwrap_err()
+                        .is_corruption()
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn refuses_other_format_version() {
+        let bytes = SealedFormat {
+            version: 2,
+            ..FORMAT
+        }
+        .seal(b"");
+        let error = FORMAT.unseal(&bytes, Path::new("file")).unwrap_err();
+        assert_eq!(error.to_string(), "file has format version 2, expected 1");
+    }
+}
