@@ -31,6 +31,8 @@ pub type SharedFileSystem = Arc<dyn FileSystem>;
 pub enum OpenMode {
     /// Reads an existing file.
     Read,
+    /// As `Read`, with the cache bypass and the alignment rules of `WriteDirect`.
+    ReadDirect,
     /// Reads and writes an existing file.
     Write,
     /// As `Write`, bypassing the page cache where the file system supports that. Offsets, lengths

@@ -21,21 +21,24 @@ pub struct OsFileSystem;
 
 impl FileSystem for OsFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
-        let mut options = fs::File::options();
-        options.read(true).write(mode != OpenMode::Read);
-        options
+        let buffered_mode = match mode {
+            OpenMode::ReadDirect => OpenMode::Read,
+            OpenMode::WriteDirect => OpenMode::Write,
+            _ => mode,
+        };
+        let is_direct = mode != buffered_mode;
+        let result = fs::File::options()
+            .read(true)
+            .write(buffered_mode != OpenMode::Read)
             .create(mode == OpenMode::Create)
-            .truncate(mode == OpenMode::Create);
-        if mode == OpenMode::WriteDirect {
-            options.custom_flags(libc::O_DIRECT);
-        }
-        match options.open(path) {
+            .truncate(mode == OpenMode::Create)
+            .custom_flags(if is_direct { libc::O_DIRECT } else { 0 })
+            .open(path);
+        match result {
             Ok(file) => Ok(Arc::new(OsFile(file))),
             // `EINVAL` means that the file system has no direct I/O.
-            Err(error)
-                if mode == OpenMode::WriteDirect && error.kind() == io::ErrorKind::InvalidInput =>
-            {
-                self.open(path, OpenMode::Write)
+            Err(error) if is_direct && error.kind() == io::ErrorKind::InvalidInput => {
+                self.open(path, buffered_mode)
             }
             Err(error) => Err(error),
         }

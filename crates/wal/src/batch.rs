@@ -1,0 +1,245 @@
+//! Runs of consecutive frames, as they pass between the sequencer, the log and the network.
+//!
+//! Invariant: a [`FrameBatch`] holds only whole frames that were built or verified in this process.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use crate::frame::Header;
+use crate::{
+    FRAME_HEADER_BYTES, Frame, FrameError, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES,
+};
+
+/// Batches below this length are cheaper to copy than to share: a small slice of a large buffer
+/// would keep all of that buffer allocated.
+pub(crate) const SMALL_BATCH_BYTES: usize = 32 * 1024;
+
+/// The buffer capacity that a [`BatchBuilder`] keeps between batches.
+const RETAINED_BUILDER_BYTES: usize = 4 << 20;
+
+/// Verified consecutive frames without padding. Cloning does not copy them.
+#[derive(Clone, PartialEq, Eq)]
+pub struct FrameBatch {
+    previous: LogPosition,
+    last: LogPosition,
+    bytes: Bytes,
+}
+
+impl FrameBatch {
+    /// Returns a batch without frames at `position`.
+    pub fn empty(position: LogPosition) -> Self {
+        Self::from_verified(position, position, Bytes::new())
+    }
+
+    /// Verifies that `bytes` are whole frames that continue the log after `previous`.
+    ///
+    /// A large batch shares the allocation of `bytes` for as long as the log caches it, so `bytes`
+    /// should not be a small fraction of its allocation.
+    pub fn verify(previous: LogPosition, mut bytes: Bytes) -> Result<Self, FrameError> {
+        let mut last = previous;
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            let frame = Frame::verify(last, rest)?;
+            last = frame.get_position();
+            rest = &rest[frame.get_length()..];
+        }
+        if bytes.len() < SMALL_BATCH_BYTES {
+            bytes = Bytes::copy_from_slice(&bytes);
+        }
+        Ok(Self::from_verified(previous, last, bytes))
+    }
+
+    pub(crate) fn from_verified(previous: LogPosition, last: LogPosition, bytes: Bytes) -> Self {
+        Self {
+            previous,
+            last,
+            bytes,
+        }
+    }
+
+    /// Returns the position before the first frame.
+    pub fn get_previous(&self) -> LogPosition {
+        self.previous
+    }
+
+    /// Returns the position of the last frame, or the previous position if the batch is empty.
+    pub fn get_last(&self) -> LogPosition {
+        self.last
+    }
+
+    /// Returns the encoded frames.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the length of the encoded frames in bytes.
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns whether the batch has no frames.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Iterates over the frames in LSN order.
+    pub fn iter(&self) -> Frames<'_> {
+        Frames(&self.bytes)
+    }
+
+    /// Splits the batch into the frames up to and including `lsn`, and those after it.
+    pub fn split_after(&self, lsn: Lsn) -> (Self, Self) {
+        if lsn >= self.last.lsn {
+            return (self.clone(), Self::empty(self.last));
+        }
+        self.split_while(|frame, _| frame.lsn <= lsn)
+    }
+
+    /// Splits the batch after the longest run of frames that fits in `max_bytes`.
+    pub fn split_at_length(&self, max_bytes: usize) -> (Self, Self) {
+        if max_bytes >= self.get_length() {
+            return (self.clone(), Self::empty(self.last));
+        }
+        self.split_while(|_, end_offset| end_offset <= max_bytes)
+    }
+
+    /// Splits before the first frame for which `predicate(frame, end_offset)` is false.
+    pub(crate) fn split_while(&self, predicate: impl Fn(&Frame, usize) -> bool) -> (Self, Self) {
+        let mut middle = self.previous;
+        let mut offset = 0;
+        for frame in self {
+            if !predicate(&frame, offset + frame.get_length()) {
+                break;
+            }
+            middle = frame.get_position();
+            offset += frame.get_length();
+        }
+        (
+            Self::from_verified(self.previous, middle, self.bytes.slice(..offset)),
+            Self::from_verified(middle, self.last, self.bytes.slice(offset..)),
+        )
+    }
+}
+
+impl fmt::Debug for FrameBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("FrameBatch")
+            .field("previous", &self.previous)
+            .field("last", &self.last)
+            .field("length", &self.bytes.len())
+            .finish()
+    }
+}
+
+impl<'a> IntoIterator for &'a FrameBatch {
+    type Item = Frame<'a>;
+    type IntoIter = Frames<'a>;
+
+    fn into_iter(self) -> Frames<'a> {
+        self.iter()
+    }
+}
+
+/// The iterator of [`FrameBatch::iter`].
+#[derive(Clone, Debug)]
+pub struct Frames<'a>(&'a [u8]);
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = Frame<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Frame<'a>> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let frame = Frame::decode_verified(self.0);
+        self.0 = &self.0[frame.get_length()..];
+        Some(frame)
+    }
+}
+
+/// Assigns LSNs and checksums to new frames.
+#[derive(Debug)]
+pub struct BatchBuilder {
+    previous: LogPosition,
+    last: LogPosition,
+    next_lsn: Lsn,
+    buffer: Vec<u8>,
+}
+
+impl BatchBuilder {
+    /// Creates a builder whose first frame follows `previous`.
+    pub fn new(previous: LogPosition) -> Self {
+        Self {
+            previous,
+            last: previous,
+            next_lsn: previous.lsn + 1,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Appends a frame whose payload is the concatenation of `payload_parts`, and returns its LSN.
+    ///
+    /// # Panics
+    ///
+    /// If the payload exceeds [`MAX_PAYLOAD_BYTES`], or if a frame other than an epoch follows
+    /// [`jump_to`](Self::jump_to).
+    pub fn append(&mut self, kind: FrameKind, payload_parts: &[&[u8]]) -> Lsn {
+        let lsn = self.next_lsn;
+        assert!(
+            kind == FrameKind::Epoch || lsn == self.last.lsn + 1,
+            "a {kind:?} frame cannot follow the gap before LSN {lsn}"
+        );
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+        for part in payload_parts {
+            self.buffer.extend_from_slice(part);
+        }
+        let (header_bytes, payload) = self.buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
+        assert!(
+            payload.len() <= MAX_PAYLOAD_BYTES,
+            "payload of {} bytes exceeds {MAX_PAYLOAD_BYTES}",
+            payload.len()
+        );
+        let header = Header::new(self.last, kind as u8, lsn, payload);
+        header_bytes.copy_from_slice(&header.encode());
+        self.last = LogPosition {
+            lsn,
+            checksum: header.checksum,
+        };
+        self.next_lsn = lsn + 1;
+        lsn
+    }
+
+    /// Gives the next frame, which must be an epoch, the LSN `next_lsn`.
+    pub fn jump_to(&mut self, next_lsn: Lsn) {
+        assert!(
+            next_lsn > self.last.lsn,
+            "next_lsn {next_lsn} is not after {}",
+            self.last
+        );
+        self.next_lsn = next_lsn;
+    }
+
+    /// Returns the position of the last appended frame.
+    pub fn get_last(&self) -> LogPosition {
+        self.last
+    }
+
+    /// Returns the encoded length of the frames appended since the last batch was taken.
+    pub fn get_length(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Returns the appended frames. The builder continues after them.
+    pub fn take_batch(&mut self) -> FrameBatch {
+        // The copy has no spare capacity, so the log's cache can account for it by its length.
+        let bytes = Bytes::copy_from_slice(&self.buffer);
+        self.buffer.clear();
+        self.buffer.shrink_to(RETAINED_BUILDER_BYTES);
+        let previous = std::mem::replace(&mut self.previous, self.last);
+        FrameBatch::from_verified(previous, self.last, bytes)
+    }
+}
