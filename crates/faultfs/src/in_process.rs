@@ -154,7 +154,7 @@ struct FaultFile {
 impl FaultFile {
     fn check_writable(&self) -> Result<(), Errno> {
         match self.mode {
-            OpenMode::Read => Err(Errno::BADF),
+            OpenMode::Read | OpenMode::ReadDirect => Err(Errno::BADF),
             _ => Ok(()),
         }
     }
@@ -162,7 +162,8 @@ impl FaultFile {
     fn check_alignment(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         let (address, length) = (buffer.as_ptr().addr(), buffer.len());
         let is_aligned = (address | length | offset as usize).is_multiple_of(BLOCK_SIZE_BYTES);
-        if self.mode != OpenMode::WriteDirect || is_aligned || length == 0 {
+        let is_direct = matches!(self.mode, OpenMode::ReadDirect | OpenMode::WriteDirect);
+        if !is_direct || is_aligned || length == 0 {
             return Ok(());
         }
         let message = format!(
