@@ -1,0 +1,223 @@
+//! Inserts into the tree, and replaces the nodes that overflow.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use crate::Entry;
+use crate::arena::Allocator;
+use crate::key::{get_common_prefix_length, get_head};
+use crate::node::{Item, MAX_LEVEL_COUNT, Node, NodeView, Prefix, Tree};
+use crate::permutation::SLOT_COUNT;
+use crate::record::Record;
+
+/// A rebuilt node with more items is split. A branch uses two slots per split of a child, so it
+/// can run out of slots while it has few items.
+const MAX_UNSPLIT_ITEM_COUNT: usize = 11;
+/// The items that a split gives to the right node when keys ascend.
+const ASCENDING_SPLIT_ITEM_COUNT: usize = 2;
+/// A checked prefix is this much shorter than possible, so that most later keys also have it.
+const CHECKED_PREFIX_MARGIN_BYTES: usize = 4;
+
+/// The one or two nodes that replace a retired node, each with its first key.
+type Replacements<'a> = ArrayVec<Item<'a>, 2>;
+
+/// The records whose keys bound a node's range. `None` is unbounded.
+#[derive(Clone, Copy, Default)]
+struct Fences<'a> {
+    lower: Option<Record<'a>>,
+    upper: Option<Record<'a>>,
+}
+
+/// The exclusive right to change a tree.
+pub(crate) struct Inserter<'a> {
+    tree: &'a Tree,
+    allocator: Allocator<'a>,
+}
+
+impl<'a> Inserter<'a> {
+    pub(crate) fn new(tree: &'a Tree) -> Self {
+        Self {
+            tree,
+            allocator: tree.arena.lock(),
+        }
+    }
+
+    pub(crate) fn get_allocated_bytes(&self) -> usize {
+        self.allocator.get_allocated_bytes()
+    }
+
+    /// Inserts `entry` and returns true if its key is new. `leaf_hint` is a leaf, possibly retired,
+    /// whose range contains the key.
+    pub(crate) fn insert(&mut self, entry: &Entry, leaf_hint: Option<Node<'a>>) -> bool {
+        let current_hint = leaf_hint.filter(|leaf| !leaf.is_retired());
+        let Some(leaf) = current_hint.or_else(|| self.tree.find_leaf(entry.key)) else {
+            let record = Record::create(&mut self.allocator, entry, None);
+            self.create_root(&[Item {
+                record,
+                child: None,
+            }]);
+            return true;
+        };
+        let leaf = leaf.load();
+        match leaf.search(entry.key) {
+            Ok(rank) => {
+                let previous = Some(leaf.get_record(rank));
+                leaf.replace_record(rank, Record::create(&mut self.allocator, entry, previous));
+                false
+            }
+            Err(rank) => {
+                let record = Record::create(&mut self.allocator, entry, None);
+                let item = Item {
+                    record,
+                    child: None,
+                };
+                if !leaf.try_splice(rank..rank, &[item]) {
+                    self.insert_by_rebuilding(rank, item);
+                }
+                true
+            }
+        }
+    }
+
+    /// Rebuilds the leaf for `item`, then each ancestor that cannot take its child's replacements.
+    /// One store, to a permutation or to the root pointer, publishes all the new nodes.
+    fn insert_by_rebuilding(&mut self, rank: usize, item: Item<'a>) {
+        let mut path = ArrayVec::<_, MAX_LEVEL_COUNT>::new();
+        let mut fences = Fences::default();
+        let mut view = self.tree.load_root().expect("the tree has a leaf").load();
+        while !view.node.is_leaf() {
+            let child_rank = view.find_child_rank(item.record.get_key());
+            path.push((view, child_rank, fences));
+            if child_rank > 0 {
+                fences.lower = Some(view.get_record(child_rank));
+            }
+            if child_rank + 1 < view.get_length() {
+                fences.upper = Some(view.get_record(child_rank + 1));
+            }
+            view = view.get_child(child_rank).load();
+        }
+
+        let mut replacements = self.rebuild_node(view, fences, rank..rank, &[item]);
+        while let Some((parent, child_rank, fences)) = path.pop() {
+            let ranks = child_rank..child_rank + 1;
+            if parent.try_splice(ranks.clone(), &replacements) {
+                return;
+            }
+            replacements = self.rebuild_node(parent, fences, ranks, &replacements);
+        }
+        match replacements[..] {
+            [
+                Item {
+                    child: Some(root), ..
+                },
+            ] => self.tree.store_root(root),
+            _ => self.create_root(&replacements),
+        }
+    }
+
+    fn create_root(&mut self, items: &[Item<'a>]) {
+        let prefix = choose_prefix(Fences::default(), items);
+        let get_item_head =
+            |index: usize| get_head(items[index].record.get_key(), prefix.length.into());
+        self.tree.store_root(Node::create(
+            &mut self.allocator,
+            prefix,
+            items,
+            get_item_head,
+        ));
+    }
+
+    /// Retires `view`'s node, and copies it with `new_items` instead of the items at `ranks`.
+    fn rebuild_node(
+        &mut self,
+        view: NodeView<'a>,
+        fences: Fences<'a>,
+        ranks: Range<usize>,
+        new_items: &[Item<'a>],
+    ) -> Replacements<'a> {
+        view.node.mark_retired();
+        let mut items = ArrayVec::<Item, { SLOT_COUNT + 1 }>::new();
+        items.extend((0..ranks.start).map(|rank| view.get_item(rank)));
+        items.extend(new_items.iter().copied());
+        items.extend((ranks.end..view.get_length()).map(|rank| view.get_item(rank)));
+        let get_old_rank = |index: usize| match index.checked_sub(ranks.start) {
+            None => Some(index),
+            Some(offset) => Some(ranks.end + offset.checked_sub(new_items.len())?),
+        };
+
+        let split_index = if items.len() <= MAX_UNSPLIT_ITEM_COUNT {
+            items.len()
+        } else if ranks.end == view.get_length() && view.is_last_item_newest() {
+            items.len() - ASCENDING_SPLIT_ITEM_COUNT
+        } else {
+            items.len() / 2
+        };
+        let separator = items.get(split_index).map(|item| item.record);
+        for record in [fences.lower, separator, fences.upper]
+            .into_iter()
+            .flatten()
+        {
+            record.prefetch();
+        }
+        let left_fences = Fences {
+            upper: separator.or(fences.upper),
+            ..fences
+        };
+        let right_fences = Fences {
+            lower: separator,
+            ..fences
+        };
+
+        let mut replacements = Replacements::new();
+        for (indexes, fences) in [
+            (0..split_index, left_fences),
+            (split_index..items.len(), right_fences),
+        ] {
+            let part = &items[indexes.clone()];
+            let Some(first) = part.first() else { break };
+            let prefix = choose_prefix(fences, &items);
+            // Reusing heads avoids a cache miss per record.
+            let can_reuse_heads = prefix.length == view.get_prefix().length;
+            if !can_reuse_heads {
+                part.iter().for_each(|item| item.record.prefetch());
+            }
+            let get_item_head = |index: usize| match get_old_rank(indexes.start + index) {
+                Some(rank) if can_reuse_heads => view.get_head(rank),
+                _ => get_head(part[index].record.get_key(), prefix.length.into()),
+            };
+            replacements.push(Item {
+                record: first.record,
+                child: Some(Node::create(
+                    &mut self.allocator,
+                    prefix,
+                    part,
+                    get_item_head,
+                )),
+            });
+        }
+        replacements
+    }
+}
+
+/// Chooses the prefix of a node that holds some of the sorted `items`.
+///
+/// The first and last node of each level lack a fence. They take a checked prefix from `items`,
+/// since otherwise all their heads would be equal whenever a table's keys have a long common prefix.
+fn choose_prefix(fences: Fences<'_>, items: &[Item<'_>]) -> Prefix {
+    let (first, last, is_fenced) = match (fences.lower, fences.upper) {
+        (Some(lower), Some(upper)) => (lower, upper, true),
+        _ => (items[0].record, items[items.len() - 1].record, false),
+    };
+    let margin_bytes = if is_fenced {
+        0
+    } else {
+        CHECKED_PREFIX_MARGIN_BYTES
+    };
+    let length =
+        get_common_prefix_length(first.get_key(), last.get_key()).saturating_sub(margin_bytes);
+    Prefix {
+        length: length as u16,
+        needs_check: !is_fenced && length > 0,
+    }
+}

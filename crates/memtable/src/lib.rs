@@ -1,0 +1,108 @@
+//! One table's recent writes: an ordered multi-version map with one writer and wait-free readers.
+//!
+//! A B+tree maps each key to its newest record, which links to the key's older records. A Bloom
+//! filter answers most lookups of absent keys. Nothing is freed until the memtable is dropped, so
+//! readers need no lock, retry or reclamation protocol.
+//!
+//! A reader sees every insert that happened before its call began, and may see later ones. To read
+//! a snapshot, it passes an `at_lsn` whose inserts were all complete before the call.
+//!
+//! ```
+//! use waybill_memtable::{Entry, MemtableWriter};
+//!
+//! let mut writer = MemtableWriter::new();
+//! let written = Entry { key: b"parcel", version: 7, value: Some(b"loaded"), commit_lsn: 7 };
+//! let deleted = Entry { version: 9, value: None, commit_lsn: 9, ..written };
+//! writer.insert_batch(&[written, deleted]);
+//!
+//! let memtable = writer.get_memtable();
+//! assert_eq!(memtable.get(b"parcel", 6), None);
+//! assert_eq!(memtable.get(b"parcel", 8), Some(written));
+//! assert_eq!(memtable.get(b"parcel", 9), Some(deleted));
+//! ```
+
+mod arena;
+mod filter;
+mod insert;
+mod key;
+mod node;
+mod permutation;
+mod record;
+mod scan;
+mod writer;
+
+use std::fmt;
+use std::ops::Bound;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::filter::{Filter, KeyHash};
+use crate::node::Tree;
+pub use crate::scan::Scan;
+pub use crate::writer::MemtableWriter;
+
+/// One write of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    /// At most 65,535 bytes. Keys are ordered bytewise.
+    pub key: &'a [u8],
+    /// The row version, which the memtable stores without interpreting it.
+    pub version: u64,
+    /// `None` is a tombstone.
+    pub value: Option<&'a [u8]>,
+    /// The lowest `at_lsn` at which the entry is visible.
+    pub commit_lsn: u64,
+}
+
+/// The read side of a memtable, created and filled by a [`MemtableWriter`].
+#[derive(Default)]
+pub struct Memtable {
+    tree: Tree,
+    filter: Filter,
+    statistics: Statistics,
+}
+
+/// Aligned so that updating it does not evict the fields that every read loads.
+#[derive(Default)]
+#[repr(align(64))]
+struct Statistics {
+    key_count: AtomicUsize,
+    memory_bytes: AtomicUsize,
+}
+
+impl Memtable {
+    /// Returns the newest entry for `key` with `commit_lsn <= at_lsn`, which may be a tombstone.
+    pub fn get(&self, key: &[u8], at_lsn: u64) -> Option<Entry<'_>> {
+        if !self.filter.may_contain(KeyHash::new(key)) {
+            return None;
+        }
+        let leaf = self.tree.find_leaf(key)?.load();
+        let rank = leaf.search(key).ok()?;
+        leaf.get_record(rank).find_entry(at_lsn)
+    }
+
+    /// Iterates from `start` in ascending key order, or in descending order if `reverse`. Yields
+    /// for each key what [`Memtable::get`] returns at `at_lsn`.
+    pub fn scan(&self, start: Bound<&[u8]>, reverse: bool, at_lsn: u64) -> Scan<'_> {
+        Scan::new(self.tree.load_root(), start, reverse, at_lsn)
+    }
+
+    /// Returns the heap bytes allocated for the entries, the tree and the filter.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.statistics.memory_bytes.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns the number of distinct keys, including deleted ones.
+    pub fn get_key_count(&self) -> u64 {
+        self.statistics.key_count.load(Ordering::Relaxed) as u64
+    }
+}
+
+impl fmt::Debug for Memtable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Memtable")
+            .field("key_count", &self.get_key_count())
+            .field("memory_bytes", &self.get_memory_bytes())
+            .finish()
+    }
+}

@@ -1,0 +1,395 @@
+//! B+tree nodes that one thread changes while others read them.
+//!
+//! Invariants:
+//! - A slot is written once, before a release store of the permutation publishes it. The exception
+//!   is a leaf's record pointer, which is replaced by a newer record with the same key.
+//! - A node's key range never changes. A node that cannot take a change is *retired*: new nodes
+//!   replace it in its parent, and it keeps its contents for readers that already reached it.
+//! - Therefore any node that a reader reaches was current at some time after the reader loaded the
+//!   root, and covers every earlier insert in its range.
+//! - All nodes and records of a tree are in that tree's arena.
+
+use std::alloc::Layout;
+use std::cmp;
+use std::hint::select_unpredictable;
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU64};
+
+use crate::arena::{Allocator, Arena, Region, prefetch_lines};
+use crate::key::get_head;
+use crate::permutation::{Permutation, SLOT_COUNT};
+use crate::record::Record;
+
+/// A split leaves at least 2 children in a branch, and at least 6 unless keys ascend, in which
+/// case its sibling has 10. No tree that fits in memory has this many levels.
+pub(crate) const MAX_LEVEL_COUNT: usize = 24;
+
+/// The leading bytes that all keys of a node share, and that its heads omit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Prefix {
+    pub(crate) length: u16,
+    /// False if every key in the node's range has the prefix. True if only the keys present are
+    /// known to have it, so that searches and inserts must compare it.
+    pub(crate) needs_check: bool,
+}
+
+/// A leaf, or the part of a branch that a descent reads.
+#[derive(Default)]
+#[repr(C, align(64))]
+struct Base {
+    permutation: AtomicU64,
+    prefix: Prefix,
+    is_leaf: bool,
+    is_retired: AtomicBool,
+    used_slot_count: AtomicU8,
+    heads: [AtomicU64; SLOT_COUNT],
+    /// Records in a leaf, children in a branch.
+    targets: [AtomicPtr<()>; SLOT_COUNT],
+}
+
+const BASE_LINE_COUNT: usize = 4;
+const _: () = assert!(size_of::<Base>() == BASE_LINE_COUNT * align_of::<Base>());
+
+#[derive(Default)]
+#[repr(C)]
+struct Branch {
+    base: Base,
+    /// The first record of each child when it was created. Keys are never removed, so its key is
+    /// the child's inclusive lower bound, except in the first child of a level, which has none.
+    separators: [AtomicPtr<()>; SLOT_COUNT],
+}
+
+/// The contents of a slot: a record in a leaf, or a separator and a child in a branch.
+#[derive(Clone, Copy)]
+pub(crate) struct Item<'a> {
+    pub(crate) record: Record<'a>,
+    pub(crate) child: Option<Node<'a>>,
+}
+
+/// The root pointer and the arena that it points into.
+#[derive(Default)]
+pub(crate) struct Tree {
+    root: AtomicPtr<Base>,
+    pub(crate) arena: Arena,
+}
+
+impl Tree {
+    #[inline]
+    pub(crate) fn load_root(&self) -> Option<Node<'_>> {
+        NonNull::new(self.root.load(Acquire)).map(|root| Node(root, PhantomData))
+    }
+
+    /// Returns the leaf whose range contains `key`, or `None` if the tree is empty.
+    pub(crate) fn find_leaf(&self, key: &[u8]) -> Option<Node<'_>> {
+        let mut node = self.load_root()?;
+        while !node.is_leaf() {
+            node = node.find_child(key);
+        }
+        Some(node)
+    }
+
+    pub(crate) fn store_root(&self, root: Node<'_>) {
+        self.root.store(root.0.as_ptr(), Release);
+    }
+}
+
+/// A reference to an initialized node in an arena that outlives `'a`.
+#[derive(Clone, Copy)]
+pub(crate) struct Node<'a>(NonNull<Base>, PhantomData<&'a Base>);
+
+// SAFETY: a node is a shared reference to immutable and atomic fields.
+unsafe impl Send for Node<'_> {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Node<'_> {}
+
+impl<'a> Node<'a> {
+    /// Creates a node from sorted `items`. `get_item_head` maps an index in `items` to its head.
+    pub(crate) fn create(
+        allocator: &mut Allocator<'a>,
+        prefix: Prefix,
+        items: &[Item<'a>],
+        get_item_head: impl Fn(usize) -> u64,
+    ) -> Self {
+        let is_leaf = items[0].child.is_none();
+        let base = Base {
+            permutation: Permutation::create_identity(items.len()).0.into(),
+            prefix,
+            is_leaf,
+            used_slot_count: (items.len() as u8).into(),
+            ..Base::default()
+        };
+        let pointer = if is_leaf {
+            move_to_arena(allocator, base)
+        } else {
+            move_to_arena(
+                allocator,
+                Branch {
+                    base,
+                    ..Branch::default()
+                },
+            )
+            .cast()
+        };
+        let node = Self(pointer, PhantomData);
+        for (slot, &item) in items.iter().enumerate() {
+            node.write_slot(slot, get_item_head(slot), item);
+        }
+        node
+    }
+
+    #[inline]
+    fn get_base(self) -> &'a Base {
+        // SAFETY: the node is initialized and only changed through atomics for `'a`.
+        unsafe { self.0.as_ref() }
+    }
+
+    #[inline]
+    fn get_record_pointers(self) -> &'a [AtomicPtr<()>; SLOT_COUNT] {
+        if self.is_leaf() {
+            return &self.get_base().targets;
+        }
+        // SAFETY: `create` allocated a whole `Branch`, whose first field is the base.
+        unsafe { &self.0.cast::<Branch>().as_ref().separators }
+    }
+
+    #[inline]
+    fn write_slot(self, slot: usize, head: u64, item: Item<'a>) {
+        assert_eq!(item.child.is_none(), self.is_leaf());
+        self.get_base().heads[slot].store(head, Relaxed);
+        self.get_record_pointers()[slot].store(item.record.into_pointer(), Relaxed);
+        if let Some(child) = item.child {
+            self.get_base().targets[slot].store(child.0.as_ptr().cast(), Relaxed);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_leaf(self) -> bool {
+        self.get_base().is_leaf
+    }
+
+    pub(crate) fn is_retired(self) -> bool {
+        self.get_base().is_retired.load(Relaxed)
+    }
+
+    pub(crate) fn mark_retired(self) {
+        self.get_base().is_retired.store(true, Relaxed);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(self) {
+        prefetch_lines(self.0.as_ptr(), BASE_LINE_COUNT);
+    }
+
+    #[inline]
+    pub(crate) fn load(self) -> NodeView<'a> {
+        let permutation = Permutation(self.get_base().permutation.load(Acquire));
+        NodeView {
+            node: self,
+            permutation,
+        }
+    }
+
+    /// Returns this branch's child whose range contains `key`, and prefetches it.
+    #[inline]
+    pub(crate) fn find_child(self, key: &[u8]) -> Self {
+        let branch = self.load();
+        let child = branch.get_child(branch.find_child_rank(key));
+        child.prefetch();
+        child
+    }
+}
+
+fn move_to_arena<T>(allocator: &mut Allocator<'_>, value: T) -> NonNull<T> {
+    let pointer = allocator.allocate(Region::Nodes, Layout::new::<T>()).cast();
+    // SAFETY: the allocation is new and has the layout of `T`.
+    unsafe { pointer.write(value) };
+    pointer
+}
+
+/// A node's items at one instant, addressed by rank. Never empty.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeView<'a> {
+    pub(crate) node: Node<'a>,
+    permutation: Permutation,
+}
+
+impl<'a> NodeView<'a> {
+    #[inline]
+    pub(crate) fn get_length(self) -> usize {
+        self.permutation.get_length()
+    }
+
+    pub(crate) fn get_prefix(self) -> Prefix {
+        self.node.get_base().prefix
+    }
+
+    #[inline]
+    fn get_published_slot(self, rank: usize) -> usize {
+        assert!(rank < self.get_length());
+        self.permutation.get_slot(rank)
+    }
+
+    #[inline]
+    pub(crate) fn get_head(self, rank: usize) -> u64 {
+        self.node.get_base().heads[self.permutation.get_slot(rank)].load(Relaxed)
+    }
+
+    /// Returns a leaf's newest record or a branch's separator.
+    #[inline]
+    pub(crate) fn get_record(self, rank: usize) -> Record<'a> {
+        let pointer = self.node.get_record_pointers()[self.get_published_slot(rank)].load(Acquire);
+        // SAFETY: a published slot holds a record of the same arena. The acquire load of the
+        // permutation, or of a replaced pointer, orders the record's creation before this.
+        unsafe { Record::from_pointer(pointer) }
+    }
+
+    #[inline]
+    pub(crate) fn get_item(self, rank: usize) -> Item<'a> {
+        let child = (!self.node.is_leaf()).then(|| self.get_child(rank));
+        Item {
+            record: self.get_record(rank),
+            child,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_child(self, rank: usize) -> Node<'a> {
+        assert!(!self.node.is_leaf());
+        let pointer = self.node.get_base().targets[self.get_published_slot(rank)].load(Relaxed);
+        Node(
+            NonNull::new(pointer.cast()).expect("slot is published"),
+            PhantomData,
+        )
+    }
+
+    /// Searches a leaf, with the result convention of [`slice::binary_search`].
+    #[inline]
+    pub(crate) fn search(self, key: &[u8]) -> Result<usize, usize> {
+        self.search_from(0, key)
+    }
+
+    /// Returns the rank of the branch's child whose range contains `key`.
+    #[inline]
+    pub(crate) fn find_child_rank(self, key: &[u8]) -> usize {
+        self.search_from(1, key).unwrap_or_else(|rank| rank - 1)
+    }
+
+    #[inline(always)]
+    fn search_from(self, first_rank: usize, key: &[u8]) -> Result<usize, usize> {
+        match self.compare_with_prefix(key) {
+            cmp::Ordering::Less => return Err(first_rank),
+            cmp::Ordering::Greater => return Err(self.get_length()),
+            cmp::Ordering::Equal => {}
+        }
+        let head = get_head(key, self.get_prefix().length.into());
+        let end_rank = self.count_heads_up_to(head).max(first_rank);
+        if end_rank == first_rank || self.get_head(end_rank - 1) != head {
+            return Err(end_rank);
+        }
+        self.search_equal_heads(first_rank..end_rank, head, key)
+    }
+
+    /// Returns `Equal` if `key` has the node's prefix, and otherwise its order relative to all keys.
+    #[inline]
+    fn compare_with_prefix(self, key: &[u8]) -> cmp::Ordering {
+        let Prefix {
+            length,
+            needs_check,
+        } = self.get_prefix();
+        if !needs_check {
+            return cmp::Ordering::Equal;
+        }
+        let length = usize::from(length);
+        key[..length.min(key.len())].cmp(&self.get_record(0).get_key()[..length])
+    }
+
+    /// Binary search without branches, whose outcomes would be unpredictable.
+    #[inline]
+    fn count_heads_up_to(self, head: u64) -> usize {
+        let mut count = 0;
+        for step in [8, 4, 2, 1] {
+            let rank = cmp::min(count + step, self.get_length()) - 1;
+            count = select_unpredictable(self.get_head(rank) <= head, rank + 1, count);
+        }
+        count
+    }
+
+    /// Searches `ranks`, which ends with at least one head equal to `head`, by complete keys.
+    fn search_equal_heads(
+        self,
+        mut ranks: Range<usize>,
+        head: u64,
+        key: &[u8],
+    ) -> Result<usize, usize> {
+        // The last key is compared first, because keys with equal heads often arrive ascending.
+        let mut rank = ranks.end - 1;
+        while !ranks.is_empty() {
+            let compare_keys = || self.get_record(rank).get_key().cmp(key);
+            match self.get_head(rank).cmp(&head).then_with(compare_keys) {
+                cmp::Ordering::Less => ranks.start = rank + 1,
+                cmp::Ordering::Equal => return Ok(rank),
+                cmp::Ordering::Greater => ranks.end = rank,
+            }
+            rank = ranks.start.midpoint(ranks.end);
+        }
+        Err(ranks.start)
+    }
+
+    /// Prefetches the first record, if any, that a search of this leaf for `key` will read.
+    pub(crate) fn prefetch_search(self, key: &[u8]) {
+        let Prefix {
+            length,
+            needs_check,
+        } = self.get_prefix();
+        if !needs_check {
+            let head = get_head(key, length.into());
+            let rank = self.count_heads_up_to(head).saturating_sub(1);
+            if self.get_head(rank) == head {
+                self.get_record(rank).prefetch();
+            }
+        }
+    }
+
+    /// Returns true if the item with the highest key is also the one written last.
+    pub(crate) fn is_last_item_newest(self) -> bool {
+        self.get_published_slot(self.get_length() - 1) + 1 == self.get_used_slot_count()
+    }
+
+    fn get_used_slot_count(self) -> usize {
+        self.node.get_base().used_slot_count.load(Relaxed).into()
+    }
+
+    /// Publishes `record` as the newest one of the leaf's key at `rank`.
+    pub(crate) fn replace_record(self, rank: usize, record: Record<'a>) {
+        let slot = self.get_published_slot(rank);
+        self.node.get_record_pointers()[slot].store(record.into_pointer(), Release);
+    }
+
+    /// Atomically replaces the items at `ranks` by `items`. Returns false, and changes nothing, if
+    /// too few slots are unused or an item lacks the node's prefix. The view must be current.
+    #[inline]
+    pub(crate) fn try_splice(self, ranks: Range<usize>, items: &[Item<'a>]) -> bool {
+        let first_slot = self.get_used_slot_count();
+        let has_prefix = |item: &Item| self.compare_with_prefix(item.record.get_key()).is_eq();
+        if first_slot + items.len() > SLOT_COUNT || !items.iter().all(has_prefix) {
+            return false;
+        }
+        let mut permutation = ranks
+            .clone()
+            .rev()
+            .fold(self.permutation, Permutation::remove);
+        for (index, &item) in items.iter().enumerate() {
+            let head = get_head(item.record.get_key(), self.get_prefix().length.into());
+            self.node.write_slot(first_slot + index, head, item);
+            permutation = permutation.insert(ranks.start + index, first_slot + index);
+        }
+        let base = self.node.get_base();
+        base.used_slot_count
+            .store((first_slot + items.len()) as u8, Relaxed);
+        base.permutation.store(permutation.0, Release);
+        true
+    }
+}

@@ -1,0 +1,166 @@
+//! Immutable entries in the arena, linked from a key's newest to its oldest.
+//!
+//! ```text
+//! | Links (absent in a key's first record) | Header | key | value |
+//!                                          ^ Record
+//! ```
+//!
+//! A key's record number `n` links to numbers `n - 1` and `n & (n - 1)`, as in a Fenwick tree.
+//! Appending follows one link on average, and finding any LSN follows O(log² n).
+
+use std::alloc::Layout;
+use std::marker::PhantomData;
+use std::ptr::NonNull;
+use std::slice;
+
+use crate::Entry;
+use crate::arena::{Allocator, Region, prefetch_lines};
+
+struct Header {
+    commit_lsn: u64,
+    version: u64,
+    value_length: u32,
+    key_length: u16,
+    is_tombstone: bool,
+    has_links: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Links<'a> {
+    previous: Record<'a>,
+    skip: Record<'a>,
+    number: u64,
+}
+
+/// A reference to an initialized record in an arena that outlives `'a`.
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a>(NonNull<Header>, PhantomData<&'a Header>);
+
+// SAFETY: a record is a shared reference to immutable bytes.
+unsafe impl Send for Record<'_> {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Record<'_> {}
+
+impl<'a> Record<'a> {
+    /// Copies `entry` into the arena. `previous` is the newest record with the same key.
+    pub(crate) fn create(
+        allocator: &mut Allocator<'a>,
+        entry: &Entry,
+        previous: Option<Self>,
+    ) -> Self {
+        let (key, value) = (entry.key, entry.value.unwrap_or_default());
+        let links = previous.map(Self::create_successor_links);
+        let header = Header {
+            commit_lsn: entry.commit_lsn,
+            version: entry.version,
+            value_length: value.len().try_into().expect("value length fits in u32"),
+            key_length: key.len().try_into().expect("key length fits in u16"),
+            is_tombstone: entry.value.is_none(),
+            has_links: links.is_some(),
+        };
+        let links_bytes = links.map_or(0, |_| size_of::<Links>());
+        let size_bytes = links_bytes + size_of::<Header>() + key.len() + value.len();
+        let layout = Layout::from_size_align(size_bytes, align_of::<Header>());
+        let start = allocator.allocate(Region::Records, layout.expect("size fits in isize"));
+        const { assert!(align_of::<Links>() == align_of::<Header>()) };
+        // SAFETY: the new allocation is aligned for both structs and as long as the four parts.
+        unsafe {
+            if let Some(links) = links {
+                start.cast().write(links);
+            }
+            let header_start = start.add(links_bytes).cast::<Header>();
+            header_start.write(header);
+            let key_start = header_start.add(1).cast::<u8>().as_ptr();
+            key_start.copy_from_nonoverlapping(key.as_ptr(), key.len());
+            key_start
+                .add(key.len())
+                .copy_from_nonoverlapping(value.as_ptr(), value.len());
+            Self(header_start, PhantomData)
+        }
+    }
+
+    fn create_successor_links(self) -> Links<'a> {
+        let number = self.get_links().map_or(0, |links| links.number) + 1;
+        // `number - 1` ends in this many one bits, and each skip link clears one of them.
+        let skip = (0..number.trailing_zeros()).fold(self, |record, _| {
+            record.get_links().expect("only number 0 has no links").skip
+        });
+        Links {
+            previous: self,
+            skip,
+            number,
+        }
+    }
+
+    pub(crate) fn into_pointer(self) -> *mut () {
+        self.0.as_ptr().cast()
+    }
+
+    /// # Safety
+    ///
+    /// `pointer` came from [`Record::into_pointer`], the record's creation happened before this
+    /// call, and its arena outlives `'a`.
+    #[inline]
+    pub(crate) unsafe fn from_pointer(pointer: *mut ()) -> Self {
+        // SAFETY: `into_pointer` never returns null.
+        Self(
+            unsafe { NonNull::new_unchecked(pointer.cast()) },
+            PhantomData,
+        )
+    }
+
+    #[inline]
+    fn get_header(self) -> &'a Header {
+        // SAFETY: the header is initialized and immutable for `'a`.
+        unsafe { self.0.as_ref() }
+    }
+
+    #[inline]
+    fn get_links(self) -> Option<Links<'a>> {
+        // SAFETY: `create` wrote the links directly before a header with `has_links`.
+        let read_links = || unsafe { self.0.cast::<Links>().sub(1).read() };
+        self.get_header().has_links.then(read_links)
+    }
+
+    #[inline]
+    fn get_key_and_value(self) -> (&'a [u8], &'a [u8]) {
+        let header = self.get_header();
+        let key_length = usize::from(header.key_length);
+        let length = key_length + header.value_length as usize;
+        // SAFETY: `create` wrote `length` bytes directly after the header.
+        unsafe { slice::from_raw_parts(self.0.add(1).cast().as_ptr(), length) }.split_at(key_length)
+    }
+
+    #[inline]
+    pub(crate) fn get_key(self) -> &'a [u8] {
+        self.get_key_and_value().0
+    }
+
+    /// Returns the first entry with `commit_lsn <= at_lsn` among this record and its predecessors.
+    #[inline]
+    pub(crate) fn find_entry(mut self, at_lsn: u64) -> Option<Entry<'a>> {
+        let is_hidden = |record: Self| record.get_header().commit_lsn > at_lsn;
+        while is_hidden(self) {
+            let Links { previous, skip, .. } = self.get_links()?;
+            self = if is_hidden(previous) && is_hidden(skip) {
+                skip
+            } else {
+                previous
+            };
+        }
+        let header = self.get_header();
+        let (key, value) = self.get_key_and_value();
+        Some(Entry {
+            key,
+            version: header.version,
+            value: (!header.is_tombstone).then_some(value),
+            commit_lsn: header.commit_lsn,
+        })
+    }
+
+    /// Prefetches the header and a key of typical length.
+    #[inline]
+    pub(crate) fn prefetch(self) {
+        prefetch_lines(self.0.as_ptr(), 2);
+    }
+}

@@ -1,0 +1,95 @@
+//! The write side of a memtable.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use arrayvec::ArrayVec;
+
+use crate::filter::{FilterWriter, KeyHash};
+use crate::insert::Inserter;
+use crate::node::{Node, Tree};
+use crate::{Entry, Memtable};
+
+/// The number of keys that descend the tree together, and so of cache misses that overlap.
+const GROUP_SIZE: usize = 16;
+
+/// The only writer of a [`Memtable`]. The memtable stays readable after the writer is dropped.
+#[derive(Default)]
+pub struct MemtableWriter {
+    memtable: Arc<Memtable>,
+    filter_writer: FilterWriter,
+    last_commit_lsn: u64,
+}
+
+impl MemtableWriter {
+    /// Creates an empty memtable, which allocates its arena on first use.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns the read side.
+    pub fn get_memtable(&self) -> &Arc<Memtable> {
+        &self.memtable
+    }
+
+    /// Copies `entry` into the memtable. Of entries with equal key and `commit_lsn`, the last wins.
+    ///
+    /// # Panics
+    ///
+    /// If `commit_lsn` is lower than that of an earlier entry, or the key exceeds 65,535 bytes.
+    pub fn insert(&mut self, entry: Entry<'_>) {
+        self.insert_batch(&[entry]);
+    }
+
+    /// Equivalent to [`MemtableWriter::insert`] for each entry in order, but faster.
+    pub fn insert_batch(&mut self, entries: &[Entry<'_>]) {
+        let Memtable {
+            tree,
+            filter,
+            statistics,
+        } = &*self.memtable;
+        let mut inserter = Inserter::new(tree);
+        for group in entries.chunks(GROUP_SIZE) {
+            let hashes: ArrayVec<_, GROUP_SIZE> =
+                group.iter().map(|entry| KeyHash::new(entry.key)).collect();
+            hashes.iter().for_each(|&hash| filter.prefetch(hash));
+            let leaves = find_leaves(tree, group);
+            for (index, entry) in group.iter().enumerate() {
+                assert!(
+                    entry.commit_lsn >= self.last_commit_lsn,
+                    "commit_lsn={} is below the previous commit_lsn={}",
+                    entry.commit_lsn,
+                    self.last_commit_lsn
+                );
+                self.last_commit_lsn = entry.commit_lsn;
+                if inserter.insert(entry, leaves.as_ref().map(|leaves| leaves[index])) {
+                    self.filter_writer.add_key(filter, hashes[index]);
+                }
+            }
+        }
+        let memory_bytes =
+            inserter.get_allocated_bytes() + self.filter_writer.get_allocated_bytes();
+        statistics
+            .memory_bytes
+            .store(memory_bytes, Ordering::Relaxed);
+        statistics
+            .key_count
+            .store(self.filter_writer.get_key_count(), Ordering::Relaxed);
+    }
+}
+
+/// Returns each entry's leaf, or `None` if the tree is empty. All keys descend one level at a
+/// time, so one key's next node loads while the other keys are compared.
+fn find_leaves<'a>(tree: &'a Tree, group: &[Entry<'_>]) -> Option<[Node<'a>; GROUP_SIZE]> {
+    let mut nodes = [tree.load_root()?; GROUP_SIZE];
+    // All leaves have the same depth.
+    while !nodes[0].is_leaf() {
+        for (node, entry) in nodes.iter_mut().zip(group) {
+            *node = node.find_child(entry.key);
+        }
+    }
+    for (leaf, entry) in nodes.iter().zip(group) {
+        leaf.load().prefetch_search(entry.key);
+    }
+    Some(nodes)
+}
