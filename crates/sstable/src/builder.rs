@@ -1,0 +1,183 @@
+//! Builds a file from entries in ascending key order.
+
+use std::ops::Range;
+use std::path::Path;
+
+use waybill_vfs::{SharedFileSystem, StorageError};
+
+use crate::block::{BlockBuilder, get_common_length};
+use crate::extent::Extent;
+use crate::filter::FilterBuilder;
+use crate::writer::ExtentWriter;
+use crate::{KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, SstableInfo};
+
+/// Makes each index level smaller than the one below it, however long the keys are.
+const MIN_INDEX_FANOUT: usize = 4;
+
+/// Writes one file. It keeps 8 bytes per key and per distinct prefix in memory until `finish`.
+///
+/// After an error, or a drop without `finish`, the caller removes the incomplete file.
+#[derive(Debug)]
+pub struct SstableBuilder {
+    writer: ExtentWriter,
+    key_prefix: KeyPrefix,
+    /// Holds the last added entry: a block is written only when the next entry does not fit.
+    block: BlockBuilder,
+    filter: FilterBuilder,
+    /// The concatenated lower bounds of the data blocks.
+    bounds: Vec<u8>,
+    /// The lower bound of `block`, as a range of `bounds`.
+    block_bound: Range<usize>,
+    data_blocks: Vec<Child>,
+    info: SstableInfo,
+}
+
+/// A written block that needs an index entry.
+#[derive(Debug)]
+struct Child {
+    /// A range of `SstableBuilder::bounds`.
+    bound: Range<usize>,
+    extent: Extent,
+}
+
+impl SstableBuilder {
+    /// Creates or truncates the file at `path`.
+    pub fn create(
+        file_system: &SharedFileSystem,
+        path: &Path,
+        key_prefix: KeyPrefix,
+    ) -> Result<Self, StorageError> {
+        Ok(Self {
+            writer: ExtentWriter::create(file_system.as_ref(), path)?,
+            key_prefix,
+            block: BlockBuilder::default(),
+            filter: FilterBuilder::default(),
+            bounds: Vec::new(),
+            block_bound: 0..0,
+            data_blocks: Vec::new(),
+            info: SstableInfo::default(),
+        })
+    }
+
+    /// Appends an entry. A `value` of `None` is a tombstone.
+    ///
+    /// # Panics
+    /// If `key` is not above the previous key, or `key` or `value` exceeds its maximum length.
+    pub fn add(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        value: Option<&[u8]>,
+    ) -> Result<(), StorageError> {
+        let value_length = value.map_or(0, <[u8]>::len);
+        assert!(
+            key.len() <= MAX_KEY_BYTES && value_length <= MAX_VALUE_BYTES,
+            "entry is too large: key length {}, value length {value_length}",
+            key.len()
+        );
+        let common_length = self.block.get_last_key().map(|last_key| {
+            let length = get_common_length(last_key, key);
+            assert!(
+                last_key.get(length) < key.get(length),
+                "key \"{}\" is not above the previous key \"{}\"",
+                key.escape_ascii(),
+                last_key.escape_ascii()
+            );
+            length
+        });
+        match common_length {
+            None => {
+                self.info.first_key = key.to_vec();
+                self.set_block_bound(key);
+            }
+            Some(length) if self.block.is_full(key.len() + value_length) => {
+                self.write_data_block()?;
+                // The shortest string that is above the previous key and at most `key`.
+                self.set_block_bound(&key[..=length]);
+            }
+            Some(_) => {}
+        }
+        self.block.add(key, version, value);
+        self.info.entry_count += 1;
+        self.info.tombstone_count += u64::from(value.is_none());
+
+        self.filter.add(key);
+        // A prefix is already in the filter if it is the whole key or the previous key had it.
+        if let Some(prefix) = self.key_prefix.get_complete_prefix(key)
+            && prefix.len() < key.len()
+            && common_length.is_none_or(|length| length < prefix.len())
+        {
+            self.filter.add(prefix);
+        }
+        Ok(())
+    }
+
+    /// Returns the length of the data blocks so far. The index and the filter come on top.
+    pub fn get_length(&self) -> u64 {
+        self.writer.get_length() + self.block.get_length() as u64
+    }
+
+    /// Completes and syncs the file. The caller syncs its directory.
+    pub fn finish(mut self) -> Result<SstableInfo, StorageError> {
+        if let Some(last_key) = self.block.get_last_key() {
+            self.info.last_key = last_key.to_vec();
+            self.write_data_block()?;
+        }
+        let data_page_count = self.writer.get_last_extent().get_end_page();
+        let mut level = std::mem::take(&mut self.data_blocks);
+        while level.len() > 1 {
+            level = self.write_index_level(&level)?;
+        }
+        let root = self.writer.get_last_extent();
+        self.filter.finish(|payload| {
+            self.writer
+                .write_extent(|output| output.extend_from_slice(payload))
+                .map(drop)
+        })?;
+        let (footer, length) = self.writer.finish(data_page_count, root)?;
+        Ok(SstableInfo {
+            length,
+            checksum: footer.compute_file_checksum(),
+            ..self.info
+        })
+    }
+
+    fn set_block_bound(&mut self, bound: &[u8]) {
+        self.bounds.extend_from_slice(bound);
+        self.block_bound = self.block_bound.end..self.bounds.len();
+    }
+
+    fn write_data_block(&mut self) -> Result<(), StorageError> {
+        let child = self.write_block(self.block_bound.clone())?;
+        self.data_blocks.push(child);
+        Ok(())
+    }
+
+    fn write_block(&mut self, bound: Range<usize>) -> Result<Child, StorageError> {
+        let extent = self
+            .writer
+            .write_extent(|output| self.block.drain_into(output))?;
+        Ok(Child { bound, extent })
+    }
+
+    /// Writes the index blocks that refer to `children`, and returns them.
+    fn write_index_level(&mut self, children: &[Child]) -> Result<Vec<Child>, StorageError> {
+        let mut parents = Vec::new();
+        let mut first_child = &children[0];
+        for child in children {
+            if self.block.get_entry_count() >= MIN_INDEX_FANOUT
+                && self.block.is_full(child.bound.len())
+            {
+                parents.push(self.write_block(first_child.bound.clone())?);
+                first_child = child;
+            }
+            self.block.add(
+                &self.bounds[child.bound.clone()],
+                child.extent.encode(),
+                None,
+            );
+        }
+        parents.push(self.write_block(first_child.bound.clone())?);
+        Ok(parents)
+    }
+}

@@ -1,0 +1,166 @@
+//! The memory and descriptor budget that all open files share.
+//!
+//! Memory is either reserved by a file, which then pins its index or filter, or belongs to an
+//! evicting cache of extents. The evicting cache shrinks by whatever is reserved.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use waybill_vfs::File;
+
+use crate::extent::PAGE_BYTES;
+
+const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
+const MAX_SHARD_COUNT: u64 = 256;
+const MIN_SHARD_BYTES: u64 = 1 << 20;
+const MIN_SHARD_DESCRIPTORS: u64 = 256;
+/// The cache entry, the hash table slot and the reference count of an extent.
+const EXTENT_OVERHEAD_BYTES: u64 = 128;
+/// A reservation may take this fraction of what is left. Large old files thus always leave room
+/// for the small new ones, which every lookup probes first.
+const RESERVATION_DIVISOR: u64 = 8;
+
+/// Identifies an open file. Never reused.
+pub(crate) type FileId = u64;
+
+#[derive(Clone)]
+pub(crate) struct ExtentWeighter;
+
+impl<K> Weighter<K, Bytes> for ExtentWeighter {
+    fn weight(&self, _key: &K, extent: &Bytes) -> u64 {
+        extent.len() as u64 + EXTENT_OVERHEAD_BYTES
+    }
+}
+
+/// Bounds the memory and the descriptors of the files that are opened with it.
+pub struct BlockCache {
+    /// Verified extents by file and first page.
+    pub(crate) extents: Cache<(FileId, u32), Bytes, ExtentWeighter, FixedState>,
+    pub(crate) descriptors: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
+    capacity_bytes: u64,
+    /// Written only under `resize_lock`.
+    reserved_bytes: AtomicU64,
+    resize_lock: Mutex<()>,
+    next_file_id: AtomicU64,
+}
+
+impl BlockCache {
+    /// Creates a cache that holds `capacity_bytes` and keeps at most 4,096 files open.
+    pub fn new(capacity_bytes: u64) -> Arc<Self> {
+        Self::with_descriptor_limit(capacity_bytes, DEFAULT_DESCRIPTOR_LIMIT)
+    }
+
+    /// Creates a cache that holds `capacity_bytes` and keeps at most `descriptor_limit` files open.
+    pub fn with_descriptor_limit(capacity_bytes: u64, descriptor_limit: u64) -> Arc<Self> {
+        let page_count = capacity_bytes / PAGE_BYTES as u64;
+        Arc::new(Self {
+            extents: create_cache(capacity_bytes, page_count, MIN_SHARD_BYTES, ExtentWeighter),
+            descriptors: create_cache(
+                descriptor_limit,
+                descriptor_limit,
+                MIN_SHARD_DESCRIPTORS,
+                UnitWeighter,
+            ),
+            capacity_bytes,
+            reserved_bytes: AtomicU64::new(0),
+            resize_lock: Mutex::new(()),
+            next_file_id: AtomicU64::new(0),
+        })
+    }
+
+    /// Returns the memory of cached extents, plus what is reserved for pinned ones.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.extents.weight() + self.get_pinned_bytes()
+    }
+
+    /// Returns the memory that is reserved for pinned indexes and filters.
+    pub fn get_pinned_bytes(&self) -> u64 {
+        self.reserved_bytes.load(Relaxed)
+    }
+
+    /// Returns the number of files that the cache keeps open.
+    pub fn get_descriptor_count(&self) -> usize {
+        self.descriptors.len()
+    }
+
+    pub(crate) fn allocate_file_id(&self) -> FileId {
+        self.next_file_id.fetch_add(1, Relaxed)
+    }
+
+    /// Takes `length` bytes from the evicting cache, which keeps at least a quarter of the
+    /// capacity. A refusal takes no lock, so callers ask again on each access.
+    pub(crate) fn try_reserve(self: &Arc<Self>, length: u64) -> Option<Reservation> {
+        let is_available = || {
+            length <= (self.capacity_bytes / 4 * 3 - self.get_pinned_bytes()) / RESERVATION_DIVISOR
+        };
+        if !is_available() {
+            return None;
+        }
+        let _guard = self.resize_lock.lock();
+        is_available().then(|| {
+            self.set_reserved_bytes(self.get_pinned_bytes() + length);
+            Reservation {
+                cache: self.clone(),
+                length,
+            }
+        })
+    }
+
+    fn set_reserved_bytes(&self, reserved_bytes: u64) {
+        self.reserved_bytes.store(reserved_bytes, Relaxed);
+        self.extents
+            .set_capacity(self.capacity_bytes - reserved_bytes);
+    }
+}
+
+impl fmt::Debug for BlockCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("BlockCache")
+            .field("capacity_bytes", &self.capacity_bytes)
+            .field("reserved_bytes", &self.reserved_bytes)
+            .finish_non_exhaustive()
+    }
+}
+
+/// The hasher and the shard count are fixed so that evictions, and hence reads, are reproducible.
+fn create_cache<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    weight_capacity: u64,
+    item_count: u64,
+    min_shard_weight: u64,
+    weighter: W,
+) -> Cache<K, V, W, FixedState> {
+    let options = OptionsBuilder::new()
+        .weight_capacity(weight_capacity)
+        .estimated_items_capacity(item_count as usize)
+        .shards((weight_capacity / min_shard_weight).clamp(1, MAX_SHARD_COUNT) as usize)
+        .build()
+        .expect("all required cache options are set");
+    Cache::with_options(
+        options,
+        weighter,
+        FixedState::default(),
+        DefaultLifecycle::default(),
+    )
+}
+
+/// Memory that returns to the evicting cache on drop.
+#[derive(Debug)]
+pub(crate) struct Reservation {
+    cache: Arc<BlockCache>,
+    length: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let _guard = self.cache.resize_lock.lock();
+        self.cache
+            .set_reserved_bytes(self.cache.get_pinned_bytes() - self.length);
+    }
+}

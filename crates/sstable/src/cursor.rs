@@ -1,0 +1,113 @@
+//! Iteration over the entries of a file in either direction.
+
+use bytes::Bytes;
+
+use crate::block::{Block, EntryHeader};
+use crate::extent::{self, Extent};
+use crate::reader::{ExtentReader, ReadWindow};
+use crate::{IoMode, ReadError};
+
+/// A position in a file. After an error, the cursor must be discarded.
+#[derive(Debug)]
+pub struct Cursor<'a> {
+    reader: &'a ExtentReader,
+    reverse: bool,
+    mode: IoMode,
+    /// Replaces the block cache in a sequential scan.
+    window: Option<Box<ReadWindow>>,
+    block: Bytes,
+    block_page: u32,
+    entry_index: usize,
+    /// `None` after the last entry.
+    header: Option<EntryHeader>,
+}
+
+impl<'a> Cursor<'a> {
+    /// Creates a cursor that is at its end.
+    pub(crate) fn new(
+        reader: &'a ExtentReader,
+        reverse: bool,
+        mode: IoMode,
+        window: Option<Box<ReadWindow>>,
+    ) -> Self {
+        Self {
+            reader,
+            reverse,
+            mode,
+            window,
+            block: Bytes::new(),
+            block_page: 0,
+            entry_index: 0,
+            header: None,
+        }
+    }
+
+    /// Returns the current key, version and value (`None` for a tombstone), or `None` at the end.
+    #[inline]
+    #[expect(clippy::type_complexity, reason = "callers destructure the tuple")]
+    pub fn get_entry(&self) -> Option<(&[u8], u64, Option<&[u8]>)> {
+        Some(self.header.as_ref()?.get_entry(&self.block))
+    }
+
+    /// Moves to the next entry in the direction of the scan. Does nothing at the end.
+    #[inline]
+    pub fn advance(&mut self) -> Result<(), ReadError> {
+        if self.header.is_none() {
+            return Ok(());
+        }
+        self.move_past(self.entry_index + usize::from(!self.reverse))
+    }
+
+    /// Moves to the first entry from `key` on, which is in the block at `extent` or adjacent to it.
+    pub(crate) fn seek(
+        &mut self,
+        extent: Extent,
+        key: &[u8],
+        includes_key: bool,
+    ) -> Result<(), ReadError> {
+        self.load_block(extent)?;
+        self.move_past(Block::new(&self.block).count_keys_below(key, includes_key == self.reverse))
+    }
+
+    /// Moves to the first entry beyond the boundary that follows `entry_count` entries of the block.
+    #[inline]
+    fn move_past(&mut self, entry_count: usize) -> Result<(), ReadError> {
+        let block = Block::new(&self.block);
+        self.entry_index = entry_count.wrapping_sub(self.reverse.into());
+        if self.entry_index >= block.get_entry_count() {
+            return self.move_to_adjacent_block();
+        }
+        self.header = Some(block.get_entry_header(self.entry_index));
+        Ok(())
+    }
+
+    fn move_to_adjacent_block(&mut self) -> Result<(), ReadError> {
+        self.header = None;
+        let extent = if self.reverse {
+            let page_count = extent::get_previous_page_count(&self.block);
+            Extent {
+                first_page: self.block_page - page_count,
+                page_count,
+            }
+        } else {
+            Extent::from_page(self.block_page + extent::get_page_count(&self.block))
+        };
+        if extent.page_count == 0 || extent.first_page == self.reader.footer.data_page_count {
+            return Ok(());
+        }
+        self.load_block(extent)?;
+        let entry_count = Block::new(&self.block).get_entry_count();
+        self.move_past(if self.reverse { entry_count } else { 0 })
+    }
+
+    fn load_block(&mut self, extent: Extent) -> Result<(), ReadError> {
+        // Releases the window's buffer for reuse.
+        self.block = Bytes::new();
+        self.block = match &mut self.window {
+            Some(window) => window.read_extent(self.reader, extent.first_page)?,
+            None => self.reader.read_cached_extent(extent, self.mode)?,
+        };
+        self.block_page = extent.first_page;
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! A Bloom filter over the keys and key prefixes of a file.
+//!
+//! The hash of a key selects one page and one cache line in it, and sets one bit in each of the
+//! line's eight words. A probe therefore needs no index and no key comparison. The first line of a
+//! page holds only the extent header, which keeps the other lines aligned.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::extent::{self, PAGE_BYTES, read_array};
+
+/// Gives about 0.3% false positives.
+const BITS_PER_HASH: usize = 13;
+const LINE_BYTES: usize = 64;
+const LINES_PER_PAGE: usize = PAGE_BYTES / LINE_BYTES - 1;
+
+/// A key or key prefix with its hash, which is the same for all files.
+#[derive(Clone, Copy, Debug)]
+pub struct HashedKey<'a> {
+    bytes: &'a [u8],
+    hash: u64,
+}
+
+impl<'a> HashedKey<'a> {
+    /// Hashes `bytes`.
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self {
+            bytes,
+            hash: xxh3_64(bytes),
+        }
+    }
+
+    /// Returns the key or key prefix.
+    #[inline]
+    pub fn get_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    #[inline]
+    pub(crate) fn get_probe(&self, page_count: u32) -> Probe {
+        Probe::new(self.hash, page_count)
+    }
+}
+
+/// The bits of one hash in a filter of a given size.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    pub page_index: u32,
+    /// The offset of the line in its page.
+    pub line_offset: usize,
+    bit_indexes: u64,
+}
+
+impl Probe {
+    #[inline]
+    fn new(hash: u64, page_count: u32) -> Self {
+        // The integer part of `hash / 2^64 * page_count` selects the page, its fraction the line.
+        let scaled = (hash >> 32) * u64::from(page_count);
+        let line_index = (u64::from(scaled as u32) * LINES_PER_PAGE as u64) >> 32;
+        Self {
+            page_index: (scaled >> 32) as u32,
+            line_offset: (1 + line_index as usize) * LINE_BYTES,
+            // Keys of one line agree in their high bits; the product mixes in the low ones.
+            bit_indexes: hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16,
+        }
+    }
+
+    #[inline]
+    fn get_bit_index(self, word_index: usize) -> u64 {
+        (self.bit_indexes >> (6 * word_index)) % 64
+    }
+
+    /// Returns whether all bits of the probe are set in `page`.
+    #[inline]
+    pub fn is_match(self, page: &[u8]) -> bool {
+        let line: [u8; LINE_BYTES] = read_array(page, self.line_offset);
+        let words = line.as_chunks().0.iter().enumerate();
+        let conjunction = words.fold(1, |conjunction, (index, word)| {
+            conjunction & (u64::from_le_bytes(*word) >> self.get_bit_index(index))
+        });
+        conjunction == 1
+    }
+
+    #[inline]
+    fn set_bits(self, page: &mut [u8; PAGE_BYTES]) {
+        let line = &mut page[self.line_offset..][..LINE_BYTES];
+        for (index, word) in line.as_chunks_mut().0.iter_mut().enumerate() {
+            *word = (u64::from_le_bytes(*word) | 1 << self.get_bit_index(index)).to_le_bytes();
+        }
+    }
+}
+
+/// Collects hashes until their number, and so the size of the filter, is known.
+#[derive(Debug, Default)]
+pub struct FilterBuilder {
+    hashes: Vec<u64>,
+}
+
+impl FilterBuilder {
+    #[inline]
+    pub fn add(&mut self, key: &[u8]) {
+        self.hashes.push(HashedKey::new(key).hash);
+    }
+
+    /// Passes the payload of each page of the filter to `write_page`. There is at least one.
+    pub fn finish<E>(self, mut write_page: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
+        let bit_count = self.hashes.len() * BITS_PER_HASH;
+        let page_count = bit_count.div_ceil(LINES_PER_PAGE * LINE_BYTES * 8).max(1);
+        let mut pages = vec![[0; PAGE_BYTES]; page_count];
+        for hash in self.hashes {
+            let probe = Probe::new(hash, page_count as u32);
+            probe.set_bits(&mut pages[probe.page_index as usize]);
+        }
+        pages
+            .iter()
+            .try_for_each(|page| write_page(&page[extent::HEADER_BYTES..]))
+    }
+}

@@ -1,0 +1,105 @@
+//! Immutable sorted files that hold one version per key, and the cache that they share.
+//!
+//! ```text
+//! data blocks | index blocks, level by level, root last | filter pages | footer
+//! ```
+//!
+//! Everything before the footer is a sequence of checksummed extents of whole 4 KiB pages, so a
+//! cold lookup reads one page of the device for each extent that it visits.
+//!
+//! Invariants:
+//! - An extent is verified each time that it is read from the file, and trusted afterwards.
+//! - The manifest's [`SstableInfo`] identifies the footer, and the footer every extent.
+//! - The memory and the descriptors of open files are charged to their [`BlockCache`].
+
+mod block;
+mod builder;
+mod cache;
+mod cursor;
+mod extent;
+mod filter;
+mod footer;
+mod key_prefix;
+mod reader;
+mod section;
+mod sstable;
+mod writer;
+
+use serde::{Deserialize, Serialize};
+use waybill_vfs::StorageError;
+
+pub use builder::SstableBuilder;
+pub use cache::BlockCache;
+pub use cursor::Cursor;
+pub use filter::HashedKey;
+pub use key_prefix::KeyPrefix;
+pub use sstable::{Sstable, StoredValue};
+
+/// The maximum length of a key.
+pub const MAX_KEY_BYTES: usize = 4096;
+
+/// The maximum length of a value.
+pub const MAX_VALUE_BYTES: usize = 16 << 20;
+
+/// The description of a finished file, which the manifest stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SstableInfo {
+    /// The length of the file in bytes.
+    pub length: u64,
+    /// Identifies the contents of the file.
+    pub checksum: u64,
+    /// The number of entries, including tombstones.
+    pub entry_count: u64,
+    /// The number of entries without a value.
+    pub tombstone_count: u64,
+    /// The smallest key; empty if the file has no entries.
+    pub first_key: Vec<u8>,
+    /// The largest key; empty if the file has no entries.
+    pub last_key: Vec<u8>,
+}
+
+/// Whether a read may wait for the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IoMode {
+    /// Uses only the block cache and the page cache, or fails with [`ReadError::WouldBlock`].
+    CacheOnly,
+    /// Reads from the device if necessary.
+    Blocking,
+}
+
+/// A failed read.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The read must be repeated with [`IoMode::Blocking`].
+    #[error("the data is not cached and the I/O mode is CacheOnly")]
+    WouldBlock,
+    /// The file is unreadable or damaged.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl ReadError {
+    /// Returns the cause of a failed [`IoMode::Blocking`] read.
+    ///
+    /// # Panics
+    /// If the error is [`ReadError::WouldBlock`].
+    pub fn into_storage_error(self) -> StorageError {
+        match self {
+            Self::Storage(error) => error,
+            Self::WouldBlock => panic!("a blocking read returned WouldBlock"),
+        }
+    }
+}
+
+/// Starts loading the cache line of `value` into the CPU cache.
+#[inline]
+fn prefetch_line<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of baseline x86-64, and a prefetch has no effect on memory.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
+}

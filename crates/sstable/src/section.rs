@@ -1,0 +1,88 @@
+//! The index or the filter of a file, pinned in memory while the budget allows.
+//!
+//! Reading a pinned extent takes no lock and changes no reference count. Memory is reserved for a
+//! whole section at once, but each extent is loaded on first use, so no read pays for more.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+
+use crate::cache::Reservation;
+use crate::extent::{self, Extent, PAGE_BYTES};
+use crate::reader::ExtentReader;
+use crate::{IoMode, ReadError};
+
+type Slot = OnceLock<Bytes>;
+
+#[derive(Debug)]
+pub struct Section {
+    pages: Range<u32>,
+    /// One slot per page; an extent occupies the slot of its first page.
+    pinned: OnceLock<(Box<[Slot]>, Reservation)>,
+}
+
+impl Section {
+    pub fn new(pages: Range<u32>) -> Self {
+        Self {
+            pages,
+            pinned: OnceLock::new(),
+        }
+    }
+
+    #[inline]
+    pub fn get_page_count(&self) -> u32 {
+        self.pages.end - self.pages.start
+    }
+
+    /// Returns the extent at `page_index` of the section if it is pinned and loaded.
+    #[inline]
+    pub fn get_pinned_extent(&self, page_index: u32) -> Option<&Bytes> {
+        self.pinned.get()?.0[page_index as usize].get()
+    }
+
+    /// Returns `extent`, pinning it or else passing it through the evicting cache.
+    pub fn read_extent(
+        &self,
+        reader: &ExtentReader,
+        extent: Extent,
+        mode: IoMode,
+    ) -> Result<Cow<'_, Bytes>, ReadError> {
+        let Some(slots) = self.try_pin(reader) else {
+            return reader.read_cached_extent(extent, mode).map(Cow::Owned);
+        };
+        let slot = &slots[(extent.first_page - self.pages.start) as usize];
+        if let Some(bytes) = slot.get() {
+            return Ok(Cow::Borrowed(bytes));
+        }
+        // The read precedes the initialization, so that no thread waits for another's I/O.
+        let bytes = reader.read_extent(extent, mode)?;
+        Ok(Cow::Borrowed(slot.get_or_init(|| bytes)))
+    }
+
+    /// Loads every extent if the section can be pinned.
+    pub fn warm(&self, reader: &ExtentReader) -> Result<(), ReadError> {
+        if self.pages.is_empty() || self.try_pin(reader).is_none() {
+            return Ok(());
+        }
+        reader.read_ahead(self.pages.start, self.get_page_count())?;
+        let mut page = self.pages.start;
+        while page < self.pages.end {
+            let bytes = self.read_extent(reader, Extent::from_page(page), IoMode::Blocking)?;
+            page += extent::get_page_count(&bytes);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn try_pin(&self, reader: &ExtentReader) -> Option<&[Slot]> {
+        if let Some((slots, _)) = self.pinned.get() {
+            return Some(slots);
+        }
+        let length = self.pages.len() * (PAGE_BYTES + size_of::<Slot>());
+        let reservation = reader.cache.try_reserve(length as u64)?;
+        let create_slots = || self.pages.clone().map(|_| Slot::new()).collect();
+        Some(&self.pinned.get_or_init(|| (create_slots(), reservation)).0)
+    }
+}

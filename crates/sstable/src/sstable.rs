@@ -1,0 +1,220 @@
+//! Lookups in one open file.
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use waybill_vfs::{SharedFileSystem, StorageError};
+
+use crate::block::{Block, EntryHeader};
+use crate::cursor::Cursor;
+use crate::extent::{self, Extent};
+use crate::footer::extend_digest;
+use crate::reader::{ExtentReader, ReadWindow};
+use crate::section::Section;
+use crate::{BlockCache, HashedKey, IoMode, ReadError, SstableInfo, prefetch_line};
+
+/// An open file. Dropping it releases its share of the [`BlockCache`].
+///
+/// The file must stay at its path until then, because its descriptor may be closed and reopened.
+#[derive(Debug)]
+pub struct Sstable {
+    filter: Section,
+    index: Section,
+    reader: ExtentReader,
+}
+
+/// The entry of a key. It keeps its block in memory.
+#[derive(Clone, Debug)]
+pub struct StoredValue {
+    block: Bytes,
+    header: EntryHeader,
+}
+
+impl StoredValue {
+    /// Returns the version of the entry.
+    #[inline]
+    pub fn get_version(&self) -> u64 {
+        self.header.version
+    }
+
+    /// Returns the value, or `None` for a tombstone.
+    #[inline]
+    pub fn get_value(&self) -> Option<&[u8]> {
+        self.header.get_entry(&self.block).2
+    }
+}
+
+impl Sstable {
+    /// Opens the file that `info` describes, reading only its footer. A missing, truncated or
+    /// different file is [`StorageError::Corrupt`].
+    pub fn open(
+        file_system: &SharedFileSystem,
+        path: &Path,
+        info: SstableInfo,
+        cache: &Arc<BlockCache>,
+    ) -> Result<Self, StorageError> {
+        let reader = ExtentReader::open(file_system, path, info, cache)?;
+        Ok(Self {
+            filter: Section::new(reader.footer.get_filter_pages()),
+            index: Section::new(reader.footer.get_index_pages()),
+            reader,
+        })
+    }
+
+    /// Returns the description that the file was opened with.
+    #[inline]
+    pub fn get_info(&self) -> &SstableInfo {
+        &self.reader.info
+    }
+
+    /// Starts the memory access of a later filter probe for `key`, so that the probes of several
+    /// files overlap. Does nothing unless the filter is pinned.
+    #[inline]
+    pub fn prefetch_filter(&self, key: &HashedKey) {
+        let probe = key.get_probe(self.filter.get_page_count());
+        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
+            prefetch_line(&page[probe.line_offset]);
+        }
+    }
+
+    /// Returns `false` only if the file has no entry for `key`.
+    #[inline]
+    pub fn may_contain(&self, key: &HashedKey, mode: IoMode) -> Result<bool, ReadError> {
+        let probe = key.get_probe(self.filter.get_page_count());
+        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
+            return Ok(probe.is_match(page));
+        }
+        let page = self.reader.footer.get_filter_pages().start + probe.page_index;
+        let page = self
+            .filter
+            .read_extent(&self.reader, Extent::from_page(page), mode)?;
+        Ok(probe.is_match(&page))
+    }
+
+    /// Returns `false` only if no key starts with `prefix`, which must come from `get_scan_prefix`
+    /// of the [`crate::KeyPrefix`] that the file was built with.
+    #[inline]
+    pub fn may_contain_prefix(&self, prefix: &HashedKey, mode: IoMode) -> Result<bool, ReadError> {
+        // Keys and prefixes share the filter, which also covers a key that equals its prefix.
+        self.may_contain(prefix, mode)
+    }
+
+    /// Returns the entry of `key`, probing the filter first.
+    #[inline]
+    pub fn get(&self, key: &HashedKey, mode: IoMode) -> Result<Option<StoredValue>, ReadError> {
+        if !self.may_contain(key, mode)? {
+            return Ok(None);
+        }
+        self.find_entry(key.get_bytes(), mode)
+    }
+
+    /// Returns a cursor at the first entry from `start` on, which is an upper bound if `reverse`.
+    pub fn scan(
+        &self,
+        start: Bound<&[u8]>,
+        reverse: bool,
+        mode: IoMode,
+    ) -> Result<Cursor<'_>, ReadError> {
+        self.create_cursor(start, reverse, mode, None)
+    }
+
+    /// Returns a blocking forward cursor that uses large reads and does not cache data blocks.
+    pub fn scan_sequentially(&self, start: Bound<&[u8]>) -> Result<Cursor<'_>, ReadError> {
+        self.create_cursor(start, false, IoMode::Blocking, Some(Box::default()))
+    }
+
+    /// Reads and verifies every byte of the file, bypassing the block cache.
+    pub fn verify(&self) -> Result<(), StorageError> {
+        self.reader.reopen_file()?;
+        let footer = &self.reader.footer;
+        let mut window = ReadWindow::default();
+        let (mut page, mut digest) = (0, 0);
+        while page < footer.page_count {
+            let bytes = window
+                .read_extent(&self.reader, page)
+                .map_err(ReadError::into_storage_error)?;
+            digest = extend_digest(digest, extent::get_checksum(&bytes));
+            page += extent::get_page_count(&bytes);
+        }
+        if digest != footer.extent_digest {
+            let reason = format!(
+                "extent digest is {digest:#018x}, expected {:#018x}",
+                footer.extent_digest
+            );
+            return Err(StorageError::corrupt(&self.reader.path, 0, reason));
+        }
+        Ok(())
+    }
+
+    /// Loads the filter and the index, each only if the budget allows pinning it.
+    pub fn warm(&self) -> Result<(), StorageError> {
+        [&self.filter, &self.index]
+            .into_iter()
+            .try_for_each(|section| section.warm(&self.reader))
+            .map_err(ReadError::into_storage_error)
+    }
+
+    fn find_entry(&self, key: &[u8], mode: IoMode) -> Result<Option<StoredValue>, ReadError> {
+        let Some(extent) = self.find_data_block(key, true, mode)? else {
+            return Ok(None);
+        };
+        let bytes = self.reader.read_cached_extent(extent, mode)?;
+        let block = Block::new(&bytes);
+        let header = block.get_entry_header(block.count_keys_below(key, true).saturating_sub(1));
+        let is_found = header.get_entry(&bytes).0 == key;
+        Ok(is_found.then_some(StoredValue {
+            block: bytes,
+            header,
+        }))
+    }
+
+    /// Returns the last data block whose lower bound is below `key`, or equal if `is_inclusive`.
+    fn find_data_block(
+        &self,
+        key: &[u8],
+        is_inclusive: bool,
+        mode: IoMode,
+    ) -> Result<Option<Extent>, ReadError> {
+        let mut extent = self.reader.footer.root;
+        if extent.page_count == 0 {
+            return Ok(None);
+        }
+        while extent.first_page >= self.reader.footer.data_page_count {
+            let bytes = self.index.read_extent(&self.reader, extent, mode)?;
+            let block = Block::new(&bytes);
+            let Some(index) = block.count_keys_below(key, is_inclusive).checked_sub(1) else {
+                return Ok(None);
+            };
+            extent = Extent::decode(block.get_entry_header(index).version);
+        }
+        Ok(Some(extent))
+    }
+
+    fn create_cursor(
+        &self,
+        start: Bound<&[u8]>,
+        reverse: bool,
+        mode: IoMode,
+        window: Option<Box<ReadWindow>>,
+    ) -> Result<Cursor<'_>, ReadError> {
+        let info = self.get_info();
+        let (key, includes_key) = match start {
+            Bound::Included(key) => (key, true),
+            Bound::Excluded(key) => (key, false),
+            Bound::Unbounded if reverse => (&info.last_key[..], true),
+            Bound::Unbounded => (&[][..], true),
+        };
+        let mut cursor = Cursor::new(&self.reader, reverse, mode, window);
+        if !reverse && (info.entry_count == 0 || key > &info.last_key[..]) {
+            return Ok(cursor);
+        }
+        match self.find_data_block(key, includes_key || !reverse, mode)? {
+            Some(extent) => cursor.seek(extent, key, includes_key)?,
+            None if reverse => {}
+            None => cursor.seek(Extent::from_page(0), key, includes_key)?,
+        }
+        Ok(cursor)
+    }
+}

@@ -1,0 +1,179 @@
+//! Compares lookups, scans and filters with an ordered map.
+
+mod common;
+
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use common::{Fixture, LARGE_CACHE_BYTES, Model, check_cursor, generate_key, get_row};
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use proptest::sample::select;
+use waybill_sstable::IoMode::Blocking;
+use waybill_sstable::{BlockCache, HashedKey, KeyPrefix, MAX_KEY_BYTES, Sstable};
+
+/// Few distinct bytes, so that keys collide and are prefixes of each other. `0` follows `/`.
+fn generate_short_key(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
+    vec(select(&[0, b'/', b'0', 0xfe, 0xff][..]), 0..=max_length)
+}
+
+/// Long shared prefixes make heads tie and give the index several levels.
+fn generate_any_key() -> impl Strategy<Value = Vec<u8>> {
+    let padding_length = select(&[0, 0, 0, 3, 9, 900, MAX_KEY_BYTES - 6][..]);
+    (padding_length, generate_short_key(6))
+        .prop_map(|(length, suffix)| [vec![b'0'; length], suffix].concat())
+}
+
+fn generate_model() -> impl Strategy<Value = Model> {
+    let length = prop_oneof![20 => 0..40usize, 10 => 0..2500usize, 1 => 0..150_000usize];
+    let row = (any::<u64>(), proptest::option::of(length))
+        .prop_map(|(version, length)| (version, length.map(|length| vec![version as u8; length])));
+    prop_oneof![
+        btree_map(generate_any_key(), row.clone(), 0..4),
+        btree_map(generate_any_key(), row, 0..120)
+    ]
+}
+
+fn generate_key_prefix() -> impl Strategy<Value = KeyPrefix> {
+    prop_oneof![
+        Just(KeyPrefix::Delimiter),
+        Just(KeyPrefix::None),
+        (0..4u16).prop_map(KeyPrefix::Fixed)
+    ]
+}
+
+fn check_reads_at(table: &Sstable, model: &Model, key: &[u8]) {
+    assert_eq!(
+        get_row(table, key, Blocking).unwrap().as_ref(),
+        model.get(key)
+    );
+    for start in [Included(key), Excluded(key)] {
+        let above = model.range::<[u8], _>((start, Unbounded));
+        let below = model.range::<[u8], _>((Unbounded, start));
+        check_cursor(table.scan(start, false, Blocking).unwrap(), above.clone()).unwrap();
+        check_cursor(table.scan_sequentially(start).unwrap(), above).unwrap();
+        check_cursor(table.scan(start, true, Blocking).unwrap(), below.rev()).unwrap();
+    }
+}
+
+proptest! {
+    #[test]
+    fn reads_match_model(
+        model in generate_model(),
+        other_keys in vec(generate_any_key(), 20),
+        key_prefix in generate_key_prefix(),
+        cache_bytes in select(&[0, 10_000, 200_000, LARGE_CACHE_BYTES][..]),
+    ) {
+        let fixture = Fixture::build(model, key_prefix);
+        let table = fixture.open(&BlockCache::new(cache_bytes)).unwrap();
+        table.verify().unwrap();
+        for key in fixture.model.keys().chain(&other_keys) {
+            check_reads_at(&table, &fixture.model, key);
+        }
+        table.warm().unwrap();
+        fixture.check_reads(&table, Blocking).unwrap();
+
+        let Fixture { info, model, .. } = &fixture;
+        let tombstone_count = model.values().filter(|row| row.1.is_none()).count();
+        prop_assert_eq!(info.entry_count, model.len() as u64);
+        prop_assert_eq!(info.tombstone_count, tombstone_count as u64);
+        assert_eq!(info.first_key, model.keys().next().cloned().unwrap_or_default());
+        assert_eq!(info.last_key, model.keys().last().cloned().unwrap_or_default());
+        prop_assert_eq!(info.length, fixture.read_file().len() as u64);
+    }
+
+    #[test]
+    fn scan_prefix_never_excludes_key_in_range(
+        model in btree_map(generate_short_key(4), Just((0, None)), 0..60),
+        ranges in vec((generate_short_key(3), proptest::option::of(generate_short_key(3))), 1000),
+        key_prefix in generate_key_prefix(),
+    ) {
+        let fixture = Fixture::build(model, key_prefix);
+        let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+        for (lower, upper) in &ranges {
+            let Some(prefix) = key_prefix.get_scan_prefix(lower, upper.as_deref()) else {
+                continue;
+            };
+            let keys = fixture.model.range(lower.clone()..).map(|(key, _)| key);
+            for key in keys.take_while(|key| upper.as_ref().is_none_or(|upper| *key < upper)) {
+                prop_assert_eq!(key_prefix.get_complete_prefix(key), Some(prefix));
+                prop_assert!(table.may_contain_prefix(&HashedKey::new(prefix), Blocking).unwrap());
+            }
+        }
+    }
+}
+
+#[test]
+fn scan_prefix_is_found_for_ranges_within_one_prefix() {
+    let get_prefix =
+        |key_prefix: KeyPrefix, lower, upper: &[u8]| key_prefix.get_scan_prefix(lower, Some(upper));
+    assert_eq!(
+        get_prefix(KeyPrefix::Delimiter, b"a/", b"a0"),
+        Some(&b"a/"[..])
+    );
+    assert_eq!(
+        get_prefix(KeyPrefix::Delimiter, b"a/1/2", b"a/7"),
+        Some(&b"a/"[..])
+    );
+    assert_eq!(
+        get_prefix(KeyPrefix::Fixed(2), b"a\xff1", b"b"),
+        Some(&b"a\xff"[..])
+    );
+    assert_eq!(get_prefix(KeyPrefix::Delimiter, b"a/", b"a0\0"), None);
+    assert_eq!(get_prefix(KeyPrefix::Delimiter, b"a", b"a0"), None);
+}
+
+#[test]
+fn reads_file_with_three_index_levels() {
+    let rows = (0..6000).map(|index| {
+        (
+            [vec![b'k'; 100], generate_key(index)].concat(),
+            (index, Some(vec![1; 1900])),
+        )
+    });
+    let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
+    let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+    fixture.check_reads(&table, Blocking).unwrap();
+}
+
+#[test]
+fn reads_large_values_between_small_ones() {
+    let lengths = [10, (4 << 20) + 999, 0, 4 << 20, 4 << 20, 10];
+    let rows = (0..)
+        .zip(lengths)
+        .map(|(index, length)| (generate_key(index), (index, Some(vec![7; length]))));
+    let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
+    let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+    for key in fixture.model.keys() {
+        check_reads_at(&table, &fixture.model, key);
+    }
+}
+
+#[test]
+fn filter_has_under_half_a_percent_false_positives() {
+    let table = Fixture::with_rows(100_000, 0)
+        .open(&BlockCache::new(LARGE_CACHE_BYTES))
+        .unwrap();
+    let false_positives = (100_000..300_000).filter(|&index| {
+        table
+            .may_contain(&HashedKey::new(&generate_key(index)), Blocking)
+            .unwrap()
+    });
+    let false_positive_count = false_positives.count();
+    assert!(
+        false_positive_count < 1000,
+        "false_positive_count={false_positive_count}"
+    );
+}
+
+#[test]
+fn padding_is_bounded_for_every_value_length() {
+    for value_length in [200, 1400, 2100, 4100, 9000, 33_000] {
+        let row_count = 4_000_000 / value_length as u64;
+        let length = Fixture::with_rows(row_count, value_length).info.length;
+        let entries_length = row_count * (value_length as u64 + 30);
+        assert!(
+            length < entries_length * 116 / 100,
+            "value_length={value_length} length={length}"
+        );
+    }
+}
