@@ -20,6 +20,9 @@ pub struct SealedFormat {
 }
 
 impl SealedFormat {
+    /// The number of bytes that [`seal`](Self::seal) adds to the contents.
+    pub const OVERHEAD_BYTES: usize = 20;
+
     /// Returns the bytes of a sealed file that holds `contents`.
     pub fn seal(&self, contents: &[u8]) -> Vec<u8> {
         let mut bytes = [&self.magic, &self.version.to_le_bytes()[..], contents].concat();

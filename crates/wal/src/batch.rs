@@ -104,8 +104,24 @@ impl FrameBatch {
         self.split_while(|_, end_offset| end_offset <= max_bytes)
     }
 
+    /// As `split_at_length`, but the first part includes the first frame whatever its length.
+    pub(crate) fn split_after_first_or_at_length(&self, max_bytes: usize) -> (Self, Self) {
+        let first_length = self.iter().next().map_or(0, |frame| frame.get_length());
+        self.split_at_length(max_bytes.max(first_length))
+    }
+
+    /// Joins one or more consecutive batches. Copies them if there are several.
+    pub(crate) fn concatenate(mut batches: Vec<Self>) -> Self {
+        if batches.len() == 1 {
+            return batches.remove(0);
+        }
+        let (previous, last) = (batches[0].previous, batches[batches.len() - 1].last);
+        let parts: Vec<&[u8]> = batches.iter().map(|batch| &*batch.bytes).collect();
+        Self::from_verified(previous, last, parts.concat().into())
+    }
+
     /// Splits before the first frame for which `predicate(frame, end_offset)` is false.
-    pub(crate) fn split_while(&self, predicate: impl Fn(&Frame, usize) -> bool) -> (Self, Self) {
+    fn split_while(&self, predicate: impl Fn(&Frame, usize) -> bool) -> (Self, Self) {
         let mut middle = self.previous;
         let mut offset = 0;
         for frame in self {

@@ -1,0 +1,180 @@
+//! Reads the witnessed frames of an open log, from memory or from disk.
+//!
+//! A cursor pins nothing: truncation may remove or recycle a segment during a read. The running
+//! checksum rejects the new contents, and the failure is then reported as truncation.
+
+use std::sync::Arc;
+
+use waybill_vfs::StorageError;
+
+use crate::reader::SegmentReader;
+use crate::segment::Segment;
+use crate::{FrameBatch, Log, LogPosition, Lsn, Result};
+
+/// The largest batch that a cursor assembles by copying.
+const MAX_COPIED_BYTES: usize = 4 << 20;
+
+/// Why a cursor cannot return its next frame.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CursorError {
+    /// The reader must start again from a checkpoint.
+    #[error("the next frame is no longer retained in the log")]
+    Truncated,
+    /// The frame is retained but unreadable. The cursor never skips it.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// A position in a log that advances as batches are read.
+#[derive(Debug)]
+pub struct LogCursor {
+    log: Arc<Log>,
+    position: LogPosition,
+    /// Present only while the cursor is behind the memory tail; then it is at `position`.
+    reader: Option<SegmentReader>,
+}
+
+impl LogCursor {
+    pub(crate) fn open(log: &Arc<Log>, after_lsn: Lsn) -> Result<Option<Self>> {
+        let state = log.state.lock();
+        let durable = state.durable;
+        let Some((segment, _)) = state.find_segment(after_lsn) else {
+            return Ok(None);
+        };
+        let segment = segment.clone();
+        let cached_batch = state.cache.find_batch(after_lsn).cloned();
+        drop(state);
+
+        let mut reader = None;
+        let position = if after_lsn > durable.lsn {
+            return Ok(None);
+        } else if after_lsn == durable.lsn {
+            durable
+        } else if after_lsn == segment.header.previous.lsn {
+            segment.header.previous
+        } else if let Some(batch) = cached_batch {
+            batch.split_after(after_lsn).0.get_last()
+        } else {
+            match open_reader(log, &segment, after_lsn) {
+                Ok(opened) => reader.insert(opened).get_position(),
+                Err(_) if is_truncated(log, after_lsn) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        };
+        Ok(Some(Self {
+            log: log.clone(),
+            position,
+            reader,
+        }))
+    }
+
+    /// Returns a cursor at the start of `log`.
+    pub(crate) fn open_at_start(log: &Arc<Log>) -> Self {
+        Self {
+            log: log.clone(),
+            position: log.get_start_position(),
+            reader: None,
+        }
+    }
+
+    /// Returns the position of the last frame read.
+    pub fn get_position(&self) -> LogPosition {
+        self.position
+    }
+
+    /// As [`read_batch`](Self::read_batch), but returns `None` instead of reading the disk.
+    pub fn read_cached(&mut self, max_bytes: usize) -> Option<FrameBatch> {
+        let lsn = self.position.lsn;
+        let mut batches = {
+            let state = self.log.state.lock();
+            if state.durable.lsn == lsn {
+                vec![FrameBatch::empty(self.position)]
+            } else {
+                (state.cache).find_batches(lsn, max_bytes.min(MAX_COPIED_BYTES))?
+            }
+        };
+        batches[0] = batches[0].split_after(lsn).1;
+        let (batch, _) = FrameBatch::concatenate(batches).split_after_first_or_at_length(max_bytes);
+        self.position = batch.get_last();
+        self.reader = None;
+        Some(batch)
+    }
+
+    /// Returns the next witnessed frames: at least one, and otherwise at most `max_bytes`. The
+    /// batch is empty only at the durable position. Frames from the disk are verified.
+    pub fn read_batch(&mut self, max_bytes: usize) -> Result<FrameBatch, CursorError> {
+        match self.read_cached(max_bytes) {
+            Some(batch) => Ok(batch),
+            None => self.read_stored(max_bytes),
+        }
+    }
+
+    /// As `read_batch`, but always reads the disk.
+    pub(crate) fn read_stored(&mut self, max_bytes: usize) -> Result<FrameBatch, CursorError> {
+        let previous = self.position;
+        let (segment, last_lsn) = {
+            let state = self.log.state.lock();
+            let found = state.find_segment(previous.lsn);
+            let (segment, last_lsn) = found.ok_or(CursorError::Truncated)?;
+            (segment.clone(), last_lsn)
+        };
+        let mut bytes = Vec::new();
+        let max_bytes = max_bytes.min(MAX_COPIED_BYTES);
+        // The frames before a failure are returned first; the next call meets the failure again.
+        match self.copy_frames(&segment, last_lsn, max_bytes, &mut bytes) {
+            Err(_) if bytes.is_empty() && is_truncated(&self.log, previous.lsn) => {
+                Err(CursorError::Truncated)
+            }
+            Err(error) if bytes.is_empty() => Err(error.into()),
+            _ => {
+                bytes.shrink_to_fit();
+                let last = self.position;
+                Ok(FrameBatch::from_verified(previous, last, bytes.into()))
+            }
+        }
+    }
+
+    fn copy_frames(
+        &mut self,
+        segment: &Arc<Segment>,
+        last_lsn: Lsn,
+        max_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        let mut reader = match self.reader.take() {
+            Some(reader) if Arc::ptr_eq(reader.get_segment(), segment) => reader,
+            _ => open_reader(&self.log, segment, self.position.lsn)?,
+        };
+        if reader.get_position() != self.position {
+            let (found, expected) = (reader.get_position(), self.position);
+            let reason = format!("the segment holds {found}, expected {expected}");
+            let offset = reader.get_location().offset;
+            return Err(StorageError::corrupt(&segment.path, offset, reason));
+        }
+        output.reserve_exact(max_bytes);
+        while self.position.lsn < last_lsn {
+            let before = reader.get_location();
+            reader.advance()?;
+            let (_, frame_bytes) = reader.get_frame_bytes();
+            if !output.is_empty() && output.len() + frame_bytes.len() > max_bytes {
+                reader.rewind(before);
+                break;
+            }
+            output.extend_from_slice(frame_bytes);
+            self.position = reader.get_position();
+        }
+        self.reader = Some(reader);
+        Ok(())
+    }
+}
+
+fn open_reader(log: &Log, segment: &Arc<Segment>, lsn: Lsn) -> Result<SegmentReader> {
+    let mut reader = SegmentReader::open(&log.file_system, segment, lsn)?;
+    reader.seek(lsn)?;
+    Ok(reader)
+}
+
+/// Returns whether the frame after `lsn` is no longer retained.
+fn is_truncated(log: &Log, lsn: Lsn) -> bool {
+    lsn < log.get_start_position().lsn
+}

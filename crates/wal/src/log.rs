@@ -1,0 +1,241 @@
+//! The state that the writers, the cursors and the background steps share.
+//!
+//! Invariants:
+//! - `state` is never locked during I/O.
+//! - A segment leaves `state` before its file is removed or recycled. A reader that fails and then
+//!   finds its segment still listed has therefore seen real damage.
+//! - Files are removed oldest first, each durably, so a crash leaves no gap between segments.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
+
+use crate::segment::{Location, Segment, align_down, align_up};
+use crate::spare_pool::{Spare, SparePool};
+use crate::tail_cache::TailCache;
+use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
+
+/// The witnessed frames of an open log.
+#[derive(Debug)]
+pub struct Log {
+    pub(crate) file_system: SharedFileSystem,
+    pub(crate) directory: PathBuf,
+    pub(crate) database_id: DatabaseId,
+    pub(crate) options: LogOptions,
+    pub(crate) state: Mutex<LogState>,
+    /// Truncated segments whose files may still exist. Held throughout a truncation.
+    truncated_segments: Mutex<VecDeque<Arc<Segment>>>,
+    spares: SparePool,
+    written_bytes: AtomicU64,
+}
+
+#[derive(Debug)]
+pub(crate) struct LogState {
+    /// Never empty. The last ones may hold no durable frame yet.
+    segments: VecDeque<Arc<Segment>>,
+    pub durable: LogPosition,
+    /// The end of the durable frames, on the scale of [`Segment::base_offset`].
+    durable_offset: u64,
+    pub cache: TailCache,
+}
+
+impl LogState {
+    pub fn get_start_position(&self) -> LogPosition {
+        self.segments[0].header.previous
+    }
+
+    /// Returns the segment that holds the first frame after `lsn`, and its last durable LSN.
+    pub fn find_segment(&self, lsn: Lsn) -> Option<(&Arc<Segment>, Lsn)> {
+        let segments = &self.segments;
+        let next_index = segments.partition_point(|segment| segment.header.previous.lsn <= lsn);
+        let last_lsn = (segments.get(next_index)).map_or(Lsn::MAX, |next| next.header.previous.lsn);
+        let segment = &segments[next_index.checked_sub(1)?];
+        Some((segment, last_lsn.min(self.durable.lsn)))
+    }
+
+    /// Returns a lower bound of the offset of the first retained frame after `lsn`.
+    fn estimate_offset(&self, lsn: Lsn) -> u64 {
+        if lsn >= self.durable.lsn {
+            return self.durable_offset;
+        }
+        let segment = self
+            .find_segment(lsn)
+            .map_or(&self.segments[0], |found| found.0);
+        segment.base_offset + segment.find_location(lsn).offset
+    }
+}
+
+impl Log {
+    /// Creates the state of a recovered log whose last segment ends at `end`.
+    pub(crate) fn new(
+        file_system: &SharedFileSystem,
+        directory: &Path,
+        options: &LogOptions,
+        segments: Vec<Arc<Segment>>,
+        end: Location,
+        spares: SparePool,
+    ) -> Self {
+        let last_segment = segments.last().expect("a log has a segment");
+        Self {
+            file_system: file_system.clone(),
+            directory: directory.to_owned(),
+            database_id: last_segment.header.database_id,
+            options: options.clone(),
+            state: Mutex::new(LogState {
+                durable: end.position,
+                durable_offset: last_segment.base_offset + align_up(end.offset),
+                segments: segments.into(),
+                cache: TailCache::new(options.tail_cache_bytes),
+            }),
+            truncated_segments: Mutex::default(),
+            spares,
+            written_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns the position of the last witnessed frame.
+    pub fn get_durable_position(&self) -> LogPosition {
+        self.state.lock().durable
+    }
+
+    /// Returns the position before the first retained frame.
+    pub fn get_start_position(&self) -> LogPosition {
+        self.state.lock().get_start_position()
+    }
+
+    /// Returns the disk space of the retained frames, with padding and without spares.
+    pub fn get_retained_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.durable_offset - state.segments[0].base_offset
+    }
+
+    /// Returns the approximate disk space of the durable frames after `lsn`. It errs high: by
+    /// about 256 KiB, or by up to one segment in a segment that has not been read since the start.
+    pub fn get_bytes_after(&self, lsn: Lsn) -> u64 {
+        let state = self.state.lock();
+        state.durable_offset - state.estimate_offset(lsn)
+    }
+
+    /// Returns the bytes of frames and padding written since the log was opened.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the position of `lsn` if it is the start or a retained durable frame. May read the
+    /// disk.
+    pub fn find_position(self: &Arc<Self>, lsn: Lsn) -> Result<Option<LogPosition>> {
+        let position = self.open_cursor(lsn)?.map(|cursor| cursor.get_position());
+        Ok(position.filter(|position| position.lsn == lsn))
+    }
+
+    /// Returns a cursor that reads the frames after `after_lsn`, or `None` if `after_lsn` is before
+    /// the start or after the durable position. May read the disk.
+    pub fn open_cursor(self: &Arc<Self>, after_lsn: Lsn) -> Result<Option<LogCursor>> {
+        LogCursor::open(self, after_lsn)
+    }
+
+    /// Background step: creates a spare segment if too few are ready, and returns whether it did.
+    /// Without spares, the writer creates segments itself. A failed step can be repeated.
+    pub fn prepare_segment(&self) -> Result<bool> {
+        self.spares.prepare(self.choose_segment_bytes())
+    }
+
+    /// Background step: removes or recycles the oldest segments. Keeps all frames after
+    /// `required_after`, and at least `retention_bytes` before them. A failed step can be repeated.
+    pub fn truncate(&self, required_after: Lsn, retention_bytes: u64) -> Result<()> {
+        let mut truncated_segments = self.truncated_segments.lock();
+        {
+            let mut state = self.state.lock();
+            let required_after = required_after.min(state.durable.lsn);
+            let required_offset = state.estimate_offset(required_after);
+            while let Some(next) = state.segments.get(1)
+                && next.header.previous.lsn <= required_after
+                && next.base_offset.saturating_add(retention_bytes) <= required_offset
+            {
+                truncated_segments.extend(state.segments.pop_front());
+            }
+            let start_lsn = state.get_start_position().lsn;
+            state.cache.evict_through(start_lsn);
+        }
+        while let Some(segment) = truncated_segments.front() {
+            self.dispose_segment(&segment.path)?;
+            truncated_segments.pop_front();
+        }
+        self.spares
+            .remove_longer_than(2 * self.choose_segment_bytes())
+    }
+
+    /// Durably moves the file at `path` out of the log's directory.
+    fn dispose_segment(&self, path: &Path) -> Result<()> {
+        let file_system = &self.file_system;
+        // An earlier attempt may have failed after the rename or the removal.
+        let mut spare = None;
+        if file_system.exists(path).context("access", path)? {
+            spare = self.choose_spare(path)?;
+            match &spare {
+                Some(spare) => (file_system.rename(path, &spare.path)).context("recycle", path)?,
+                None => file_system.remove_file(path).context("remove", path)?,
+            }
+        }
+        // The spare may be overwritten only when it cannot reappear under its old name.
+        file_system
+            .sync_directory(&self.directory)
+            .context("sync", &self.directory)?;
+        if let Some(spare) = spare {
+            self.spares.add(spare);
+        }
+        Ok(())
+    }
+
+    /// Returns the spare that the segment at `path` should become, if it is worth keeping.
+    fn choose_spare(&self, path: &Path) -> Result<Option<Spare>> {
+        let file = self.file_system.open(path, OpenMode::Read);
+        let length = file.and_then(|file| file.get_length());
+        let length = align_down(length.context("access", path)?);
+        let segment_bytes = self.choose_segment_bytes();
+        let is_useful = (segment_bytes..=2 * segment_bytes).contains(&length)
+            && self.spares.get_total_bytes() <= self.get_retained_bytes() / 2;
+        Ok(is_useful.then(|| Spare {
+            path: self.spares.allocate_path(),
+            length,
+            is_recycled: true,
+        }))
+    }
+
+    fn choose_segment_bytes(&self) -> u64 {
+        self.options.choose_segment_bytes(self.get_retained_bytes())
+    }
+
+    pub(crate) fn take_spare(&self) -> Result<Spare> {
+        self.spares.take(self.choose_segment_bytes())
+    }
+
+    pub(crate) fn get_last_segment(&self) -> Arc<Segment> {
+        let state = self.state.lock();
+        state.segments.back().expect("a log has a segment").clone()
+    }
+
+    pub(crate) fn add_segment(&self, segment: Arc<Segment>) {
+        self.state.lock().segments.push_back(segment);
+    }
+
+    pub(crate) fn count_written_bytes(&self, byte_count: u64) {
+        self.written_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    /// Exposes `groups`, which a durable witness must cover.
+    pub(crate) fn publish_groups(&self, groups: &[SyncedGroup]) {
+        let mut state = self.state.lock();
+        for group in groups {
+            for batch in group.get_batches() {
+                state.durable = batch.get_last();
+                state.cache.push(batch.clone());
+            }
+            state.durable_offset = group.end_offset;
+        }
+    }
+}

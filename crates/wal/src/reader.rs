@@ -1,0 +1,201 @@
+//! Sequential, verified reading of one segment. Recovery, cursors and the scrub all use it.
+//!
+//! Reads are direct. Buffered read-ahead could cache a block while the writer overwrites it with
+//! direct I/O, and a scrub of the page cache would say nothing about the disk.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use waybill_vfs::{
+    AlignedBuffer, BLOCK_SIZE_BYTES, File, IoContext, OpenMode, SharedFileSystem, StorageError,
+};
+
+use crate::segment::{
+    BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up, build_header_error,
+};
+use crate::{FRAME_HEADER_BYTES, Frame, FrameError, LogPosition, Lsn, MAX_PAYLOAD_BYTES, Result};
+
+/// The first read is small, for seeks. Each further read doubles, up to the maximum.
+const MIN_READ_BYTES: u64 = 128 << 10;
+const MAX_READ_BYTES: u64 = 4 << 20;
+
+// One read covers the block of the previous frame's end and any next frame.
+const _: () =
+    assert!(MIN_READ_BYTES >= BLOCK_BYTES + (FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES) as u64);
+
+/// Bytes that are not the next frame. Whether that is corruption is for the caller to decide.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct InvalidFrame {
+    pub offset: u64,
+    pub error: FrameError,
+}
+
+#[derive(Debug)]
+pub(crate) struct SegmentReader {
+    file_system: SharedFileSystem,
+    segment: Arc<Segment>,
+    file: Arc<dyn File>,
+    /// The end of the current frame.
+    location: Location,
+    /// The file offset of the current frame.
+    frame_offset: u64,
+    /// Holds `buffer_length` bytes from the file offset `buffer_offset`, which is block-aligned.
+    buffer: AlignedBuffer,
+    buffer_offset: u64,
+    buffer_length: usize,
+    next_read_bytes: u64,
+}
+
+impl SegmentReader {
+    /// Opens `segment` at its last indexed location at or before `lsn`.
+    pub fn open(file_system: &SharedFileSystem, segment: &Arc<Segment>, lsn: Lsn) -> Result<Self> {
+        let path = &segment.path;
+        let file = match file_system.open(path, OpenMode::ReadDirect) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(build_header_error(path, "the file is missing"));
+            }
+            result => result.context("open", path)?,
+        };
+        if SegmentHeader::read(&*file, path)? != segment.header {
+            return Err(build_header_error(path, "the file was replaced"));
+        }
+        let location = segment.find_location(lsn);
+        Ok(Self {
+            file_system: file_system.clone(),
+            segment: segment.clone(),
+            file,
+            location,
+            frame_offset: location.offset,
+            buffer: AlignedBuffer::default(),
+            buffer_offset: 0,
+            buffer_length: 0,
+            next_read_bytes: MIN_READ_BYTES,
+        })
+    }
+
+    pub fn get_segment(&self) -> &Arc<Segment> {
+        &self.segment
+    }
+
+    pub fn get_location(&self) -> Location {
+        self.location
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        self.location.position
+    }
+
+    /// Returns to a location that this reader has passed.
+    pub fn rewind(&mut self, location: Location) {
+        self.location = location;
+    }
+
+    /// Returns the file offset and the bytes of the frame to which the reader has just advanced.
+    pub fn get_frame_bytes(&self) -> (u64, &[u8]) {
+        let length = (self.location.offset - self.frame_offset) as usize;
+        let bytes = &self.get_buffered(self.frame_offset)[..length];
+        (self.frame_offset, bytes)
+    }
+
+    /// Advances over the next frame if it is valid. The outer error is an I/O error.
+    #[inline]
+    pub fn try_advance(&mut self) -> Result<Result<(), InvalidFrame>> {
+        // The buffer may end inside the frame or predate its write, so only a fresh read can show
+        // that the frame is invalid.
+        if self.advance_in_buffer().is_ok() {
+            return Ok(Ok(()));
+        }
+        self.segment.add_location(self.location);
+        self.fill_buffer()?;
+        Ok(self.advance_in_buffer())
+    }
+
+    /// Advances over a frame that is known to be durable.
+    #[inline]
+    pub fn advance(&mut self) -> Result<()> {
+        self.try_advance()?.map_err(|invalid| {
+            let lsn = self.get_position().lsn + 1;
+            let reason = format!("cannot read the durable LSN {lsn}: {}", invalid.error);
+            StorageError::corrupt(&self.segment.path, invalid.offset, reason)
+        })
+    }
+
+    /// Advances to the last frame at or before `lsn`. The log must be durable through `lsn`.
+    pub fn seek(&mut self, lsn: Lsn) -> Result<()> {
+        while self.get_position().lsn < lsn {
+            let before = self.location;
+            self.advance()?;
+            if self.get_position().lsn > lsn {
+                self.rewind(before);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns up to `MAX_READ_BYTES` of the bytes that follow the current frame.
+    pub fn read_remainder(&mut self) -> Result<&[u8]> {
+        self.next_read_bytes = MAX_READ_BYTES;
+        self.fill_buffer()?;
+        Ok(self.get_buffered(self.location.offset))
+    }
+
+    #[inline]
+    fn advance_in_buffer(&mut self) -> Result<(), InvalidFrame> {
+        let mut offset = self.location.offset;
+        let mut bytes = self.get_buffered(offset);
+        if bytes.first() == Some(&0) {
+            let padding_length = (align_up(offset) - offset) as usize;
+            if let Some((padding, rest)) = bytes.split_at_checked(padding_length)
+                && is_zeroed(padding)
+            {
+                offset = align_up(offset);
+                bytes = rest;
+            }
+        }
+        let frame = Frame::verify(self.location.position, bytes)
+            .map_err(|error| InvalidFrame { offset, error })?;
+        self.location = Location {
+            position: frame.get_position(),
+            offset: offset + frame.get_length() as u64,
+        };
+        self.frame_offset = offset;
+        Ok(())
+    }
+
+    /// Returns the buffered bytes from the file offset `offset`, if any.
+    #[inline]
+    fn get_buffered(&self, offset: u64) -> &[u8] {
+        let buffered = self.buffer.get_contents(self.buffer_length);
+        offset
+            .checked_sub(self.buffer_offset)
+            .and_then(|start| buffered.get(start as usize..))
+            .unwrap_or_default()
+    }
+
+    fn fill_buffer(&mut self) -> Result<()> {
+        let path = &self.segment.path;
+        self.buffer_offset = align_down(self.location.offset);
+        self.buffer_length = 0;
+        let file_length = self.file.get_length().context("access", path)?;
+        let remaining_bytes = file_length.saturating_sub(self.buffer_offset);
+        let length = remaining_bytes.min(self.next_read_bytes) as usize;
+        let file = if length.is_multiple_of(BLOCK_SIZE_BYTES) {
+            &self.file
+        } else {
+            // The file was cut inside a block, which a direct read cannot return exactly.
+            let file = self.file_system.open(path, OpenMode::Read);
+            &file.context("open", path)?
+        };
+        file.read_exact_at(self.buffer.get_slice(length), self.buffer_offset)
+            .context("read", path)?;
+        self.buffer_length = length;
+        self.next_read_bytes = MAX_READ_BYTES.min(self.next_read_bytes * 2);
+        Ok(())
+    }
+}
+
+pub(crate) fn is_zeroed(bytes: &[u8]) -> bool {
+    // Unlike `all`, a fold has no early exit, so the compiler vectorizes it.
+    bytes.iter().fold(0, |bits, byte| bits | byte) == 0
+}

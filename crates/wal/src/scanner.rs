@@ -1,0 +1,256 @@
+//! A read-only pass over a log that no process is writing: the first phase of recovery, and all
+//! of `wal dump` and `wal verify`. The tools therefore reach the verdict that recovery would.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use waybill_vfs::{SharedFileSystem, StorageError};
+
+use crate::reader::{InvalidFrame, SegmentReader};
+use crate::segment::{Location, Segment, build_header_error, format_segment_name};
+use crate::tail_verdict::{Coverage, Remainder, Verdict, classify_tail};
+use crate::witness::{WITNESS_FILE_NAME, Witness};
+use crate::{DatabaseId, Frame, FrameError, LogPosition, Lsn, Result};
+
+/// A frame and where it is stored.
+#[derive(Clone, Copy, Debug)]
+pub struct ScannedFrame<'a> {
+    /// The verified frame. [`Frame::get_length`] is its length in the file.
+    pub frame: Frame<'a>,
+    /// The segment.
+    pub path: &'a Path,
+    /// The file offset of the frame's header.
+    pub offset: u64,
+}
+
+/// An incomplete write above the witness. Nothing in it was acknowledged or shipped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TornTail {
+    /// The segment that holds the first invalid frame.
+    pub path: PathBuf,
+    /// The file offset of the first invalid frame.
+    pub offset: u64,
+    /// The check that the frame failed.
+    pub error: FrameError,
+}
+
+impl fmt::Display for TornTail {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (path, offset, error) = (self.path.display(), self.offset, self.error);
+        write!(formatter, "torn tail in {path} at offset {offset}: {error}")
+    }
+}
+
+/// What a scan found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveryReport {
+    /// The position in the witness file.
+    pub witnessed: LogPosition,
+    /// The last valid frame, at or after `witnessed`.
+    pub last: LogPosition,
+    /// The number of verified frames.
+    pub frame_count: u64,
+    /// The total length of the verified frames.
+    pub frame_bytes: u64,
+    /// The write after `last`, which recovery trims.
+    pub torn_tail: Option<TornTail>,
+    /// How many of the four copies in the witness file are torn or damaged.
+    pub invalid_witness_copy_count: usize,
+}
+
+/// Verifies the frames of a stopped log in LSN order, in constant memory.
+#[derive(Debug)]
+pub struct LogScanner {
+    file_system: SharedFileSystem,
+    witness_path: PathBuf,
+    database_id: DatabaseId,
+    segments: Vec<Arc<Segment>>,
+    /// The index of the segment that `reader` reads.
+    segment_index: usize,
+    reader: SegmentReader,
+    coverage: Coverage,
+    /// The segment index and the location of the witnessed position, once it is reached.
+    witnessed_at: Option<(usize, Location)>,
+    report: RecoveryReport,
+}
+
+/// The result of a complete scan, from which recovery repairs the tail.
+pub(crate) struct ScannedLog {
+    pub report: RecoveryReport,
+    pub segments: Vec<Arc<Segment>>,
+    /// The segment index and the location of `report.witnessed`.
+    pub witnessed_at: (usize, Location),
+    /// The segment index and the location of `report.last`.
+    pub last_at: (usize, Location),
+}
+
+impl LogScanner {
+    /// Opens the log in `directory` at the start of the segment that holds `from_lsn`, so earlier
+    /// frames may precede that one. A `from_lsn` of 0 scans all retained frames.
+    pub fn open(file_system: &SharedFileSystem, directory: &Path, from_lsn: Lsn) -> Result<Self> {
+        let (witness, invalid_witness_copy_count) = Witness::read(&**file_system, directory)?;
+        let witnessed = witness.position;
+        let segments = Segment::load_all(&**file_system, directory, witness.database_id)?;
+        let segments: Vec<_> = segments.into_iter().map(Arc::new).collect();
+        // The scan must pass the witnessed position to reach a verdict.
+        let after_lsn = from_lsn.saturating_sub(1).min(witnessed.lsn);
+        let segment_index = segments
+            .partition_point(|segment| segment.header.previous.lsn <= after_lsn)
+            .saturating_sub(1);
+        let Some(segment) = segments.get(segment_index) else {
+            let reason = format!("no segment exists, but the log is durable through {witnessed}");
+            return Err(StorageError::corrupt(directory, 0, reason));
+        };
+        let mut scanner = Self {
+            file_system: file_system.clone(),
+            witness_path: directory.join(WITNESS_FILE_NAME),
+            database_id: witness.database_id,
+            reader: SegmentReader::open(file_system, segment, 0)?,
+            coverage: Coverage::NotReached,
+            witnessed_at: None,
+            report: RecoveryReport {
+                witnessed,
+                last: segment.header.previous,
+                frame_count: 0,
+                frame_bytes: 0,
+                torn_tail: None,
+                invalid_witness_copy_count,
+            },
+            segments,
+            segment_index,
+        };
+        scanner.update_coverage();
+        Ok(scanner)
+    }
+
+    /// Returns the database to which the log belongs.
+    pub fn get_database_id(&self) -> DatabaseId {
+        self.database_id
+    }
+
+    /// Returns the findings so far. They are complete once `read_frame` has returned `None`.
+    pub fn get_report(&self) -> &RecoveryReport {
+        &self.report
+    }
+
+    /// Returns the next frame, or `None` at a clean end or a torn tail. Damage at or below the
+    /// witness is an error.
+    pub fn read_frame(&mut self) -> Result<Option<ScannedFrame<'_>>> {
+        if !self.advance()? {
+            return Ok(None);
+        }
+        let (offset, bytes) = self.reader.get_frame_bytes();
+        Ok(Some(ScannedFrame {
+            frame: Frame::decode_verified(bytes),
+            path: &self.reader.get_segment().path,
+            offset,
+        }))
+    }
+
+    /// Verifies all remaining frames and returns the findings.
+    pub fn verify_to_end(self) -> Result<RecoveryReport> {
+        Ok(self.finish()?.report)
+    }
+
+    /// Verifies the frames through `expected.lsn`, and that the log contains `expected`.
+    pub(crate) fn verify_through(&mut self, expected: LogPosition) -> Result<()> {
+        while self.report.last.lsn < expected.lsn && self.advance()? {}
+        let found = self.report.last;
+        if found == expected {
+            return Ok(());
+        }
+        Err(StorageError::corrupt(
+            &self.reader.get_segment().path,
+            self.reader.get_location().offset,
+            format!(
+                "recovery starts after {expected}, but the nearest position in the log is \
+                 {found}; a segment is missing, or the log and the checkpoint do not match"
+            ),
+        ))
+    }
+
+    pub(crate) fn finish(mut self) -> Result<ScannedLog> {
+        while self.advance()? {}
+        Ok(ScannedLog {
+            witnessed_at: self.witnessed_at.expect("the verdict requires the witness"),
+            last_at: (self.segment_index, self.reader.get_location()),
+            report: self.report,
+            segments: self.segments,
+        })
+    }
+
+    /// Advances over one frame. Returns `false` at an acceptable end of the log.
+    #[inline]
+    fn advance(&mut self) -> Result<bool> {
+        while let Some(next) = self.segments.get(self.segment_index + 1)
+            && next.header.previous.lsn <= self.report.last.lsn
+        {
+            let (previous, last) = (next.header.previous, self.report.last);
+            if previous != last {
+                let problem = format!("it continues the log after {previous}, expected {last}");
+                return Err(build_header_error(&next.path, &problem));
+            }
+            self.reader = SegmentReader::open(&self.file_system, next, 0)?;
+            self.segment_index += 1;
+        }
+        if let Err(invalid) = self.reader.try_advance()? {
+            self.report.torn_tail = self.classify_end(invalid)?;
+            return Ok(false);
+        }
+        self.report.last = self.reader.get_position();
+        self.report.frame_count += 1;
+        self.report.frame_bytes += self.reader.get_frame_bytes().1.len() as u64;
+        self.update_coverage();
+        Ok(true)
+    }
+
+    #[inline]
+    fn update_coverage(&mut self) {
+        self.coverage = self
+            .coverage
+            .extend(self.report.witnessed, self.report.last);
+        if self.report.last == self.report.witnessed {
+            self.witnessed_at = Some((self.segment_index, self.reader.get_location()));
+        }
+    }
+
+    fn classify_end(&mut self, invalid: InvalidFrame) -> Result<Option<TornTail>> {
+        let InvalidFrame { offset, error } = invalid;
+        let segment = self.reader.get_segment().clone();
+        let bytes = self.reader.read_remainder()?;
+        let last_lsn = self.report.last.lsn;
+        let remainder = Remainder::classify(error, bytes, last_lsn, segment.header.is_recycled);
+        let has_later_segment = self.segment_index + 1 < self.segments.len();
+        match classify_tail(self.coverage, remainder) {
+            Verdict::Halt => Err(self.build_halt_error(invalid, remainder)),
+            Verdict::Clean if !has_later_segment => Ok(None),
+            Verdict::Clean | Verdict::Trim => Ok(Some(TornTail {
+                path: segment.path.clone(),
+                offset,
+                error,
+            })),
+        }
+    }
+
+    fn build_halt_error(&self, invalid: InvalidFrame, remainder: Remainder) -> StorageError {
+        let (witnessed, last_lsn) = (self.report.witnessed, self.report.last.lsn);
+        if self.coverage == Coverage::Contradicted {
+            let reason = format!("the segments do not contain the witnessed {witnessed}");
+            return StorageError::corrupt(&self.witness_path, 0, reason);
+        }
+        let problem = match remainder {
+            Remainder::Unwritten => format!(
+                "this segment was cut or zeroed, or segment {} is missing",
+                format_segment_name(last_lsn)
+            ),
+            Remainder::Invalid | Remainder::UnknownKind => invalid.error.to_string(),
+        };
+        let reason = format!(
+            "cannot read LSN {} of a log that is durable through LSN {}: {problem}",
+            last_lsn + 1,
+            witnessed.lsn
+        );
+        StorageError::corrupt(&self.reader.get_segment().path, invalid.offset, reason)
+    }
+}

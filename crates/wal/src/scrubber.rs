@@ -1,0 +1,43 @@
+//! Finds damage in retained segments before a follower or a recovery needs them.
+
+use std::sync::Arc;
+
+use crate::{CursorError, Log, LogCursor, Lsn, Result};
+
+/// Verifies the retained frames on disk, in repeated passes.
+#[derive(Debug)]
+pub struct LogScrubber {
+    log: Arc<Log>,
+    /// The cursor of the running pass, and the LSN that was durable when it began.
+    pass: Option<(LogCursor, Lsn)>,
+}
+
+impl LogScrubber {
+    /// Creates a scrubber whose first step begins a pass.
+    pub fn new(log: &Arc<Log>) -> Self {
+        Self {
+            log: log.clone(),
+            pass: None,
+        }
+    }
+
+    /// Verifies about `max_bytes` of frames (at most 4 MiB), and returns whether that completed a
+    /// pass. Damage is reported by every step until its segment is truncated.
+    pub fn run_step(&mut self, max_bytes: usize) -> Result<bool> {
+        let log = &self.log;
+        let (cursor, end_lsn) = self.pass.get_or_insert_with(|| {
+            let end_lsn = log.get_durable_position().lsn;
+            (LogCursor::open_at_start(log), end_lsn)
+        });
+        match cursor.read_stored(max_bytes) {
+            Ok(_) => {}
+            Err(CursorError::Truncated) => *cursor = LogCursor::open_at_start(log),
+            Err(CursorError::Storage(error)) => return Err(error),
+        }
+        let is_complete = cursor.get_position().lsn >= *end_lsn;
+        if is_complete {
+            self.pass = None;
+        }
+        Ok(is_complete)
+    }
+}

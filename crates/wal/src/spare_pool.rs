@@ -1,0 +1,110 @@
+//! Files that wait in the subdirectory `spare` to become segments.
+//!
+//! Invariant: a spare holds only zeros, or frames below the start of the log. The running checksum
+//! rejects those wherever they are found. A spare from before a restart has no such guarantee (a
+//! crash can leave it as a second name of a live segment), so opening the log removes all spares.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
+
+use crate::Result;
+
+/// How many spares [`SparePool::prepare`] keeps ready.
+const READY_COUNT: usize = 2;
+
+#[derive(Debug)]
+pub(crate) struct Spare {
+    pub path: PathBuf,
+    pub length: u64,
+    pub is_recycled: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct SparePool {
+    file_system: SharedFileSystem,
+    directory: PathBuf,
+    next_number: AtomicU64,
+    /// Never locked during I/O, because the writer takes from it.
+    spares: Mutex<Vec<Spare>>,
+}
+
+impl SparePool {
+    /// Removes the spares of the log in `log_directory` and returns an empty pool.
+    pub fn reset(file_system: &SharedFileSystem, log_directory: &Path) -> Result<Self> {
+        let directory = log_directory.join("spare");
+        file_system
+            .create_directory(&directory)
+            .context("create", &directory)?;
+        let names = file_system.list_directory(&directory);
+        for name in names.context("list", &directory)? {
+            let path = directory.join(name);
+            file_system.remove_file(&path).context("remove", &path)?;
+        }
+        Ok(Self {
+            file_system: file_system.clone(),
+            directory,
+            next_number: AtomicU64::new(0),
+            spares: Mutex::default(),
+        })
+    }
+
+    /// Takes a spare, or creates one of `length` bytes if none is ready.
+    pub fn take(&self, length: u64) -> Result<Spare> {
+        let spare = self.spares.lock().pop();
+        spare.map_or_else(|| self.create_spare(length), Ok)
+    }
+
+    /// Adds a spare of `length` bytes if too few are ready. Returns whether it did.
+    pub fn prepare(&self, length: u64) -> Result<bool> {
+        if self.spares.lock().len() >= READY_COUNT {
+            return Ok(false);
+        }
+        let spare = self.create_spare(length)?;
+        self.add(spare);
+        Ok(true)
+    }
+
+    pub fn add(&self, spare: Spare) {
+        self.spares.lock().push(spare);
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.spares.lock().iter().map(|spare| spare.length).sum()
+    }
+
+    /// Removes the spares that are longer than `max_length`.
+    pub fn remove_longer_than(&self, max_length: u64) -> Result<()> {
+        let is_too_long = |spare: &mut Spare| spare.length > max_length;
+        let removed: Vec<_> = self.spares.lock().extract_if(.., is_too_long).collect();
+        removed.iter().try_for_each(|Spare { path, .. }| {
+            self.file_system.remove_file(path).context("remove", path)
+        })
+    }
+
+    /// Returns an unused path in the pool's directory.
+    pub fn allocate_path(&self) -> PathBuf {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        self.directory.join(format!("{number}.spare"))
+    }
+
+    fn create_spare(&self, length: u64) -> Result<Spare> {
+        let path = self.allocate_path();
+        let file = self
+            .file_system
+            .open(&path, OpenMode::Create)
+            .context("create", &path)?;
+        if let Err(error) = file.allocate(length).and_then(|()| file.sync_data()) {
+            // A partial allocation would keep a full disk full. The first error is the cause.
+            let _ = self.file_system.remove_file(&path);
+            return Err(error).context("allocate", &path);
+        }
+        Ok(Spare {
+            path,
+            length,
+            is_recycled: false,
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! The newest durable batches, shared with the cursors without copying.
+
+use std::collections::VecDeque;
+
+use crate::batch::SMALL_BATCH_BYTES;
+use crate::{FrameBatch, Lsn};
+
+/// The memory that a batch needs besides its frames: its queue entry, the queue's spare capacity,
+/// and its reference count.
+const BATCH_OVERHEAD_BYTES: usize = 2 * size_of::<FrameBatch>() + 32;
+
+/// Consecutive non-empty batches that end at the durable position, bounded in bytes.
+#[derive(Debug)]
+pub(crate) struct TailCache {
+    batches: VecDeque<FrameBatch>,
+    used_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl TailCache {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            used_bytes: 0,
+            capacity_bytes,
+        }
+    }
+
+    pub fn push(&mut self, batch: FrameBatch) {
+        self.used_bytes += batch.get_length() + BATCH_OVERHEAD_BYTES;
+        self.batches.push_back(batch);
+        while self.used_bytes > self.capacity_bytes {
+            self.evict_oldest();
+        }
+    }
+
+    /// Evicts the batches that have no frame after `lsn`.
+    pub fn evict_through(&mut self, lsn: Lsn) {
+        while (self.batches.front()).is_some_and(|batch| batch.get_last().lsn <= lsn) {
+            self.evict_oldest();
+        }
+    }
+
+    /// Returns the batch that holds the first frame after `lsn`, if it is cached.
+    pub fn find_batch(&self, lsn: Lsn) -> Option<&FrameBatch> {
+        self.iterate_after(lsn)?.next()
+    }
+
+    /// As `find_batch`. If the batch is small, also returns the small batches that follow it, up
+    /// to a total of `max_bytes`.
+    pub fn find_batches(&self, lsn: Lsn, max_bytes: usize) -> Option<Vec<FrameBatch>> {
+        let is_small = |batch: &FrameBatch| batch.get_length() < SMALL_BATCH_BYTES;
+        let mut candidates = self.iterate_after(lsn)?;
+        let first = candidates.next()?;
+        let mut batches = vec![first.clone()];
+        if is_small(first) {
+            let mut total_bytes = first.get_length();
+            let fitting = candidates.take_while(|batch| {
+                total_bytes += batch.get_length();
+                is_small(batch) && total_bytes <= max_bytes
+            });
+            batches.extend(fitting.cloned());
+        }
+        Some(batches)
+    }
+
+    fn iterate_after(&self, lsn: Lsn) -> Option<impl Iterator<Item = &FrameBatch>> {
+        let index = self
+            .batches
+            .partition_point(|batch| batch.get_last().lsn <= lsn);
+        let is_cached = self.batches.get(index)?.get_previous().lsn <= lsn;
+        is_cached.then(|| self.batches.range(index..))
+    }
+
+    fn evict_oldest(&mut self) {
+        let batch = self.batches.pop_front().expect("the cache is not empty");
+        self.used_bytes -= batch.get_length() + BATCH_OVERHEAD_BYTES;
+    }
+}

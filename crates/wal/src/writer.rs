@@ -1,0 +1,208 @@
+//! Appends groups of frames to the segments.
+//!
+//! Invariants:
+//! - A group starts and ends at a block boundary, so a synced block is never written again.
+//! - A frame lies within one segment.
+//! - A segment is synced before its successor exists. The successor's header and name are durable
+//!   before it receives a frame.
+
+use std::sync::Arc;
+
+use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES, File, IoContext, OpenMode, StorageError};
+
+use crate::segment::{
+    BLOCK_BYTES, Location, Segment, SegmentHeader, align_up, format_segment_name,
+};
+use crate::{FrameBatch, Log, LogPosition, Result};
+
+/// The largest single write. A larger group takes several writes and one sync.
+const BUFFER_BYTES: usize = 2 << 20;
+
+/// Frames that are synced but not yet witnessed, and so must not be acknowledged or shipped.
+#[derive(Clone, Debug)]
+pub struct SyncedGroup {
+    batches: Vec<FrameBatch>,
+    /// The end of the group, on the scale of [`Segment::base_offset`].
+    pub(crate) end_offset: u64,
+}
+
+impl SyncedGroup {
+    /// Returns the non-empty batches of the group.
+    pub fn get_batches(&self) -> &[FrameBatch] {
+        &self.batches
+    }
+}
+
+/// The only writer of a log's segments.
+#[derive(Debug)]
+pub struct LogWriter {
+    log: Arc<Log>,
+    segment: Arc<Segment>,
+    file: Arc<dyn File>,
+    /// The file length at which the segment is full.
+    capacity: u64,
+    /// The last frame that was copied into `buffer`.
+    position: LogPosition,
+    /// Holds `buffer_length` bytes for the file offset `buffer_offset`, which is block-aligned.
+    buffer: AlignedBuffer,
+    buffer_offset: u64,
+    buffer_length: usize,
+    /// The file offset up to which the segment is synced.
+    synced_offset: u64,
+    failure: Option<StorageError>,
+}
+
+impl LogWriter {
+    /// Continues `log` after `end`, to which recovery has truncated the last segment.
+    pub(crate) fn open(log: &Arc<Log>, end: Location) -> Result<Self> {
+        let segment = log.get_last_segment();
+        let file = log.file_system.open(&segment.path, OpenMode::WriteDirect);
+        let offset = align_up(end.offset);
+        Ok(Self {
+            log: log.clone(),
+            file: file.context("open", &segment.path)?,
+            // A segment with frames is not extended: the padding after its last witnessed frame
+            // may be damaged, and cannot be rewritten safely.
+            capacity: if end.position == segment.header.previous {
+                log.options.choose_segment_bytes(0)
+            } else {
+                offset
+            },
+            segment,
+            position: end.position,
+            buffer: AlignedBuffer::default(),
+            buffer_offset: offset,
+            buffer_length: 0,
+            synced_offset: offset,
+            failure: None,
+        })
+    }
+
+    /// Writes and syncs `batches`. After an error, every later call returns the same error,
+    /// because a repeated sync could succeed without the data.
+    ///
+    /// # Panics
+    ///
+    /// If a batch does not continue the log.
+    pub fn write_group(&mut self, batches: &[FrameBatch]) -> Result<SyncedGroup> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        let mut batches = batches.to_vec();
+        batches.retain(|batch| !batch.is_empty());
+        batches
+            .iter()
+            .try_for_each(|batch| self.append_batch(batch.clone()))
+            .and_then(|()| self.sync_segment())
+            .inspect_err(|error| self.failure = Some(error.clone()))?;
+        Ok(SyncedGroup {
+            batches,
+            end_offset: self.segment.base_offset + self.synced_offset,
+        })
+    }
+
+    fn append_batch(&mut self, mut batch: FrameBatch) -> Result<()> {
+        assert_eq!(
+            batch.get_previous(),
+            self.position,
+            "the batch does not continue the log"
+        );
+        loop {
+            let offset = self.buffer_offset + self.buffer_length as u64;
+            self.segment.add_location(Location {
+                position: self.position,
+                offset,
+            });
+            let free_bytes = self.capacity.saturating_sub(offset) as usize;
+            let (head, rest) = if self.position == self.segment.header.previous {
+                // An empty segment accepts any frame, and grows if necessary.
+                batch.split_after_first_or_at_length(free_bytes)
+            } else {
+                batch.split_at_length(free_bytes)
+            };
+            self.append_bytes(head.as_bytes())?;
+            self.position = head.get_last();
+            if rest.is_empty() {
+                return Ok(());
+            }
+            self.sync_segment()?;
+            self.start_segment()?;
+            batch = rest;
+        }
+    }
+
+    fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let free = &mut self.buffer.get_slice(BUFFER_BYTES)[self.buffer_length..];
+            let (head, rest) = bytes.split_at(bytes.len().min(free.len()));
+            free[..head.len()].copy_from_slice(head);
+            self.buffer_length += head.len();
+            bytes = rest;
+            if self.buffer_length == BUFFER_BYTES {
+                self.flush_buffer()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Pads the buffered bytes to a block boundary and writes them.
+    fn flush_buffer(&mut self) -> Result<()> {
+        let padded_length = self.buffer_length.next_multiple_of(BLOCK_SIZE_BYTES);
+        if padded_length == 0 {
+            return Ok(());
+        }
+        let blocks = self.buffer.get_slice(padded_length);
+        blocks[self.buffer_length..].fill(0);
+        self.file
+            .write_all_at(blocks, self.buffer_offset)
+            .context("write", &self.segment.path)?;
+        self.log.count_written_bytes(padded_length as u64);
+        self.buffer_offset += padded_length as u64;
+        self.buffer_length = 0;
+        Ok(())
+    }
+
+    fn sync_segment(&mut self) -> Result<()> {
+        self.flush_buffer()?;
+        if self.synced_offset < self.buffer_offset {
+            self.file.sync_data().context("sync", &self.segment.path)?;
+            self.synced_offset = self.buffer_offset;
+        }
+        Ok(())
+    }
+
+    /// Turns a spare into the next segment.
+    fn start_segment(&mut self) -> Result<()> {
+        let (file_system, directory) = (&self.log.file_system, &self.log.directory);
+        let spare = self.log.take_spare()?;
+        let header = SegmentHeader {
+            database_id: self.log.database_id,
+            previous: self.position,
+            is_recycled: spare.is_recycled,
+        };
+        let block = self.buffer.get_slice(BLOCK_SIZE_BYTES);
+        block.copy_from_slice(&header.encode());
+        let file = file_system
+            .open(&spare.path, OpenMode::WriteDirect)
+            .context("open", &spare.path)?;
+        file.write_all_at(block, 0).context("write", &spare.path)?;
+        file.sync_data().context("sync", &spare.path)?;
+
+        let path = directory.join(format_segment_name(self.position.lsn));
+        file_system
+            .rename(&spare.path, &path)
+            .context("create", &path)?;
+        file_system
+            .sync_directory(directory)
+            .context("sync", directory)?;
+
+        let base_offset = self.segment.base_offset + self.synced_offset;
+        self.segment = Arc::new(Segment::new(path, header, base_offset));
+        self.log.add_segment(self.segment.clone());
+        self.file = file;
+        self.capacity = spare.length;
+        self.buffer_offset = BLOCK_BYTES;
+        self.synced_offset = BLOCK_BYTES;
+        Ok(())
+    }
+}
