@@ -20,9 +20,7 @@ impl FileSystem for FaultFileSystem {
         let inode = match state.disk.resolve_path(path) {
             Err(Errno::NOENT) if mode == OpenMode::Create => {
                 let link = state.disk.resolve_link(path)?;
-                let inode = state.create_entry(link, InodeKind::File)?;
-                state.disk.open_handle(inode)?;
-                inode
+                state.create_file(link)?
             }
             result => {
                 let inode = result?;
@@ -79,8 +77,9 @@ impl FileSystem for FaultFileSystem {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        let directory = self.instance.lock_running()?.disk.resolve_path(path)?;
-        Ok(self.instance.sync_directory(directory)?)
+        let state = self.instance.lock_running()?;
+        let directory = state.disk.resolve_path(path)?;
+        Ok(self.instance.sync_inode(state, directory)?)
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
@@ -201,7 +200,8 @@ impl File for FaultFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        Ok(self.instance.sync_file(self.inode)?)
+        let state = self.instance.lock_running()?;
+        Ok(self.instance.sync_inode(state, self.inode)?)
     }
 
     fn get_length(&self) -> io::Result<u64> {

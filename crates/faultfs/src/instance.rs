@@ -76,9 +76,14 @@ impl Instance {
         Ok(state)
     }
 
-    /// Syncs the changes that were made to a file before this call, and no later ones.
-    pub fn sync_file(&self, inode: InodeId) -> Result<()> {
-        let mut state = self.lock_running()?;
+    /// Syncs a file or directory. A delay or hold unlocks `state` while it waits.
+    pub fn sync_inode(&self, mut state: MutexGuard<'_, State>, inode: InodeId) -> Result<()> {
+        if state.disk.get_kind(inode)? == InodeKind::Directory {
+            self.wait_for_sync(&mut state, inode);
+            state.run_step(Operation::SyncDirectory, |disk| disk.get_path(inode))?;
+            return state.disk.sync_directory(inode);
+        }
+        // A write that arrives during the wait is not covered by this sync.
         let change_count = state.disk.get_file(inode)?.get_change_count();
         self.wait_for_sync(&mut state, inode);
         if state.begin_step(Operation::SyncFile, |disk| disk.get_path(inode))? {
@@ -89,16 +94,9 @@ impl Instance {
         Ok(())
     }
 
-    pub fn sync_directory(&self, inode: InodeId) -> Result<()> {
-        let mut state = self.lock_running()?;
-        self.wait_for_sync(&mut state, inode);
-        state.run_step(Operation::SyncDirectory, |disk| disk.get_path(inode))?;
-        state.disk.sync_directory(inode)
-    }
-
     /// Applies the delays and holds of `inode` with the state unlocked. A crash ends the wait.
     fn wait_for_sync(&self, state: &mut MutexGuard<'_, State>, inode: InodeId) {
-        if state.delays.is_empty() && state.holds.is_empty() {
+        if !state.can_sync_block() {
             return;
         }
         let path = state.disk.get_path(inode);
@@ -164,6 +162,10 @@ impl State {
         }
     }
 
+    pub fn can_sync_block(&self) -> bool {
+        !self.delays.is_empty() || !self.holds.is_empty()
+    }
+
     pub fn get_capacity_bytes(&self) -> u64 {
         (self.settings.capacity_bytes).unwrap_or(DEFAULT_CAPACITY_BYTES)
     }
@@ -187,6 +189,13 @@ impl State {
         self.run_step(Operation::Open, |disk| disk.get_path(inode))?;
         self.disk.get_file(inode)?;
         self.disk.open_handle(inode)
+    }
+
+    /// Creates and opens a file.
+    pub fn create_file(&mut self, link: Link) -> Result<InodeId> {
+        let inode = self.create_entry(link, InodeKind::File)?;
+        self.disk.open_handle(inode)?;
+        Ok(inode)
     }
 
     pub fn create_entry(&mut self, link: Link, kind: InodeKind) -> Result<InodeId> {

@@ -7,6 +7,8 @@
 //! - any subset of the unsynced creates, renames and removals is lost. A rename is atomic, and
 //!   changes to one name stay in order. Syncing a file or directory does not sync its own entry.
 //!
+//! With the `fuse` feature, `mount` gives other processes the same file system.
+//!
 //! ```
 //! use std::path::Path;
 //! use waybill_faultfs::FaultFileSystem;
@@ -30,13 +32,19 @@ mod disk;
 mod faults;
 mod file_data;
 mod file_system;
+#[cfg(feature = "fuse")]
+mod fuse;
 mod in_process;
 mod instance;
+#[cfg(feature = "fuse")]
+mod mount;
 mod namespace;
 mod survival;
 
 pub use faults::{Fault, Operation};
 pub use file_system::{FaultFileSystem, SyncHold};
+#[cfg(feature = "fuse")]
+pub use mount::{Mount, MountError, mount};
 pub use survival::Survival;
 
 /// The unit in which unsynced writes survive a power loss.
