@@ -1,0 +1,122 @@
+//! The memory and descriptor budgets, and reads that must not block.
+
+mod common;
+
+use std::ops::Bound::Unbounded;
+
+use common::{Fixture, LARGE_CACHE_BYTES, check_cursor, generate_key, get_row};
+use waybill_sstable::IoMode::{Blocking, CacheOnly};
+use waybill_sstable::{BlockCache, HashedKey, ReadError};
+
+#[test]
+fn concurrent_reads_stay_within_budget_and_drop_releases_it() {
+    let fixture = Fixture::with_rows(5000, 200);
+    for capacity_bytes in [0, 1, 5000, 100_000, 300_000, 3 << 20, LARGE_CACHE_BYTES] {
+        let cache = BlockCache::new(capacity_bytes);
+        let tables: Vec<_> = (0..3).map(|_| fixture.open(&cache).unwrap()).collect();
+        std::thread::scope(|scope| {
+            for table in tables.iter().chain(&tables) {
+                scope.spawn(|| fixture.check_reads(table, Blocking).unwrap());
+            }
+        });
+        assert!(cache.get_used_bytes() <= capacity_bytes, "{cache:?}");
+        assert_eq!(
+            cache.get_used_bytes() > 0,
+            capacity_bytes >= 5000,
+            "{cache:?}"
+        );
+        drop(tables);
+        assert_eq!(
+            (cache.get_used_bytes(), cache.get_descriptor_count()),
+            (0, 0)
+        );
+    }
+}
+
+#[test]
+fn cache_only_read_fails_until_its_blocks_are_cached() {
+    let fixture = Fixture::with_rows(1000, 200);
+    let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+    fixture.file_system.set_cache_miss_probability(1.0);
+    let key = generate_key(500);
+    assert!(matches!(
+        get_row(&table, &key, CacheOnly),
+        Err(ReadError::WouldBlock)
+    ));
+    table.warm().unwrap();
+    assert!(table.may_contain(&HashedKey::new(&key), CacheOnly).unwrap());
+    assert!(matches!(
+        get_row(&table, &key, CacheOnly),
+        Err(ReadError::WouldBlock)
+    ));
+    for mode in [Blocking, CacheOnly] {
+        assert_eq!(
+            get_row(&table, &key, mode).unwrap().as_ref(),
+            fixture.model.get(&key)
+        );
+    }
+}
+
+#[test]
+fn cache_only_read_uses_page_cache() {
+    let fixture = Fixture::with_rows(1000, 200);
+    fixture.file_system.set_cache_miss_probability(0.0);
+    fixture
+        .check_reads(&fixture.open(&BlockCache::new(0)).unwrap(), CacheOnly)
+        .unwrap();
+}
+
+#[test]
+fn sequential_scan_and_verify_do_not_fill_cache() {
+    let fixture = Fixture::with_rows(5000, 200);
+    let cache = BlockCache::new(LARGE_CACHE_BYTES);
+    let table = fixture.open(&cache).unwrap();
+    for _ in 0..2 {
+        check_cursor(
+            table.scan_sequentially(Unbounded).unwrap(),
+            fixture.model.iter(),
+        )
+        .unwrap();
+        table.verify().unwrap();
+    }
+    assert_eq!(cache.get_used_bytes(), cache.get_pinned_bytes());
+}
+
+#[test]
+fn small_file_is_pinned_after_large_files_exhaust_budget() {
+    let cache = BlockCache::new(4 << 20);
+    let open_warm_table = |fixture: &Fixture| {
+        let table = fixture.open(&cache).unwrap();
+        table.warm().unwrap();
+        table
+    };
+    let large_fixture = Fixture::with_rows(20_000, 200);
+    let large_tables: Vec<_> = (0..100).map(|_| open_warm_table(&large_fixture)).collect();
+    let pinned_bytes = cache.get_pinned_bytes();
+    assert!((2 << 20..3 << 20).contains(&pinned_bytes), "{cache:?}");
+    let _small_table = open_warm_table(&Fixture::with_rows(100, 200));
+    assert!(cache.get_pinned_bytes() > pinned_bytes);
+    large_fixture
+        .check_reads(&large_tables[99], Blocking)
+        .unwrap();
+}
+
+#[test]
+fn files_beyond_descriptor_limit_are_reopened() {
+    let fixture = Fixture::with_rows(50, 200);
+    let cache = BlockCache::with_descriptor_limit(0, 3);
+    let tables: Vec<_> = (0..20).map(|_| fixture.open(&cache).unwrap()).collect();
+    let results = tables
+        .iter()
+        .map(|table| get_row(table, &generate_key(0), CacheOnly));
+    assert!(
+        results
+            .filter(|result| matches!(result, Err(ReadError::WouldBlock)))
+            .count()
+            >= 17
+    );
+    for table in &tables {
+        fixture.check_reads(table, Blocking).unwrap();
+        assert!(cache.get_descriptor_count() <= 3);
+    }
+}
