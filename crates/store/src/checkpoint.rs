@@ -1,0 +1,166 @@
+//! Checkpoints, and the operations on a store directory that need no open store.
+
+use std::fmt;
+use std::path::Path;
+
+use waybill_sstable::{BlockCache, Sstable};
+use waybill_vfs::{IoContext, SharedFileSystem, StorageError, replace_file};
+
+use crate::Result;
+use crate::directory::format_file_name;
+use crate::manifest::{MANIFEST_FORMAT, MANIFEST_NAME, Manifest, TableRecord};
+use crate::state::DurableTables;
+
+/// The exact contents of all tables at one LSN, as a list of immutable files.
+///
+/// One that comes from [`Store::get_checkpoint`](crate::Store::get_checkpoint) keeps its files on
+/// disk for as long as it exists.
+#[derive(Clone)]
+pub struct Checkpoint {
+    /// The LSN that was published when the checkpoint began.
+    pub lsn: u64,
+    /// The bytes that were passed to [`begin_checkpoint`](crate::StoreWriter::begin_checkpoint).
+    pub metadata: Vec<u8>,
+    pub(crate) manifest: Manifest,
+    /// The open runs of `manifest`. Empty if the checkpoint was decoded.
+    pub(crate) tables: DurableTables,
+}
+
+/// A file that a checkpoint needs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckpointFile {
+    /// The name in the store directory.
+    pub name: String,
+    /// The length in bytes.
+    pub length: u64,
+    /// Identifies the contents.
+    pub checksum: u64,
+}
+
+impl Checkpoint {
+    pub(crate) fn new(
+        lsn: u64,
+        metadata: Vec<u8>,
+        next_number: u64,
+        tables: DurableTables,
+    ) -> Self {
+        let records = tables.iter().map(|(&id, table)| {
+            let runs = table.runs.iter().map(|run| run.record.clone()).collect();
+            let options = table.options;
+            (id, TableRecord { options, runs })
+        });
+        let manifest = Manifest {
+            lsn,
+            metadata: metadata.clone(),
+            next_number,
+            tables: records.collect(),
+        };
+        Self {
+            lsn,
+            metadata,
+            manifest,
+            tables,
+        }
+    }
+
+    /// Returns the files of the checkpoint, without the manifest.
+    pub fn get_files(&self) -> Vec<CheckpointFile> {
+        let files = self.manifest.iter_files().map(|file| CheckpointFile {
+            name: format_file_name(file.number),
+            length: file.info.length,
+            checksum: file.info.checksum,
+        });
+        files.collect()
+    }
+
+    /// Returns the checksummed bytes of the manifest file.
+    pub fn encode(&self) -> Vec<u8> {
+        let contents = postcard::to_stdvec(&self.manifest).expect("a manifest is serializable");
+        MANIFEST_FORMAT.seal(&contents)
+    }
+
+    /// Verifies and decodes the result of [`Checkpoint::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let path = Path::new(MANIFEST_NAME);
+        Self::decode_contents(MANIFEST_FORMAT.unseal(bytes, path)?, path)
+    }
+
+    fn decode_contents(contents: &[u8], path: &Path) -> Result<Self> {
+        let manifest: Manifest = postcard::from_bytes(contents).map_err(|error| {
+            StorageError::corrupt(path, 0, format!("invalid manifest: {error}"))
+        })?;
+        Ok(Self {
+            lsn: manifest.lsn,
+            metadata: manifest.metadata.clone(),
+            manifest,
+            tables: DurableTables::new(),
+        })
+    }
+}
+
+impl fmt::Debug for Checkpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Checkpoint")
+            .field("lsn", &self.lsn)
+            .field("file_count", &self.manifest.iter_files().count())
+            .finish_non_exhaustive()
+    }
+}
+
+/// Creates `directory` with a checkpoint at LSN 0 that has no tables.
+pub fn create_store(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    metadata: &[u8],
+) -> Result<()> {
+    file_system
+        .create_directory(directory)
+        .context("create", directory)?;
+    if let Some(parent) = directory.parent().filter(|parent| *parent != Path::new("")) {
+        file_system.sync_directory(parent).context("sync", parent)?;
+    }
+    let checkpoint = Checkpoint::new(0, metadata.to_vec(), 1, DurableTables::new());
+    install_checkpoint(file_system, directory, &checkpoint)
+}
+
+/// Reads the checkpoint in `directory`. Changes no file. A missing manifest is corruption.
+pub fn read_checkpoint(file_system: &SharedFileSystem, directory: &Path) -> Result<Checkpoint> {
+    let path = directory.join(MANIFEST_NAME);
+    match MANIFEST_FORMAT.read_file(&**file_system, &path)? {
+        Some(contents) => Checkpoint::decode_contents(&contents, &path),
+        None => Err(StorageError::corrupt(&path, 0, "the manifest is missing")),
+    }
+}
+
+/// Atomically makes `checkpoint` the one that [`read_checkpoint`] returns. Its files must be in
+/// `directory`, with their contents synced.
+pub fn install_checkpoint(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    checkpoint: &Checkpoint,
+) -> Result<()> {
+    // The entries of the files must be durable before the entry of a manifest that lists them.
+    file_system
+        .sync_directory(directory)
+        .context("sync", directory)?;
+    let path = directory.join(MANIFEST_NAME);
+    replace_file(&**file_system, &path, &checkpoint.encode())
+}
+
+/// Verifies every byte of the file `name` in `directory` against `checkpoint`.
+pub fn verify_checkpoint_file(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    checkpoint: &Checkpoint,
+    name: &str,
+) -> Result<()> {
+    let path = directory.join(name);
+    let number = crate::directory::parse_file_name(name);
+    let mut files = checkpoint.manifest.iter_files();
+    let Some(file) = files.find(|file| Some(file.number) == number) else {
+        let reason = format!("not part of the checkpoint at LSN {}", checkpoint.lsn);
+        return Err(StorageError::corrupt(&path, 0, reason));
+    };
+    Sstable::open(file_system, &path, file.info.clone(), &BlockCache::new(0))?.verify()
+}

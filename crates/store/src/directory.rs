@@ -1,0 +1,146 @@
+//! The sorted files in a store directory, and their lifetime.
+//!
+//! A file is referenced by a [`FileGuard`] from before its creation. Dropping the guard only queues
+//! the file, so that no reader waits for a removal, and so that closing a store removes nothing.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use waybill_sstable::{BlockCache, Sstable};
+use waybill_vfs::{IoContext, SharedFileSystem};
+
+use crate::Result;
+use crate::manifest::FileRecord;
+
+pub(crate) fn format_file_name(number: u64) -> String {
+    format!("{number:012}.sst")
+}
+
+pub(crate) fn parse_file_name(name: &str) -> Option<u64> {
+    let number = name.strip_suffix(".sst")?.parse().ok()?;
+    (format_file_name(number) == name).then_some(number)
+}
+
+struct ObsoleteFile {
+    number: u64,
+    /// Closing a file evicts its cached blocks, which is also work for a background step.
+    sstable: Option<Arc<Sstable>>,
+}
+
+pub(crate) struct FileGuard {
+    pub number: u64,
+    sstable: Option<Arc<Sstable>>,
+    obsolete_files: Arc<Mutex<Vec<ObsoleteFile>>>,
+}
+
+impl Drop for FileGuard {
+    fn drop(&mut self) {
+        self.obsolete_files.lock().push(ObsoleteFile {
+            number: self.number,
+            sstable: self.sstable.take(),
+        });
+    }
+}
+
+/// An open sorted file.
+pub(crate) struct TableFile {
+    pub record: Arc<FileRecord>,
+    pub sstable: Arc<Sstable>,
+    _guard: FileGuard,
+}
+
+impl TableFile {
+    pub fn get_first_key(&self) -> &[u8] {
+        &self.record.info.first_key
+    }
+
+    pub fn get_last_key(&self) -> &[u8] {
+        &self.record.info.last_key
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.record.info.length
+    }
+}
+
+pub(crate) struct Directory {
+    pub file_system: SharedFileSystem,
+    pub path: PathBuf,
+    cache: Arc<BlockCache>,
+    next_number: AtomicU64,
+    obsolete_files: Arc<Mutex<Vec<ObsoleteFile>>>,
+}
+
+impl Directory {
+    pub fn new(
+        file_system: SharedFileSystem,
+        path: PathBuf,
+        cache_bytes: u64,
+        next_number: u64,
+    ) -> Self {
+        Self {
+            file_system,
+            path,
+            cache: BlockCache::new(cache_bytes),
+            next_number: AtomicU64::new(next_number),
+            obsolete_files: Arc::default(),
+        }
+    }
+
+    /// Returns a new file number or run id.
+    pub fn allocate_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn get_next_number(&self) -> u64 {
+        self.next_number.load(Ordering::Relaxed)
+    }
+
+    pub fn get_file_path(&self, number: u64) -> PathBuf {
+        self.path.join(format_file_name(number))
+    }
+
+    pub fn create_guard(&self, number: u64) -> FileGuard {
+        FileGuard {
+            number,
+            sstable: None,
+            obsolete_files: self.obsolete_files.clone(),
+        }
+    }
+
+    pub fn open_file(
+        &self,
+        record: Arc<FileRecord>,
+        mut guard: FileGuard,
+    ) -> Result<Arc<TableFile>> {
+        let path = self.get_file_path(record.number);
+        let sstable = Sstable::open(&self.file_system, &path, record.info.clone(), &self.cache)?;
+        Ok(Arc::new(TableFile {
+            record,
+            sstable: guard.sstable.insert(Arc::new(sstable)).clone(),
+            _guard: guard,
+        }))
+    }
+
+    /// Removes the files whose guard was dropped. Returns whether there were any.
+    pub fn remove_obsolete_files(&self) -> Result<bool> {
+        let mut files = std::mem::take(&mut *self.obsolete_files.lock());
+        let has_files = !files.is_empty();
+        while let Some(file) = files.last_mut() {
+            drop(file.sstable.take());
+            let path = self.get_file_path(file.number);
+            // A file whose creation failed does not exist.
+            if let Err(error) = self.file_system.remove_file(&path)
+                && error.kind() != ErrorKind::NotFound
+            {
+                self.obsolete_files.lock().extend(files);
+                return Err(error).context("remove", &path);
+            }
+            files.pop();
+        }
+        Ok(has_files)
+    }
+}

@@ -1,0 +1,168 @@
+//! Turns sealed memtables into runs, and makes checkpoints durable.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use waybill_memtable::{Memtable, MemtableWriter};
+use waybill_sstable::KeyPrefix;
+
+use crate::key_range::KeyRange;
+use crate::layer::{Layer, LayerSlot};
+use crate::merge::{Merge, MergePlan};
+use crate::range_tombstones::RangeTombstones;
+use crate::run_builder::RunBuilder;
+use crate::{ReadError, Result, Store, TableId};
+
+/// A memtable that still accepts writes, with the slot through which it is read.
+pub(crate) struct OpenMemtable {
+    pub writer: MemtableWriter,
+    pub slot: Arc<LayerSlot>,
+}
+
+impl OpenMemtable {
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.writer.get_memtable().get_memory_bytes()
+    }
+}
+
+struct SealedSlot {
+    /// Dangles once the table was dropped or the staging discarded.
+    slot: Weak<LayerSlot>,
+    memory_bytes: u64,
+}
+
+/// Tracks each memtable from its creation until its memory is freed.
+#[derive(Default)]
+pub(crate) struct FlushQueue {
+    /// One reference to every memtable, so that a background step always drops the last one.
+    memtables: Mutex<Vec<Arc<Memtable>>>,
+    /// Oldest first. A slot that is being flushed is not here.
+    sealed_slots: Mutex<VecDeque<SealedSlot>>,
+    /// Includes the slots that are being flushed.
+    queued_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+}
+
+impl FlushQueue {
+    pub fn create_memtable(
+        &self,
+        table: TableId,
+        key_prefix: KeyPrefix,
+        origin: Option<u64>,
+    ) -> OpenMemtable {
+        let writer = MemtableWriter::new();
+        let memtable = writer.get_memtable();
+        self.memtables.lock().push(memtable.clone());
+        let slot = Arc::new(LayerSlot {
+            table,
+            key_prefix,
+            origin,
+            layer: Mutex::new(Layer::Memory(memtable.clone(), RangeTombstones::default())),
+        });
+        OpenMemtable { writer, slot }
+    }
+
+    /// Queues `memtable` for a flush, which keeps only the newest entry of each key. So either the
+    /// current view has all of its entries, or no view has its slot.
+    pub fn seal(&self, memtable: OpenMemtable) {
+        let range_tombstones = memtable.slot.get_layer().get_range_tombstones().clone();
+        let memory_bytes = memtable.get_memory_bytes() + range_tombstones.get_memory_bytes();
+        self.queued_bytes.fetch_add(memory_bytes, Ordering::Relaxed);
+        let slot = Arc::downgrade(&memtable.slot);
+        let sealed_slot = SealedSlot { slot, memory_bytes };
+        self.sealed_slots.lock().push_back(sealed_slot);
+    }
+
+    /// Returns whether any memtable was freed.
+    pub fn free_unused_memtables(&self) -> bool {
+        let is_unused = |memtable: &mut Arc<Memtable>| Arc::strong_count(memtable) == 1;
+        let unused: Vec<_> = self.memtables.lock().extract_if(.., is_unused).collect();
+        !unused.is_empty()
+    }
+
+    pub fn get_memtable_bytes(&self) -> u64 {
+        let memtables = self.memtables.lock();
+        let sizes = memtables.iter().map(|memtable| memtable.get_memory_bytes());
+        sizes.sum()
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queued_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+}
+
+impl<S> Store<S> {
+    /// Writes one sealed memtable, and then the manifest if that completes a checkpoint. Returns
+    /// whether there was any work.
+    ///
+    /// Several threads may call this at once. After an error, a later call repeats the work.
+    pub fn run_flush(&self) -> Result<bool> {
+        self.run_with_cleanup(|| {
+            let flush_result = self.flush_oldest_slot();
+            Ok(self.complete_checkpoint()? | flush_result?)
+        })
+    }
+
+    fn flush_oldest_slot(&self) -> Result<bool> {
+        let queue = &self.flush_queue;
+        let Some(sealed) = queue.sealed_slots.lock().pop_front() else {
+            return Ok(false);
+        };
+        if let Some(slot) = sealed.slot.upgrade()
+            && let Err(error) = self.flush_slot(&slot)
+        {
+            queue.sealed_slots.lock().push_front(sealed);
+            return Err(error);
+        }
+        queue
+            .queued_bytes
+            .fetch_sub(sealed.memory_bytes, Ordering::Relaxed);
+        Ok(true)
+    }
+
+    fn flush_slot(&self, slot: &LayerSlot) -> Result<()> {
+        let layers = [slot.get_layer()];
+        let mut builder =
+            RunBuilder::new(&self.directory, slot.key_prefix, self.options.file_bytes);
+        if let Some(origin) = slot.origin {
+            builder.set_origin(origin);
+        }
+        let plan = MergePlan::sequential(KeyRange::ALL);
+        let mut merge = Merge::open(&layers, plan).map_err(ReadError::into_storage_error)?;
+        while let Some(entry) = merge.get_entry() {
+            builder.add_entry(entry)?;
+            merge.advance().map_err(ReadError::into_storage_error)?;
+        }
+        let (run, written_bytes) = builder.finish([layers[0].get_range_tombstones()], 0)?;
+        self.flush_queue
+            .written_bytes
+            .fetch_add(written_bytes, Ordering::Relaxed);
+        *slot.layer.lock() = Layer::Run(run);
+        self.update_view(None, |state| state.refresh_table(slot.table));
+        Ok(())
+    }
+
+    fn complete_checkpoint(&self) -> Result<bool> {
+        // Without a manifest to write, a flush must not wait for the manifest of a compaction.
+        if self.state.lock().find_flushed_checkpoint().is_none() {
+            return Ok(false);
+        }
+        let mut lock = self.manifest_lock.lock();
+        let Some(pending) = self.state.lock().find_flushed_checkpoint().cloned() else {
+            return Ok(false);
+        };
+        let previous = self.get_checkpoint();
+        let tables = pending.combine_with(&previous.tables);
+        let durable =
+            self.write_manifest(&mut lock, pending.lsn, pending.metadata.clone(), tables)?;
+        self.update_view(None, |state| state.complete_checkpoint(&pending, durable));
+        self.update_run_backlog();
+        Ok(true)
+    }
+}

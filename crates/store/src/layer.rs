@@ -1,0 +1,117 @@
+//! The layers of a table, and point lookups through them.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use waybill_memtable::Memtable;
+use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError, StoredValue};
+
+use crate::TableId;
+use crate::range_tombstones::RangeTombstones;
+use crate::run::Run;
+
+#[derive(Clone)]
+pub(crate) enum Layer {
+    /// The `commit_lsn` of each memtable entry holds a sequence number of the writer.
+    Memory(Arc<Memtable>, RangeTombstones),
+    Run(Arc<Run>),
+}
+
+/// A row or a point tombstone, borrowed from a memtable or a cached block.
+pub(crate) enum LayerEntry<'a> {
+    Memory(u64, Option<&'a [u8]>),
+    Stored(StoredValue),
+}
+
+impl LayerEntry<'_> {
+    pub fn get_version(&self) -> u64 {
+        match self {
+            Self::Memory(version, _) => *version,
+            Self::Stored(stored) => stored.get_version(),
+        }
+    }
+
+    pub fn get_value(&self) -> Option<&[u8]> {
+        match self {
+            Self::Memory(_, value) => *value,
+            Self::Stored(stored) => stored.get_value(),
+        }
+    }
+}
+
+/// The result of a point lookup. It holds its memtable entry or block without a copy.
+pub struct Row<'a>(LayerEntry<'a>);
+
+impl<'a> Row<'a> {
+    /// Returns `None` for a tombstone.
+    pub(crate) fn from_entry(entry: LayerEntry<'a>) -> Option<Self> {
+        entry.get_value().is_some().then_some(Self(entry))
+    }
+
+    /// Returns the version that the row was written with.
+    pub fn get_version(&self) -> u64 {
+        self.0.get_version()
+    }
+
+    /// Returns the bytes of the row.
+    pub fn get_value(&self) -> &[u8] {
+        self.0.get_value().expect("a row is not a tombstone")
+    }
+}
+
+impl Layer {
+    pub fn get_range_tombstones(&self) -> &RangeTombstones {
+        match self {
+            Self::Memory(_, range_tombstones) => range_tombstones,
+            Self::Run(run) => &run.range_tombstones,
+        }
+    }
+
+    /// Returns what this layer holds for `key` at `sequence`, or `None` if older layers decide. A
+    /// range tombstone is reported as a point tombstone with version 0.
+    pub fn get(
+        &self,
+        key: &[u8],
+        hashed_key: &HashedKey,
+        sequence: u64,
+        mode: IoMode,
+    ) -> Result<Option<LayerEntry<'_>>, ReadError> {
+        let fragment = self.get_range_tombstones().find_covering(key);
+        let entry = match self {
+            Self::Memory(memtable, _) => memtable
+                .get(key, sequence)
+                .filter(|entry| {
+                    fragment.is_none_or(|fragment| fragment.sequence <= entry.commit_lsn)
+                })
+                .map(|entry| LayerEntry::Memory(entry.version, entry.value)),
+            Self::Run(run) => run.get(key, hashed_key, mode)?.map(LayerEntry::Stored),
+        };
+        Ok(entry.or(fragment.map(|_| LayerEntry::Memory(0, None))))
+    }
+}
+
+/// A layer that no durable checkpoint lists yet.
+///
+/// It begins as a memtable, and a flush replaces that with an equivalent run. Tables, stagings and
+/// pending checkpoints share the slot, so a flush need not know which of them own it by then.
+pub(crate) struct LayerSlot {
+    pub table: TableId,
+    pub key_prefix: KeyPrefix,
+    /// Identifies the staging that filled the slot, if any.
+    pub origin: Option<u64>,
+    pub layer: Mutex<Layer>,
+}
+
+impl LayerSlot {
+    pub fn get_layer(&self) -> Layer {
+        self.layer.lock().clone()
+    }
+
+    /// Returns the run, once the slot is flushed.
+    pub fn get_run(&self) -> Option<Arc<Run>> {
+        match &*self.layer.lock() {
+            Layer::Memory(..) => None,
+            Layer::Run(run) => Some(run.clone()),
+        }
+    }
+}

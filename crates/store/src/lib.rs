@@ -1,0 +1,49 @@
+//! The state of a node: one log-structured merge tree per table, with checkpoints.
+//!
+//! A table is a list of layers, newest first: memtables, then runs of sorted files. The first
+//! layer that has a row, a tombstone or a range tombstone for a key decides its value. Row versions
+//! play no part in this, because imported rows are older than their commit.
+//!
+//! - [`StoreWriter`] applies commits. It performs no I/O.
+//! - [`View`] is an immutable snapshot for readers.
+//! - [`Store`] has the background steps: flush, compaction and scrub. The crate starts no thread.
+//!
+//! The store has no log of its own. After a crash it holds the last [`Checkpoint`], and the caller
+//! replays the commits after it. `docs/storage.md` describes the design.
+
+mod checkpoint;
+mod compaction;
+mod directory;
+mod flush;
+mod key_range;
+mod layer;
+mod manifest;
+mod merge;
+mod options;
+mod policy;
+mod range_tombstones;
+mod run;
+mod run_builder;
+mod run_cursor;
+mod staging;
+mod state;
+mod store;
+mod view;
+mod writer;
+
+pub use checkpoint::{
+    Checkpoint, CheckpointFile, create_store, install_checkpoint, read_checkpoint,
+    verify_checkpoint_file,
+};
+pub use layer::Row;
+pub use options::{StoreOptions, TableOptions};
+pub use staging::{StagedRow, StagedView, Staging};
+pub use store::{Store, StoreStatistics, TableStatistics};
+pub use view::View;
+pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
+pub use writer::{RowWrite, StoreWriter};
+
+/// Identifies a table. The id of a dropped table is never reused.
+pub type TableId = u32;
+
+type Result<T, E = waybill_vfs::StorageError> = std::result::Result<T, E>;

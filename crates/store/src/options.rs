@@ -1,0 +1,70 @@
+//! Configuration of a store and of its tables.
+
+use serde::{Deserialize, Serialize};
+use waybill_sstable::KeyPrefix;
+
+const MIB: u64 = 1 << 20;
+
+/// The properties of a table. They never change after its creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableOptions {
+    /// The part of a key that prefix filters index.
+    pub key_prefix: KeyPrefix,
+    /// Whether rows with a version below [`Store::set_expiry_lsn`](crate::Store::set_expiry_lsn)
+    /// may disappear at any time.
+    pub expires: bool,
+}
+
+/// The budgets of a store. [`StoreOptions::with_memory_limit`] derives all of them.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The bound on memtables, staged rows and the block cache together. The block cache gets what
+    /// the other two leave.
+    pub memory_limit_bytes: u64,
+    /// The memtable size, over all tables, at which a checkpoint is due. It bounds the replay time.
+    pub checkpoint_bytes: u64,
+    /// The memtable size, over all open stagings, at which the largest one is spilled.
+    pub staging_bytes: u64,
+    /// The staged size up to which a commit copies the rows instead of adding layers.
+    pub staging_copy_bytes: u64,
+    /// The length at which a file is finished. One compaction step writes about one file.
+    pub file_bytes: u64,
+    /// Runs are merged once the result is this many times larger than the largest of them.
+    pub merge_ratio: f64,
+    /// The number of runs in a table at which compaction merges regardless of `merge_ratio`.
+    pub max_run_count: usize,
+}
+
+impl StoreOptions {
+    /// Returns the options for a store that may use `memory_limit_bytes` of memory.
+    pub fn with_memory_limit(memory_limit_bytes: u64) -> Self {
+        let staging_bytes = (memory_limit_bytes / 8).min(384 * MIB);
+        Self {
+            memory_limit_bytes,
+            checkpoint_bytes: (memory_limit_bytes / 10).min(192 * MIB),
+            staging_bytes,
+            staging_copy_bytes: (staging_bytes / 8).min(MIB),
+            file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
+            merge_ratio: 3.5,
+            max_run_count: 32,
+        }
+    }
+
+    /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1.
+    pub(crate) fn get_flush_queue_limits(&self) -> (u64, u64) {
+        let regular_bytes = self.checkpoint_bytes + self.staging_bytes;
+        (regular_bytes, regular_bytes + self.checkpoint_bytes.max(1))
+    }
+
+    pub(crate) fn get_cache_bytes(&self) -> u64 {
+        let (_, queued_bytes) = self.get_flush_queue_limits();
+        let memtable_bytes = self.checkpoint_bytes + self.staging_bytes + queued_bytes;
+        self.memory_limit_bytes.saturating_sub(memtable_bytes)
+    }
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self::with_memory_limit(4096 * MIB)
+    }
+}

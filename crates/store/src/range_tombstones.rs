@@ -1,0 +1,121 @@
+//! The range tombstones of one layer, as a persistent map of disjoint fragments.
+//!
+//! A clone takes constant time and is unaffected by later insertions. Each view holds its own
+//! clone, so a fragment needs only the sequence number of the newest tombstone that covers it.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+/// The memory of a fragment besides its keys: its map entry and two allocation headers.
+const FRAGMENT_OVERHEAD_BYTES: u64 = 112;
+
+/// Hides the keys with `from <= key < before` in all older layers, and the entries of its own
+/// memtable that have a lower sequence number.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Fragment {
+    pub from: Arc<[u8]>,
+    pub before: Arc<[u8]>,
+    pub sequence: u64,
+}
+
+impl Fragment {
+    fn get_memory_bytes(&self) -> u64 {
+        (self.from.len() + self.before.len()) as u64 + FRAGMENT_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RangeTombstones {
+    /// Indexed by `Fragment::from`.
+    fragments: OrdMap<Arc<[u8]>, Fragment>,
+    memory_bytes: u64,
+}
+
+impl RangeTombstones {
+    pub fn is_empty(&self) -> bool {
+        self.memory_bytes == 0
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Fragment> {
+        self.fragments.values()
+    }
+
+    /// Adds a tombstone, which replaces existing fragments where it overlaps them.
+    pub fn insert(&mut self, from: &[u8], before: &[u8], sequence: u64) {
+        if from >= before {
+            return;
+        }
+        let mut inserted = Fragment {
+            from: from.into(),
+            before: before.into(),
+            sequence,
+        };
+        while let Some(old) = self
+            .find_at_or_after(from)
+            .filter(|old| *old.from < *before)
+        {
+            let old = self.remove_fragment(&old.from.clone());
+            if *old.from < *from {
+                self.add_fragment(Fragment {
+                    before: inserted.from.clone(),
+                    ..old.clone()
+                });
+            }
+            if *old.before > *before {
+                self.add_fragment(Fragment {
+                    from: inserted.before.clone(),
+                    ..old
+                });
+            }
+        }
+        // Successive deletions of a queue's head become one fragment, which a scan skips at once.
+        if let Some(previous) = self.find_at_or_before(from)
+            && *previous.before == *from
+            && previous.sequence == sequence
+        {
+            inserted.from = self.remove_fragment(&previous.from.clone()).from;
+        }
+        self.add_fragment(inserted);
+    }
+
+    pub fn find_covering(&self, key: &[u8]) -> Option<&Fragment> {
+        self.find_at_or_before(key)
+            .filter(|fragment| *key < *fragment.before)
+    }
+
+    /// Returns the fragment that covers `key`, or else the nearest one below it.
+    pub fn find_at_or_before(&self, key: &[u8]) -> Option<&Fragment> {
+        if self.is_empty() {
+            return None;
+        }
+        Some(self.fragments.get_prev(key)?.1)
+    }
+
+    /// Returns the fragment that covers `key`, or else the nearest one above it.
+    pub fn find_at_or_after(&self, key: &[u8]) -> Option<&Fragment> {
+        self.find_covering(key)
+            .or_else(|| Some(self.fragments.get_next(key)?.1))
+    }
+
+    /// Returns whether a key with `first_key <= key <= last_key` is covered.
+    pub fn overlaps(&self, first_key: &[u8], last_key: &[u8]) -> bool {
+        self.find_at_or_before(last_key)
+            .is_some_and(|fragment| *first_key < *fragment.before)
+    }
+
+    fn add_fragment(&mut self, fragment: Fragment) {
+        self.memory_bytes += fragment.get_memory_bytes();
+        self.fragments.insert(fragment.from.clone(), fragment);
+    }
+
+    fn remove_fragment(&mut self, from: &[u8]) -> Fragment {
+        let fragment = self.fragments.remove(from).expect("the fragment was found");
+        self.memory_bytes -= fragment.get_memory_bytes();
+        fragment
+    }
+}

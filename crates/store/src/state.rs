@@ -1,0 +1,200 @@
+//! The published structure of all tables, from which views are built.
+//!
+//! The layers of a table are its recent slots, followed by its runs in the durable checkpoint.
+//!
+//! Invariants:
+//! - Compaction changes only the runs of the durable checkpoint. So every manifest is exact at its
+//!   LSN, whatever has been committed, flushed or dropped since.
+//! - A slot moves from the recent layers to the durable checkpoint in one step, oldest first.
+//! - Nothing unpublished is here, except memtable entries above the sequence number of the view.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use crate::layer::{Layer, LayerSlot};
+use crate::range_tombstones::RangeTombstones;
+use crate::run::Run;
+use crate::view::TableView;
+use crate::{Checkpoint, TableId, TableOptions};
+
+/// With this many checkpoints waiting, a new one replaces the newest of them.
+const MAX_PENDING_CHECKPOINT_COUNT: usize = 4;
+
+#[derive(Clone)]
+pub(crate) struct DurableTable {
+    pub options: TableOptions,
+    /// Newest first.
+    pub runs: Vec<Arc<Run>>,
+}
+
+pub(crate) type DurableTables = BTreeMap<TableId, DurableTable>;
+
+#[derive(Clone)]
+struct RecentTable {
+    options: TableOptions,
+    /// Newest first.
+    slots: VecDeque<Arc<LayerSlot>>,
+}
+
+type RecentTables = BTreeMap<TableId, RecentTable>;
+
+/// A checkpoint that has begun and is not yet durable.
+#[derive(Clone)]
+pub(crate) struct PendingCheckpoint {
+    /// Increases with each checkpoint.
+    serial_number: u64,
+    pub lsn: u64,
+    pub metadata: Vec<u8>,
+    tables: RecentTables,
+}
+
+impl PendingCheckpoint {
+    fn is_flushed(&self) -> bool {
+        let mut slots = self.tables.values().flat_map(|table| &table.slots);
+        slots.all(|slot| slot.get_run().is_some())
+    }
+
+    /// Returns the tables of this flushed checkpoint, given those of the durable one.
+    pub fn combine_with(&self, durable: &DurableTables) -> DurableTables {
+        let tables = self.tables.iter().map(|(&id, table)| {
+            let new_runs = table.slots.iter().filter_map(|slot| slot.get_run());
+            let new_runs = new_runs.filter(|run| !run.is_empty());
+            let old_runs = durable.get(&id).into_iter().flat_map(|table| &table.runs);
+            let runs = new_runs.chain(old_runs.cloned()).collect();
+            let options = table.options;
+            (id, DurableTable { options, runs })
+        });
+        tables.collect()
+    }
+}
+
+/// A change of structure. The writer collects these until it publishes.
+pub(crate) enum Edit {
+    CreateTable(TableId, TableOptions),
+    DropTable(TableId),
+    /// Adds the newest layer of its table.
+    AddLayer(Arc<LayerSlot>),
+    /// Replaces the range tombstones of a slot that is not yet queued for a flush.
+    SetRangeTombstones(Arc<LayerSlot>, RangeTombstones),
+}
+
+pub(crate) struct State {
+    recent_tables: RecentTables,
+    /// Oldest first.
+    pending_checkpoints: VecDeque<PendingCheckpoint>,
+    checkpoint_count: u64,
+    pub durable: Arc<Checkpoint>,
+    /// The tables for the next view, sorted by id.
+    pub table_views: Arc<Vec<TableView>>,
+}
+
+impl State {
+    pub fn new(durable: Arc<Checkpoint>) -> Self {
+        let mut state = Self {
+            recent_tables: RecentTables::new(),
+            pending_checkpoints: VecDeque::new(),
+            checkpoint_count: 0,
+            durable: durable.clone(),
+            table_views: Arc::default(),
+        };
+        for (&id, table) in &durable.tables {
+            state.add_table(id, table.options);
+            state.refresh_table(id);
+        }
+        state
+    }
+
+    pub fn apply_edit(&mut self, edit: Edit) {
+        let table = match edit {
+            Edit::CreateTable(id, options) => {
+                let is_reused = self.durable.tables.contains_key(&id);
+                assert!(!is_reused, "table id {id} is reused");
+                self.add_table(id, options);
+                id
+            }
+            Edit::DropTable(id) => {
+                self.recent_tables.remove(&id);
+                id
+            }
+            Edit::AddLayer(slot) => {
+                let id = slot.table;
+                let table = self.recent_tables.get_mut(&id).expect("the table exists");
+                table.slots.push_front(slot);
+                id
+            }
+            Edit::SetRangeTombstones(slot, new_tombstones) => {
+                match &mut *slot.layer.lock() {
+                    Layer::Memory(_, range_tombstones) => *range_tombstones = new_tombstones,
+                    Layer::Run(_) => unreachable!("the slot was flushed before its last edit"),
+                }
+                slot.table
+            }
+        };
+        self.refresh_table(table);
+    }
+
+    /// Rebuilds the entry of table `id` in `table_views`.
+    pub fn refresh_table(&mut self, id: TableId) {
+        let table_view = self.recent_tables.get(&id).map(|table| {
+            let recent_layers = table.slots.iter().map(|slot| slot.get_layer());
+            let durable_table = self.durable.tables.get(&id);
+            let runs = durable_table.into_iter().flat_map(|table| &table.runs);
+            TableView {
+                id,
+                key_prefix: table.options.key_prefix,
+                layers: recent_layers.chain(runs.cloned().map(Layer::Run)).collect(),
+            }
+        });
+        let views = Arc::make_mut(&mut self.table_views);
+        let start = views.partition_point(|table| table.id < id);
+        let end = views.partition_point(|table| table.id <= id);
+        views.splice(start..end, table_view);
+    }
+
+    /// Begins a checkpoint of the current layers, which must all be sealed.
+    pub fn begin_checkpoint(&mut self, lsn: u64, metadata: Vec<u8>) {
+        self.pending_checkpoints
+            .truncate(MAX_PENDING_CHECKPOINT_COUNT - 1);
+        self.checkpoint_count += 1;
+        self.pending_checkpoints.push_back(PendingCheckpoint {
+            serial_number: self.checkpoint_count,
+            lsn,
+            metadata,
+            tables: self.recent_tables.clone(),
+        });
+    }
+
+    /// Returns the newest pending checkpoint that lacks only its manifest.
+    pub fn find_flushed_checkpoint(&self) -> Option<&PendingCheckpoint> {
+        self.pending_checkpoints
+            .iter()
+            .rfind(|checkpoint| checkpoint.is_flushed())
+    }
+
+    /// Replaces the durable checkpoint with `durable`, which was built from `completed`.
+    pub fn complete_checkpoint(&mut self, completed: &PendingCheckpoint, durable: Arc<Checkpoint>) {
+        self.durable = durable;
+        self.pending_checkpoints
+            .retain(|checkpoint| checkpoint.serial_number > completed.serial_number);
+        for (id, completed_table) in &completed.tables {
+            if completed_table.slots.is_empty() {
+                continue;
+            }
+            let later_checkpoints = self.pending_checkpoints.iter_mut();
+            let later_tables = later_checkpoints.map(|checkpoint| &mut checkpoint.tables);
+            for tables in later_tables.chain([&mut self.recent_tables]) {
+                if let Some(table) = tables.get_mut(id) {
+                    let slot_count = table.slots.len() - completed_table.slots.len();
+                    table.slots.truncate(slot_count);
+                }
+            }
+            self.refresh_table(*id);
+        }
+    }
+
+    fn add_table(&mut self, id: TableId, options: TableOptions) {
+        let slots = VecDeque::new();
+        self.recent_tables
+            .insert(id, RecentTable { options, slots });
+    }
+}

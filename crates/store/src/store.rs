@@ -1,0 +1,276 @@
+//! The part of a store that threads share: opening, views, checkpoints and statistics.
+//!
+//! Lock order: `manifest_lock`, the claims of the compactor, `state`, then a layer slot. The writer takes only the
+//! last two, and nobody performs I/O while holding them.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::Mutex;
+use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
+
+use crate::compaction::Compactor;
+use crate::directory::{Directory, parse_file_name};
+use crate::flush::FlushQueue;
+use crate::layer::Layer;
+use crate::manifest::RunRecord;
+use crate::run::Run;
+use crate::state::{DurableTable, DurableTables, State};
+use crate::{Checkpoint, Result, StoreOptions, StoreWriter, TableId, View, install_checkpoint};
+
+/// Counters since the store was opened, and its current shape.
+#[derive(Clone, Debug, Default)]
+pub struct StoreStatistics {
+    /// The memory of all memtables, including staged ones and those that only old views hold.
+    pub memtable_bytes: u64,
+    /// The memory of the memtables that wait for a flush.
+    pub flush_queue_bytes: u64,
+    /// The bytes that flushes have written.
+    pub flushed_bytes: u64,
+    /// The bytes that compactions have written.
+    pub compacted_bytes: u64,
+    /// The total length of the files of the current view.
+    pub file_bytes: u64,
+    /// The tables of the current view, sorted by id.
+    pub tables: Vec<TableStatistics>,
+}
+
+/// The shape of one table.
+#[derive(Clone, Debug, Default)]
+pub struct TableStatistics {
+    /// The id of the table.
+    pub table: TableId,
+    /// The number of layers that are memtables.
+    pub memtable_count: usize,
+    /// The number of layers that are runs.
+    pub run_count: usize,
+    /// The number of files in those runs.
+    pub file_count: usize,
+    /// The total length of those files.
+    pub file_bytes: u64,
+}
+
+/// Serializes the writers of the manifest.
+#[derive(Default)]
+pub(crate) struct ManifestLock {
+    /// Checkpoints whose manifest may be on disk although its write failed. They keep their files
+    /// until a later write succeeds.
+    uncertain_checkpoints: Vec<Arc<Checkpoint>>,
+}
+
+/// An open store. `S` is the caller's schema, which is published together with each LSN.
+pub struct Store<S> {
+    pub(crate) options: StoreOptions,
+    pub(crate) directory: Directory,
+    /// Replaced only while `state` is locked.
+    view: ArcSwap<View<S>>,
+    pub(crate) state: Mutex<State>,
+    pub(crate) manifest_lock: Mutex<ManifestLock>,
+    pub(crate) flush_queue: FlushQueue,
+    pub(crate) compactor: Compactor,
+    /// The number of the last file that the current pass of the scrub has visited.
+    scrubbed_number: AtomicU64,
+}
+
+impl<S> Store<S> {
+    /// Opens the files of `checkpoint`, which must be the one in `directory`. Changes no file.
+    pub fn open(
+        file_system: &SharedFileSystem,
+        directory: &Path,
+        checkpoint: Checkpoint,
+        schema: Arc<S>,
+        options: StoreOptions,
+    ) -> Result<(Arc<Self>, StoreWriter<S>)> {
+        let directory = Directory::new(
+            file_system.clone(),
+            directory.to_owned(),
+            options.get_cache_bytes(),
+            checkpoint.manifest.next_number,
+        );
+        let mut tables = DurableTables::new();
+        for (&id, table) in &checkpoint.manifest.tables {
+            let open_run =
+                |record: &Arc<RunRecord>| Run::open(&directory, record.clone()).map(Arc::new);
+            let runs = table.runs.iter().map(open_run).collect::<Result<_>>()?;
+            let options = table.options;
+            tables.insert(id, DurableTable { options, runs });
+        }
+        let state = State::new(Arc::new(Checkpoint {
+            tables,
+            ..checkpoint
+        }));
+        let store = Arc::new(Self {
+            options,
+            directory,
+            view: ArcSwap::from_pointee(View {
+                lsn: state.durable.lsn,
+                sequence: 0,
+                schema,
+                tables: state.table_views.clone(),
+            }),
+            state: Mutex::new(state),
+            manifest_lock: Mutex::default(),
+            flush_queue: FlushQueue::default(),
+            compactor: Compactor::default(),
+            scrubbed_number: AtomicU64::new(0),
+        });
+        store.update_run_backlog();
+        Ok((store.clone(), StoreWriter::new(store)))
+    }
+
+    /// Makes the checkpoint durable and removes the sorted files that it does not list. Call this
+    /// once, before the first background step.
+    pub fn remove_unreferenced_files(&self) -> Result<()> {
+        let (file_system, path) = (&self.directory.file_system, &self.directory.path);
+        // After a process kill, the manifest that was read may not be durable, and the previous one
+        // may still need these files.
+        file_system.sync_directory(path).context("sync", path)?;
+        let checkpoint = self.get_checkpoint();
+        let files = checkpoint.manifest.iter_files();
+        let referenced: BTreeSet<u64> = files.map(|file| file.number).collect();
+        for name in file_system.list_directory(path).context("list", path)? {
+            if parse_file_name(&name).is_some_and(|number| !referenced.contains(&number)) {
+                let path = path.join(name);
+                file_system.remove_file(&path).context("remove", &path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the current view.
+    pub fn get_view(&self) -> Arc<View<S>> {
+        self.view.load_full()
+    }
+
+    /// Returns the current view without writing to a shared reference count. For short use.
+    pub fn load_view(&self) -> Guard<Arc<View<S>>> {
+        self.view.load()
+    }
+
+    /// Returns the newest durable checkpoint. Its files stay on disk while it is held.
+    pub fn get_checkpoint(&self) -> Arc<Checkpoint> {
+        self.state.lock().durable.clone()
+    }
+
+    /// Returns how far the background steps are behind: 0 if they keep up, and 1 or more if the
+    /// writer must wait for them. In that case they have work that lowers the value.
+    pub fn get_pressure(&self) -> f64 {
+        let interpolate = |value: u64, (low, high): (u64, u64)| {
+            value.saturating_sub(low) as f64 / (high - low) as f64
+        };
+        let queue_limits = self.options.get_flush_queue_limits();
+        let flush_pressure = interpolate(self.flush_queue.get_queued_bytes(), queue_limits);
+        let max_run_count = self.options.max_run_count as u64;
+        let run_limits = (max_run_count * 5 / 4, max_run_count * 5 / 2);
+        flush_pressure.max(interpolate(self.compactor.get_run_backlog(), run_limits))
+    }
+
+    /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at
+    /// the end of a pass; the next call begins another. After an error, it continues with the next
+    /// file.
+    pub fn run_scrub(&self) -> Result<Option<u64>> {
+        let scrubbed_number = self.scrubbed_number.load(Ordering::Relaxed);
+        let checkpoint = self.get_checkpoint();
+        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
+        let file = runs
+            .flat_map(|run| run.iter_files())
+            .filter(|file| file.record.number > scrubbed_number)
+            .min_by_key(|file| file.record.number);
+        let number = file.map_or(0, |file| file.record.number);
+        self.scrubbed_number.store(number, Ordering::Relaxed);
+        file.map(|file| file.sstable.verify().map(|()| file.get_length()))
+            .transpose()
+    }
+
+    /// Returns the counters and the shape of the current view.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let mut tables = Vec::new();
+        for table in self.get_view().tables.iter() {
+            let mut statistics = TableStatistics {
+                table: table.id,
+                ..TableStatistics::default()
+            };
+            for layer in table.layers.iter() {
+                match layer {
+                    Layer::Memory(..) => statistics.memtable_count += 1,
+                    Layer::Run(run) => {
+                        statistics.run_count += 1;
+                        statistics.file_count += run.iter_files().count();
+                        statistics.file_bytes += run.get_length();
+                    }
+                }
+            }
+            tables.push(statistics);
+        }
+        StoreStatistics {
+            memtable_bytes: self.flush_queue.get_memtable_bytes(),
+            flush_queue_bytes: self.flush_queue.get_queued_bytes(),
+            flushed_bytes: self.flush_queue.get_written_bytes(),
+            compacted_bytes: self.compactor.get_written_bytes(),
+            file_bytes: tables.iter().map(|table| table.file_bytes).sum(),
+            tables,
+        }
+    }
+
+    /// Applies `update` to the state and replaces the view. `position` is the new LSN, sequence
+    /// number and schema; a background step passes `None`, because it changes no row.
+    pub(crate) fn update_view(
+        &self,
+        position: Option<(u64, u64, &Arc<S>)>,
+        update: impl FnOnce(&mut State),
+    ) {
+        let mut state = self.state.lock();
+        let old_view = self.view.load_full();
+        update(&mut state);
+        let (lsn, sequence, schema) =
+            position.unwrap_or((old_view.lsn, old_view.sequence, &old_view.schema));
+        self.view.store(Arc::new(View {
+            lsn,
+            sequence,
+            schema: schema.clone(),
+            tables: state.table_views.clone(),
+        }));
+        // Dropping `old_view` can close files, which must happen outside of the lock.
+        drop(state);
+    }
+
+    /// Durably writes a manifest and returns its checkpoint.
+    pub(crate) fn write_manifest(
+        &self,
+        lock: &mut ManifestLock,
+        lsn: u64,
+        metadata: Vec<u8>,
+        tables: DurableTables,
+    ) -> Result<Arc<Checkpoint>> {
+        let directory = &self.directory;
+        let next_number = directory.get_next_number();
+        let checkpoint = Arc::new(Checkpoint::new(lsn, metadata, next_number, tables));
+        match install_checkpoint(&directory.file_system, &directory.path, &checkpoint) {
+            Ok(()) => {
+                lock.uncertain_checkpoints.clear();
+                Ok(checkpoint)
+            }
+            Err(error) => {
+                // A full disk fails at the temporary file, and must get the new files' space back.
+                let is_before_rename = matches!(&error, StorageError::Io { path, .. }
+                    if path.extension().is_some_and(|extension| extension == "tmp"));
+                if !is_before_rename {
+                    lock.uncertain_checkpoints.push(checkpoint);
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Runs `step`, and then frees the memtables and files that nothing refers to, also after an
+    /// error. Returns whether there was any work.
+    pub(crate) fn run_with_cleanup(&self, step: impl FnOnce() -> Result<bool>) -> Result<bool> {
+        let step_result = step();
+        let has_freed_memory = self.flush_queue.free_unused_memtables();
+        let removal_result = self.directory.remove_obsolete_files();
+        Ok(step_result? | removal_result? | has_freed_memory)
+    }
+}

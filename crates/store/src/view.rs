@@ -1,0 +1,107 @@
+//! Immutable snapshots of all tables.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
+
+use crate::TableId;
+use crate::key_range::KeyRange;
+use crate::layer::{Layer, Row};
+use crate::merge::{Access, Merge, MergePlan};
+
+#[derive(Clone)]
+pub(crate) struct TableView {
+    pub id: TableId,
+    pub key_prefix: KeyPrefix,
+    /// Newest first.
+    pub layers: Arc<[Layer]>,
+}
+
+/// The contents of all tables at one LSN. It keeps its memtables in memory and its files on disk.
+///
+/// A table that does not exist in the view reads as empty.
+pub struct View<S> {
+    pub(crate) lsn: u64,
+    /// The sequence number of the last published write.
+    pub(crate) sequence: u64,
+    pub(crate) schema: Arc<S>,
+    /// Sorted by id.
+    pub(crate) tables: Arc<Vec<TableView>>,
+}
+
+impl<S> View<S> {
+    /// Returns the LSN that the view reflects.
+    pub fn get_lsn(&self) -> u64 {
+        self.lsn
+    }
+
+    /// Returns the schema that was published with that LSN.
+    pub fn get_schema(&self) -> &Arc<S> {
+        &self.schema
+    }
+
+    /// Returns the row of `key` in `table`.
+    pub fn get(
+        &self,
+        table: TableId,
+        key: &[u8],
+        mode: IoMode,
+    ) -> Result<Option<Row<'_>>, ReadError> {
+        let Some(table) = self.find_table(table) else {
+            return Ok(None);
+        };
+        let hashed_key = HashedKey::new(key);
+        for layer in table.layers.iter() {
+            if let Some(entry) = layer.get(key, &hashed_key, self.sequence, mode)? {
+                return Ok(Row::from_entry(entry));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
+    /// ascending or `reverse` key order, until it returns `Break`.
+    ///
+    /// An error can follow some calls of `visit`. In [`IoMode::CacheOnly`], a scan also returns
+    /// `WouldBlock` once it has skipped a few thousand deleted rows.
+    pub fn scan(
+        &self,
+        table: TableId,
+        lower: &[u8],
+        upper: Option<&[u8]>,
+        reverse: bool,
+        mode: IoMode,
+        mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        let Some(table) = self.find_table(table) else {
+            return Ok(());
+        };
+        let prefix = table.key_prefix.get_scan_prefix(lower, upper);
+        let hashed_prefix = prefix.map(HashedKey::new);
+        let plan = MergePlan {
+            range: KeyRange { lower, upper },
+            reverse,
+            sequence: self.sequence,
+            access: Access::Cached {
+                mode,
+                prefix: hashed_prefix.as_ref(),
+            },
+        };
+        let mut merge = Merge::open(&table.layers, plan)?;
+        while let Some(entry) = merge.get_entry() {
+            match entry.value {
+                Some(value) if visit(entry.key, entry.version, value).is_break() => break,
+                Some(_) => {}
+                None => merge.count_skipped_entry()?,
+            }
+            merge.advance()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn find_table(&self, id: TableId) -> Option<&TableView> {
+        let index = self.tables.binary_search_by_key(&id, |table| table.id);
+        Some(&self.tables[index.ok()?])
+    }
+}

@@ -1,0 +1,354 @@
+//! The single writer of a store. It performs no I/O.
+//!
+//! Memtable entries and range tombstones carry a sequence number, which increases with each new
+//! commit LSN, after each committed staging and after each publication. A view ignores entries above
+//! its own sequence number, and gets changes of structure only through [`StoreWriter::publish`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::Bound;
+use std::sync::{Arc, Weak};
+
+use waybill_memtable::Entry;
+
+use crate::flush::OpenMemtable;
+use crate::range_tombstones::RangeTombstones;
+use crate::staging::{StagedMemtables, StagedView, Staging};
+use crate::state::Edit;
+use crate::{Store, TableId, TableOptions};
+
+/// The number of layers from stagings at which a checkpoint is due, so that compaction gets them.
+const MAX_STAGED_LAYER_COUNT: usize = 8;
+
+/// The new image of one row.
+#[derive(Clone, Copy, Debug)]
+pub struct RowWrite<'a> {
+    /// The table of the row.
+    pub table: TableId,
+    /// The key of the row.
+    pub key: &'a [u8],
+    /// The bytes of the row, or `None` to delete it.
+    pub value: Option<&'a [u8]>,
+    /// Returned with the row. It does not affect precedence.
+    pub version: u64,
+    /// The LSN of the commit. It never decreases from one write to the next.
+    pub commit_lsn: u64,
+}
+
+/// The newest layer of a table.
+struct ActiveLayer {
+    memtable: OpenMemtable,
+    /// Includes the unpublished ones, which the slot does not have.
+    range_tombstones: RangeTombstones,
+}
+
+impl ActiveLayer {
+    fn get_memory_bytes(&self) -> u64 {
+        self.memtable.get_memory_bytes() + self.range_tombstones.get_memory_bytes()
+    }
+
+    fn create_range_tombstone_edit(&self) -> Edit {
+        Edit::SetRangeTombstones(self.memtable.slot.clone(), self.range_tombstones.clone())
+    }
+}
+
+struct WriterTable {
+    options: TableOptions,
+    /// Created by the first write after a seal.
+    active_layer: Option<ActiveLayer>,
+}
+
+/// What has accumulated since the last checkpoint began.
+#[derive(Default)]
+struct CheckpointBacklog {
+    memory_bytes: u64,
+    staged_layer_count: usize,
+    /// Only a checkpoint releases the files of a dropped table.
+    has_dropped_table: bool,
+}
+
+/// Applies commits to a store. They become visible with [`StoreWriter::publish`].
+pub struct StoreWriter<S> {
+    store: Arc<Store<S>>,
+    tables: BTreeMap<TableId, WriterTable>,
+    stagings: Vec<Weak<StagedMemtables>>,
+    sequence: u64,
+    /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
+    sequence_lsn: Option<u64>,
+    unpublished_edits: Vec<Edit>,
+    /// The tables whose active layer has unpublished range tombstones.
+    range_deleted_tables: BTreeSet<TableId>,
+    /// Former active layers. They may be flushed only once their entries are published.
+    retired_memtables: Vec<OpenMemtable>,
+    backlog: CheckpointBacklog,
+    has_background_work: bool,
+}
+
+impl<S> StoreWriter<S> {
+    pub(crate) fn new(store: Arc<Store<S>>) -> Self {
+        let checkpoint = store.get_checkpoint();
+        let tables = checkpoint.tables.iter().map(|(&id, table)| {
+            let table = WriterTable {
+                options: table.options,
+                active_layer: None,
+            };
+            (id, table)
+        });
+        Self {
+            store,
+            tables: tables.collect(),
+            stagings: Vec::new(),
+            sequence: 0,
+            sequence_lsn: None,
+            unpublished_edits: Vec::new(),
+            range_deleted_tables: BTreeSet::new(),
+            retired_memtables: Vec::new(),
+            backlog: CheckpointBacklog::default(),
+            has_background_work: false,
+        }
+    }
+
+    /// Creates an empty table. Panics if `id` was used before.
+    pub fn create_table(&mut self, id: TableId, options: TableOptions) {
+        let table = WriterTable {
+            options,
+            active_layer: None,
+        };
+        let previous = self.tables.insert(id, table);
+        assert!(previous.is_none(), "table {id} exists");
+        self.unpublished_edits.push(Edit::CreateTable(id, options));
+    }
+
+    /// Drops a table. Panics if it does not exist.
+    pub fn drop_table(&mut self, id: TableId) {
+        // A pending checkpoint never holds the active layer, so that one needs no flush.
+        let previous = self.tables.remove(&id);
+        assert!(previous.is_some(), "table {id} does not exist");
+        self.range_deleted_tables.remove(&id);
+        self.unpublished_edits.push(Edit::DropTable(id));
+        self.backlog.has_dropped_table = true;
+    }
+
+    /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
+    pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
+        for (table, entries) in group_by_table(rows, |row| self.get_sequence(row.commit_lsn)) {
+            self.modify_active_layer(table, |layer| layer.memtable.writer.insert_batch(&entries));
+        }
+    }
+
+    /// Deletes the rows of `table` with `from <= key < before` that earlier commits or committed
+    /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
+    pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
+        let sequence = self.get_sequence(commit_lsn);
+        self.modify_active_layer(table, |layer| {
+            layer.range_tombstones.insert(from, before, sequence);
+        });
+        self.range_deleted_tables.insert(table);
+    }
+
+    /// Begins an empty staging.
+    pub fn begin_staging(&mut self) -> Staging {
+        let staging = Staging {
+            origin: self.store.directory.allocate_number(),
+            memtables: Arc::default(),
+            view: StagedView::default(),
+        };
+        self.stagings.retain(|staging| staging.strong_count() > 0);
+        self.stagings.push(Arc::downgrade(&staging.memtables));
+        staging
+    }
+
+    /// Adds `rows` to `staging`. The last write of a key wins. Ignores `commit_lsn`, and the rows of
+    /// tables that do not exist.
+    pub fn stage_rows(&mut self, staging: &mut Staging, rows: &[RowWrite<'_>]) {
+        for (id, entries) in group_by_table(rows, |_| 0) {
+            let Some(table) = self.tables.get(&id) else {
+                continue;
+            };
+            let mut memtables = staging.memtables.lock();
+            let memtable = memtables.entry(id).or_insert_with(|| {
+                let (queue, key_prefix) = (&self.store.flush_queue, table.options.key_prefix);
+                let memtable = queue.create_memtable(id, key_prefix, Some(staging.origin));
+                staging.view.add_slot(memtable.slot.clone());
+                memtable
+            });
+            memtable.writer.insert_batch(&entries);
+        }
+        while self.spill_largest_memtable() {}
+    }
+
+    /// Applies the rows of `staging` above all earlier writes and below all later ones, also those
+    /// with the same `commit_lsn`. The cost does not depend on the number of rows beyond
+    /// `staging_copy_bytes`.
+    pub fn commit_staging(&mut self, staging: Staging, commit_lsn: u64) {
+        let mut open_memtables = mem::take(&mut *staging.memtables.lock());
+        let mut copy_budget_bytes = self.store.options.staging_copy_bytes;
+        self.sequence_lsn = None;
+        let sequence = self.get_sequence(commit_lsn);
+        self.sequence_lsn = None;
+        for slot in staging.view.get_slots().iter() {
+            if !self.tables.contains_key(&slot.table) {
+                continue;
+            }
+            let is_open = |memtable: &OpenMemtable| Arc::ptr_eq(&memtable.slot, slot);
+            if open_memtables.get(&slot.table).is_some_and(is_open)
+                && let Some(memtable) = open_memtables.remove(&slot.table)
+            {
+                let memory_bytes = memtable.get_memory_bytes();
+                if memory_bytes <= copy_budget_bytes {
+                    copy_budget_bytes -= memory_bytes;
+                    self.copy_memtable(&memtable, sequence);
+                    continue;
+                }
+                self.backlog.memory_bytes += memory_bytes;
+                self.seal_memtable(memtable);
+            } else {
+                // Replaying a staging that had to spill would take long.
+                self.backlog.memory_bytes += self.store.options.checkpoint_bytes;
+            }
+            self.retire_active_layer(slot.table);
+            self.unpublished_edits.push(Edit::AddLayer(slot.clone()));
+            self.backlog.staged_layer_count += 1;
+        }
+    }
+
+    /// Atomically makes all writes so far visible as the state at `lsn`.
+    pub fn publish(&mut self, lsn: u64, schema: &Arc<S>) {
+        for id in mem::take(&mut self.range_deleted_tables) {
+            let layer = self.tables[&id].active_layer.iter();
+            self.unpublished_edits
+                .extend(layer.map(ActiveLayer::create_range_tombstone_edit));
+        }
+        self.store
+            .update_view(Some((lsn, self.sequence, schema)), |state| {
+                for edit in self.unpublished_edits.drain(..) {
+                    state.apply_edit(edit);
+                }
+            });
+        self.sequence_lsn = None;
+        for memtable in mem::take(&mut self.retired_memtables) {
+            self.seal_memtable(memtable);
+        }
+    }
+
+    /// Returns whether the writes since the last checkpoint began call for another one.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.backlog.memory_bytes >= self.store.options.checkpoint_bytes.max(1)
+            || self.backlog.staged_layer_count >= MAX_STAGED_LAYER_COUNT
+            || self.backlog.has_dropped_table
+    }
+
+    /// Begins a checkpoint at the last published LSN, which [`Store::run_flush`] makes durable. It
+    /// may be skipped in favor of a later one. Panics if there are unpublished writes.
+    pub fn begin_checkpoint(&mut self, metadata: Vec<u8>) {
+        let view = self.store.get_view();
+        assert!(
+            view.sequence == self.sequence && self.unpublished_edits.is_empty(),
+            "a checkpoint at LSN {} would include unpublished writes",
+            view.lsn
+        );
+        // The checkpoint is registered first, so that the flush of its last slot finds it.
+        self.store.state.lock().begin_checkpoint(view.lsn, metadata);
+        let tables = self.tables.values_mut();
+        for layer in tables.filter_map(|table| table.active_layer.take()) {
+            self.store.flush_queue.seal(layer.memtable);
+        }
+        self.backlog = CheckpointBacklog::default();
+        self.has_background_work = true;
+    }
+
+    /// Returns whether [`Store::run_flush`] has got new work since the last call.
+    pub fn take_background_work_flag(&mut self) -> bool {
+        mem::take(&mut self.has_background_work)
+    }
+
+    fn get_sequence(&mut self, commit_lsn: u64) -> u64 {
+        if self.sequence_lsn.replace(commit_lsn) != Some(commit_lsn) {
+            self.sequence += 1;
+        }
+        self.sequence
+    }
+
+    fn modify_active_layer(&mut self, id: TableId, modify: impl FnOnce(&mut ActiveLayer)) {
+        let Some(table) = self.tables.get_mut(&id) else {
+            panic!("table {id} does not exist");
+        };
+        let old_layer = table.active_layer.as_ref();
+        self.backlog.memory_bytes -= old_layer.map_or(0, ActiveLayer::get_memory_bytes);
+        let layer = table.active_layer.get_or_insert_with(|| {
+            let queue = &self.store.flush_queue;
+            let memtable = queue.create_memtable(id, table.options.key_prefix, None);
+            self.unpublished_edits
+                .push(Edit::AddLayer(memtable.slot.clone()));
+            ActiveLayer {
+                memtable,
+                range_tombstones: RangeTombstones::default(),
+            }
+        });
+        modify(layer);
+        self.backlog.memory_bytes += layer.get_memory_bytes();
+    }
+
+    fn retire_active_layer(&mut self, id: TableId) {
+        let table = self.tables.get_mut(&id);
+        if let Some(layer) = table.and_then(|table| table.active_layer.take()) {
+            self.unpublished_edits
+                .push(layer.create_range_tombstone_edit());
+            self.retired_memtables.push(layer.memtable);
+        }
+    }
+
+    fn seal_memtable(&mut self, memtable: OpenMemtable) {
+        self.store.flush_queue.seal(memtable);
+        self.has_background_work = true;
+    }
+
+    fn copy_memtable(&mut self, source: &OpenMemtable, sequence: u64) {
+        let memtable = source.writer.get_memtable();
+        let entries = memtable.scan(Bound::Unbounded, false, u64::MAX);
+        let entries = entries.map(|entry| Entry {
+            commit_lsn: sequence,
+            ..entry
+        });
+        let entries: Vec<_> = entries.collect();
+        self.modify_active_layer(source.slot.table, |layer| {
+            layer.memtable.writer.insert_batch(&entries);
+        });
+    }
+
+    /// Seals the largest memtable of all stagings if they exceed their budget. Returns whether they
+    /// did.
+    fn spill_largest_memtable(&mut self) -> bool {
+        let mut sizes = Vec::new();
+        for staging in self.stagings.iter().filter_map(Weak::upgrade) {
+            for (&table, memtable) in staging.lock().iter() {
+                sizes.push((memtable.get_memory_bytes(), staging.clone(), table));
+            }
+        }
+        let total_bytes: u64 = sizes.iter().map(|(size, ..)| size).sum();
+        if total_bytes <= self.store.options.staging_bytes {
+            return false;
+        }
+        let largest = sizes.into_iter().max_by_key(|(size, ..)| *size);
+        let memtable = largest.and_then(|(_, staging, table)| staging.lock().remove(&table));
+        self.seal_memtable(memtable.expect("a nonzero total has a largest part"));
+        true
+    }
+}
+
+/// Splits `rows` into one batch per table, because a memtable overlaps the cache misses of a batch.
+fn group_by_table<'a>(
+    rows: &[RowWrite<'a>],
+    mut get_sequence: impl FnMut(&RowWrite<'a>) -> u64,
+) -> BTreeMap<TableId, Vec<Entry<'a>>> {
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    for row in rows {
+        batches.entry(row.table).or_default().push(Entry {
+            key: row.key,
+            version: row.version,
+            value: row.value,
+            commit_lsn: get_sequence(row),
+        });
+    }
+    batches
+}
