@@ -8,13 +8,16 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 use std::{panic, thread};
 
-use common::{TIMEOUT, create_synced_file};
+use common::create_synced_file;
 use waybill_faultfs::{Fault, FaultFileSystem, Mount, MountError, Operation, Survival, mount};
 use waybill_vfs::{AlignedBuffer, FileSystem, OpenMode, OsFileSystem};
 
 type TestResult = Result<(), Box<dyn Error>>;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 fn run_mounted(test: impl FnOnce(Mount, &Path) -> TestResult) -> TestResult {
     let directory = tempfile::tempdir()?;

@@ -1,11 +1,8 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use waybill_vfs::{File, FileSystem, OpenMode};
-
-pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Creates a file whose contents and directory entry are durable.
 pub fn create_synced_file(
