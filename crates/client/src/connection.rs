@@ -1,0 +1,194 @@
+//! One pipelined connection to one node.
+//!
+//! A background task owns the socket. Requests are written in the order in which they were queued,
+//! and replies are matched to them by position. The first failure is permanent: it is returned for
+//! every unanswered and every later request.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
+
+use crate::{Command, Error, Info, ReplyParser, Result, Value, encode_command};
+
+const QUEUE_CAPACITY: usize = 256;
+const MAX_UNANSWERED_REQUESTS: usize = 16 * 1024;
+/// No further request is taken from the queue while this many bytes wait for the socket.
+const MAX_UNSENT_BYTES: usize = 256 * 1024;
+const READ_BUFFER_BYTES: usize = 32 * 1024;
+
+type Request = (Vec<u8>, oneshot::Sender<Value>);
+
+/// A pipelined connection without timeouts or retries. Clones share the socket, which is closed
+/// when the last clone and the last [`PendingReply`] are dropped.
+#[derive(Clone, Debug)]
+pub struct Connection(Arc<Handle>);
+
+#[derive(Debug)]
+struct Handle {
+    address: String,
+    requests: mpsc::Sender<Request>,
+    failure: Arc<OnceLock<Arc<io::Error>>>,
+    task: AbortHandle,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// The only function that opens sockets.
+async fn open_stream(address: &str) -> io::Result<impl AsyncRead + AsyncWrite + Send + use<>> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+impl Connection {
+    /// Connects to the node at `address`, given as `HOST:PORT`.
+    pub async fn connect(address: &str) -> Result<Self> {
+        let stream = open_stream(address).await.map_err(|cause| Error::Connect {
+            address: address.to_owned(),
+            cause: Arc::new(cause),
+        })?;
+        let (requests, mut queue) = mpsc::channel(QUEUE_CAPACITY);
+        let failure = Arc::new(OnceLock::new());
+        let task_failure = failure.clone();
+        let task = tokio::spawn(async move {
+            // The reply senders outlive the loop, so that their receivers find the failure set.
+            let mut unanswered = VecDeque::new();
+            if let Err(cause) = run_io_loop(stream, &mut queue, &mut unanswered).await {
+                task_failure.get_or_init(|| Arc::new(cause));
+            }
+        });
+        Ok(Self(Arc::new(Handle {
+            address: address.to_owned(),
+            requests,
+            failure,
+            task: task.abort_handle(),
+        })))
+    }
+
+    /// Sends the command that consists of `arguments` and waits for its reply. An error reply is
+    /// returned as [`Error::Server`].
+    pub async fn execute(&self, arguments: &[&[u8]]) -> Result<Value> {
+        let mut request = Vec::new();
+        encode_command(&mut request, arguments);
+        self.queue_request(request).await?.await
+    }
+
+    /// As [`Self::execute`], for a [`Command`].
+    pub async fn execute_command(&self, command: &Command) -> Result<Value> {
+        self.send_command(command).await?.await
+    }
+
+    /// Queues `command` behind all earlier ones. Waits only while the queue is full.
+    pub async fn send_command(&self, command: &Command) -> Result<PendingReply> {
+        self.queue_request(command.encode()).await
+    }
+
+    /// Returns the node's `INFO` fields.
+    pub async fn get_info(&self) -> Result<Info> {
+        Info::from_reply(self.execute(&[b"INFO"]).await?)
+    }
+
+    /// Returns the address that was passed to [`Self::connect`].
+    pub fn get_address(&self) -> &str {
+        &self.0.address
+    }
+
+    /// Returns whether the connection has failed.
+    pub fn is_closed(&self) -> bool {
+        self.0.failure.get().is_some() || self.0.requests.is_closed()
+    }
+
+    /// Closes the socket for all clones, and returns the error with which their requests fail.
+    pub(crate) fn close(&self, cause: io::Error) -> Error {
+        self.0.failure.get_or_init(|| Arc::new(cause));
+        self.0.task.abort();
+        self.get_failure()
+    }
+
+    async fn queue_request(&self, request: Vec<u8>) -> Result<PendingReply> {
+        let (sender, receiver) = oneshot::channel();
+        let result = self.0.requests.send((request, sender)).await;
+        result.map_err(|_| self.get_failure())?;
+        Ok(PendingReply {
+            connection: self.clone(),
+            receiver,
+        })
+    }
+
+    fn get_failure(&self) -> Error {
+        let describe_shutdown = || Arc::new(io::Error::other("the runtime has shut down"));
+        Error::Disconnected {
+            address: self.0.address.clone(),
+            cause: self.0.failure.get_or_init(describe_shutdown).clone(),
+        }
+    }
+}
+
+/// The future reply to a queued command. Dropping it does not withdraw the command.
+#[derive(Debug)]
+#[must_use = "the reply reports whether the command succeeded"]
+pub struct PendingReply {
+    connection: Connection,
+    receiver: oneshot::Receiver<Value>,
+}
+
+impl Future for PendingReply {
+    type Output = Result<Value>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let reply = std::task::ready!(Pin::new(&mut self.receiver).poll(context));
+        Poll::Ready(reply.map_or_else(|_| Err(self.connection.get_failure()), Value::into_result))
+    }
+}
+
+async fn run_io_loop(
+    stream: impl AsyncRead + AsyncWrite,
+    queue: &mut mpsc::Receiver<Request>,
+    unanswered: &mut VecDeque<oneshot::Sender<Value>>,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let (mut input, mut output) = (BytesMut::new(), BytesMut::new());
+    let mut parser = ReplyParser::default();
+    loop {
+        if input.capacity() - input.len() < READ_BUFFER_BYTES / 8 {
+            input.reserve(READ_BUFFER_BYTES);
+        }
+        let has_capacity =
+            output.len() < MAX_UNSENT_BYTES && unanswered.len() < MAX_UNANSWERED_REQUESTS;
+        tokio::select! {
+            // Queued requests are taken first, so that they share one write system call.
+            biased;
+            request = queue.recv(), if has_capacity => {
+                let Some((bytes, reply_sender)) = request else { return Ok(()) };
+                output.extend_from_slice(&bytes);
+                unanswered.push_back(reply_sender);
+            }
+            result = reader.read_buf(&mut input) => {
+                if result? == 0 {
+                    let message = "the node closed the connection";
+                    return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+                }
+                while let Some(reply) = parser.parse_reply(&mut input).map_err(io::Error::other)? {
+                    let Some(reply_sender) = unanswered.pop_front() else {
+                        return Err(io::Error::other(format!("unrequested reply {reply:?}")));
+                    };
+                    // This fails only if the caller has dropped its `PendingReply`.
+                    let _ = reply_sender.send(reply);
+                }
+            }
+            result = writer.write_buf(&mut output), if !output.is_empty() => { result?; }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Errors, and the codes of error replies.
+
+use std::io;
+use std::sync::Arc;
+
+/// The result of a client operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failed client operation. A failed [`Client::commit`](crate::Client::commit) was not applied
+/// unless the error is [`Error::OutcomeUnknown`].
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The node sent an error reply.
+    #[error(transparent)]
+    Server(ServerError),
+    /// No connection could be opened, so the request was not sent.
+    #[error("cannot connect to {address}: {cause}")]
+    Connect {
+        /// The address of the node.
+        address: String,
+        /// The error of the operating system.
+        cause: Arc<io::Error>,
+    },
+    /// The connection failed or timed out. The node may have executed the request.
+    #[error("connection to {address} failed: {cause}")]
+    Disconnected {
+        /// The address of the node.
+        address: String,
+        /// The error of the operating system or the reply parser.
+        cause: Arc<io::Error>,
+    },
+    /// The retry timeout expired while a commit may have been applied. Commit the transaction
+    /// again with this id, or pass the id to [`Client::resolve_commit`](crate::Client::resolve_commit).
+    #[error("the outcome of commit {} is unknown: {cause}", commit_id.escape_ascii())]
+    OutcomeUnknown {
+        /// The id under which the commit was sent.
+        commit_id: Vec<u8>,
+        /// The failure of the last attempt.
+        cause: Box<Error>,
+    },
+    /// A reply does not have the documented shape.
+    #[error("invalid reply: {0}")]
+    Protocol(String),
+    /// A column does not convert to the requested type.
+    #[error("column {column} of row \"{}\" is not {expected}", key.escape_ascii())]
+    ColumnType {
+        /// The key of the row.
+        key: Vec<u8>,
+        /// The name of the column.
+        column: String,
+        /// The requested Rust type.
+        expected: &'static str,
+    },
+    /// The caller passed a value that cannot be used.
+    #[error("invalid argument: {0}")]
+    InvalidArgument(&'static str),
+}
+
+impl Error {
+    /// Returns the code of an error reply.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Server(error) => Some(error.code),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the same request may succeed later or on another node.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Connect { .. } | Self::Disconnected { .. })
+            || self.get_code().is_some_and(ErrorCode::is_transient)
+    }
+
+    /// Returns whether the request may have taken effect despite this error.
+    pub fn is_ambiguous(&self) -> bool {
+        matches!(
+            self,
+            Self::Disconnected { .. } | Self::OutcomeUnknown { .. }
+        ) || self.get_code() == Some(ErrorCode::Unknown)
+    }
+}
+
+/// The first word of an error reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ErrorCode {
+    /// `CONFLICT`: a condition of the commit failed.
+    Conflict,
+    /// `ERR`: the request is invalid or exceeds a limit.
+    Invalid,
+    /// `READONLY`: a write was sent to a follower.
+    ReadOnly,
+    /// `LOADING`: the node is recovering, catching up or re-seeding.
+    Loading,
+    /// `TRYAGAIN`: overload, low disk space, or a node that lags too much for this read.
+    TryAgain,
+    /// `DIVERGED`: a promotion or restore discarded the LSN that the read requires.
+    Diverged,
+    /// `CORRUPT`: stored data failed its checksum.
+    Corrupt,
+    /// `UNKNOWN`: the commit may or may not have been applied.
+    Unknown,
+    /// A code that this release of the client does not know.
+    Other,
+}
+
+impl ErrorCode {
+    /// Returns whether the same request may succeed later or on another node.
+    pub fn is_transient(self) -> bool {
+        matches!(
+            self,
+            Self::ReadOnly | Self::Loading | Self::TryAgain | Self::Unknown
+        )
+    }
+}
+
+/// An error reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct ServerError {
+    /// The first word of `message`.
+    pub code: ErrorCode,
+    /// The complete reply.
+    pub message: String,
+}
+
+impl ServerError {
+    /// Parses the text of an error reply, without its type byte and line ending.
+    pub fn parse(text: &[u8]) -> Self {
+        let message = String::from_utf8_lossy(text).into_owned();
+        let code = match message.split(' ').next().unwrap_or_default() {
+            "CONFLICT" => ErrorCode::Conflict,
+            "ERR" => ErrorCode::Invalid,
+            "READONLY" => ErrorCode::ReadOnly,
+            "LOADING" => ErrorCode::Loading,
+            "TRYAGAIN" => ErrorCode::TryAgain,
+            "DIVERGED" => ErrorCode::Diverged,
+            "CORRUPT" => ErrorCode::Corrupt,
+            "UNKNOWN" => ErrorCode::Unknown,
+            _ => ErrorCode::Other,
+        };
+        Self { code, message }
+    }
+
+    /// Returns the index of the operation that caused the rejection of a commit.
+    pub fn get_operation_index(&self) -> Option<usize> {
+        self.get_field("operation=")?.parse().ok()
+    }
+
+    /// Returns the address that a `READONLY` reply names.
+    pub fn get_primary_address(&self) -> Option<&str> {
+        self.get_field("primary=")
+            .filter(|_| self.code == ErrorCode::ReadOnly)
+    }
+
+    fn get_field(&self, prefix: &str) -> Option<&str> {
+        let mut words = self.message.split(' ');
+        let value = words.find_map(|word| word.strip_prefix(prefix))?;
+        Some(value.trim_end_matches([':', ',', ';']))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_code_and_fields() {
+        let conflict =
+            ServerError::parse(b"CONFLICT operation=2 table=t key=\"a primary=x:1\": row exists");
+        assert_eq!(conflict.code, ErrorCode::Conflict);
+        assert_eq!(conflict.get_operation_index(), Some(2));
+        assert_eq!(conflict.get_primary_address(), None);
+
+        let redirect = ServerError::parse(b"READONLY this node is a follower primary=[::1]:7400");
+        assert_eq!(redirect.get_primary_address(), Some("[::1]:7400"));
+        assert_eq!(ServerError::parse(b"").code, ErrorCode::Other);
+    }
+}

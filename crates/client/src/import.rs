@@ -1,0 +1,168 @@
+//! Streaming imports: one transaction of any size, sent in pipelined parts.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::client::generate_commit_id;
+use crate::router::Target;
+use crate::{Client, Columns, Command, Connection, Error, Lsn, PendingReply, Result, Transaction};
+
+const PART_SIZE_BYTES: usize = 256 * 1024;
+const MAX_UNACKNOWLEDGED_PARTS: usize = 32;
+
+/// An open import. Its rows are invisible until [`Import::commit`], and then appear together.
+///
+/// It holds about 8 MiB whatever its size, and survives a lost connection. A restart of the
+/// primary aborts it, which the next call reports as [`ErrorCode::Invalid`](crate::ErrorCode).
+/// The primary also aborts an import that receives no part for 60 s, such as a dropped one.
+/// After an error or a cancelled call, it can only be aborted.
+#[derive(Debug)]
+pub struct Import {
+    client: Client,
+    connection: Connection,
+    id: Bytes,
+    /// The operations of the next part.
+    part: Transaction,
+    part_count: u64,
+    /// Parts are kept until they are acknowledged, so that they can be resent.
+    unacknowledged: VecDeque<(Command, Result<PendingReply>)>,
+    /// Set while parts are being exchanged, so that it remains set if that does not complete.
+    is_poisoned: bool,
+}
+
+impl Client {
+    /// Opens an import on the primary.
+    pub async fn begin_import(&self) -> Result<Import> {
+        let command = Command::new("IMPORT.BEGIN");
+        let outcome = self.get_router().execute(Target::Primary, &command).await;
+        let (id, shared_connection) = outcome.result?;
+        Ok(Import {
+            client: self.clone(),
+            connection: open_private_connection(self, shared_connection).await,
+            id: id.into_bytes()?,
+            part: Transaction::new(),
+            part_count: 0,
+            unacknowledged: VecDeque::new(),
+            is_poisoned: false,
+        })
+    }
+}
+
+/// Opens another connection to the node of `shared`, so that the client's commits do not wait
+/// behind megabytes of parts. Falls back to `shared`.
+async fn open_private_connection(client: &Client, shared: Connection) -> Connection {
+    let limit = client.get_router().options.connect_timeout;
+    match tokio::time::timeout(limit, Connection::connect(shared.get_address())).await {
+        Ok(Ok(connection)) => connection,
+        _ => shared,
+    }
+}
+
+impl Import {
+    /// Creates or replaces a row. Keys may come in any order; the last write to a key wins.
+    pub async fn put(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns<'_>,
+    ) -> Result<()> {
+        self.part.put(table, key, columns);
+        self.send_full_part().await
+    }
+
+    /// Deletes a row if it exists.
+    pub async fn delete(&mut self, table: &str, key: impl AsRef<[u8]>) -> Result<()> {
+        self.part.delete(table, key);
+        self.send_full_part().await
+    }
+
+    /// Sends the buffered rows and waits until the primary has accepted all parts.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.exchange_parts(0).await
+    }
+
+    /// Publishes all rows, and returns the LSN of the commit when it is durable.
+    pub async fn commit(mut self) -> Result<Lsn> {
+        self.commit_with(generate_commit_id(), &Transaction::new())
+            .await
+    }
+
+    /// As [`Self::commit`], under the caller's id and in one transaction with `operations`, which
+    /// see the imported rows. After a conflict the import remains open.
+    pub async fn commit_with(
+        &mut self,
+        commit_id: impl AsRef<[u8]>,
+        operations: &Transaction,
+    ) -> Result<Lsn> {
+        self.flush().await?;
+        let mut command = Command::new("COMMIT");
+        command.add(&commit_id).add("IMPORT").add(&self.id);
+        command.add_integer(self.part_count);
+        command.append(&operations.operations);
+        (self.client.execute_commit(commit_id.as_ref(), &command)).await
+    }
+
+    /// Discards all rows.
+    pub async fn abort(self) -> Result<()> {
+        let mut command = Command::new("IMPORT.ABORT");
+        let reply = self.client.execute_on_primary(command.add(&self.id)).await;
+        reply.map(drop)
+    }
+
+    async fn send_full_part(&mut self) -> Result<()> {
+        if self.part.operations.get_length() < PART_SIZE_BYTES && !self.is_poisoned {
+            return Ok(());
+        }
+        self.exchange_parts(MAX_UNACKNOWLEDGED_PARTS).await
+    }
+
+    /// Sends the buffered rows, then waits until at most `max_unacknowledged` parts remain.
+    async fn exchange_parts(&mut self, max_unacknowledged: usize) -> Result<()> {
+        if std::mem::replace(&mut self.is_poisoned, true) {
+            let reason = "an earlier call on this import failed or was cancelled";
+            return Err(Error::InvalidArgument(reason));
+        }
+        if self.part.get_operation_count() > 0 {
+            let mut command = Command::new("IMPORT.PART");
+            command.add(&self.id).add_integer(self.part_count);
+            command.append(&self.part.operations);
+            self.part.clear();
+            self.part_count += 1;
+            self.send_part(command).await;
+            // Lets the connection's task write the part while the caller builds the next one.
+            tokio::task::yield_now().await;
+        }
+        while self.unacknowledged.len() > max_unacknowledged {
+            self.wait_for_oldest_part().await?;
+        }
+        self.is_poisoned = false;
+        Ok(())
+    }
+
+    async fn send_part(&mut self, command: Command) {
+        let (router, connection) = (self.client.get_router(), &self.connection);
+        let reply = router.limit_wait(connection, connection.send_command(&command));
+        let reply = reply.await;
+        self.unacknowledged.push_back((command, reply));
+    }
+
+    async fn wait_for_oldest_part(&mut self) -> Result<()> {
+        let Some((command, reply)) = self.unacknowledged.pop_front() else {
+            return Ok(());
+        };
+        let router = self.client.get_router();
+        let reply = router.limit_wait(&self.connection, async { reply?.await });
+        match reply.await {
+            Err(error) if error.is_transient() => {}
+            result => return result.map(drop),
+        }
+        // The primary ignores a part that it already has, and has refused those behind a gap.
+        let (_, shared_connection) = router.execute(Target::Primary, &command).await.result?;
+        self.connection = open_private_connection(&self.client, shared_connection).await;
+        for (command, _) in std::mem::take(&mut self.unacknowledged) {
+            self.send_part(command).await;
+        }
+        Ok(())
+    }
+}

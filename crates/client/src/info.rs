@@ -1,0 +1,43 @@
+//! The reply to `INFO`.
+
+use crate::{Result, Value};
+
+/// The `name:value` fields with which a node describes itself.
+#[derive(Clone, Debug)]
+pub struct Info(Vec<(String, String)>);
+
+impl Info {
+    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
+        let text = reply.into_string()?;
+        let lines = text.lines().filter(|line| !line.starts_with('#'));
+        let fields = lines.filter_map(|line| line.split_once(':'));
+        let fields = fields.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        Ok(Self(fields.collect()))
+    }
+
+    /// Returns all names and values, in the node's order.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|(name, value)| (&**name, &**value))
+    }
+
+    /// Returns the value of the field `name`.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.iter()
+            .find_map(|(field, value)| (field == name).then_some(value))
+    }
+
+    /// Returns the value of the field `name` if it is a non-negative integer.
+    pub fn get_u64(&self, name: &str) -> Option<u64> {
+        self.get(name)?.parse().ok()
+    }
+
+    /// Returns whether the node has the role of the primary.
+    pub fn is_primary(&self) -> bool {
+        self.get("role") == Some("primary")
+    }
+
+    /// Returns whether the node answers reads.
+    pub fn is_serving(&self) -> bool {
+        self.get("state") == Some("serving")
+    }
+}

@@ -1,0 +1,57 @@
+//! The asynchronous client of the Waybill database.
+//!
+//! [`Client`] finds the primary, gives every commit an id so that it can be resent safely, and
+//! spreads reads over the followers without ever returning a state older than one it has seen.
+//! [`Connection`] is the layer below: one pipelined socket to one node, without retries.
+//!
+//! ```no_run
+//! use waybill_client::{Client, ColumnType, Row, Transaction};
+//!
+//! # async fn run() -> waybill_client::Result<()> {
+//! let client = Client::connect(["127.0.0.1:7400", "127.0.0.1:7401"]).await?;
+//! let columns = [("status", ColumnType::Text), ("scan_count", ColumnType::Int)];
+//! client.create_table("shipments", &columns, None).await?;
+//!
+//! let mut transaction = Transaction::new();
+//! transaction
+//!     .insert("shipments", "SP1", &[("status", "accepted".into())])
+//!     .increment("shipments", "SP1", "scan_count", 1);
+//! client.commit(&transaction).await?;
+//!
+//! let row: Row = client.get("shipments", "SP1").await?.expect("reads see earlier commits");
+//! assert_eq!(row.get::<i64>("scan_count")?, 1);
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod command;
+mod connection;
+mod error;
+mod import;
+mod info;
+mod parser;
+mod query;
+mod router;
+mod row;
+mod schema;
+mod snapshot;
+mod transaction;
+mod value;
+
+pub use client::{Client, ClientOptions};
+pub use command::{Command, encode_command};
+pub use connection::{Connection, PendingReply};
+pub use error::{Error, ErrorCode, Result, ServerError};
+pub use import::Import;
+pub use info::Info;
+pub use parser::ReplyParser;
+pub use query::{Query, ReadReply, Scan};
+pub use row::{ColumnValue, Columns, FromColumn, FromRow, Row};
+pub use schema::{ColumnType, TableDefinition};
+pub use snapshot::{PagedScan, Snapshot};
+pub use transaction::{Comparison, ExpectedVersion, Transaction};
+pub use value::Value;
+
+/// A log sequence number. It identifies a commit, and the state of the database after that commit.
+pub type Lsn = u64;

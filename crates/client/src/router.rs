@@ -1,0 +1,231 @@
+//! Chooses the node for each attempt of a request, and repeats attempts that fail transiently.
+//!
+//! The router needs no consistent view of the cluster: a follower refuses a write and names the
+//! primary, and a read carries the LSN that it requires. A wrong choice only costs an attempt.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{ClientOptions, Command, Connection, Error, ErrorCode, Result, Value};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// How long reads avoid a node after it has failed one.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
+
+/// The kind of node that a request needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Target {
+    Primary,
+    /// A follower, or the primary while no follower is available.
+    Reader,
+}
+
+/// The result of all attempts of a request.
+pub(crate) struct Outcome {
+    /// The reply and the connection that delivered it, or the last error.
+    pub result: Result<(Value, Connection)>,
+    /// Whether an attempt that failed may have taken effect, or may still do so.
+    pub is_ambiguous: bool,
+}
+
+#[derive(Debug)]
+struct Node {
+    address: String,
+    /// Locked while connecting, so that concurrent requests share one new connection.
+    connection: tokio::sync::Mutex<Option<Connection>>,
+    suspended_until: Mutex<Instant>,
+}
+
+impl Node {
+    fn new(address: &str) -> Arc<Self> {
+        Arc::new(Self {
+            address: address.to_owned(),
+            connection: tokio::sync::Mutex::default(),
+            suspended_until: Mutex::new(Instant::now()),
+        })
+    }
+
+    async fn get_connection(&self, connect_timeout: Duration) -> Result<Connection> {
+        let connect = async {
+            let mut slot = self.connection.lock().await;
+            match &*slot {
+                Some(connection) if !connection.is_closed() => Ok(connection.clone()),
+                _ => Ok(slot
+                    .insert(Connection::connect(&self.address).await?)
+                    .clone()),
+            }
+        };
+        timeout(connect_timeout, connect).await.unwrap_or_else(|_| {
+            Err(Error::Connect {
+                address: self.address.clone(),
+                cause: Arc::new(describe_timeout(connect_timeout)),
+            })
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Topology {
+    /// Never empty. Nodes are only added, so indexes remain valid.
+    nodes: Vec<Arc<Node>>,
+    /// The node that is presumed to be the primary.
+    primary_index: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Router {
+    pub options: ClientOptions,
+    topology: RwLock<Topology>,
+    read_count: AtomicUsize,
+    /// Held during a search for the primary.
+    search_lock: tokio::sync::Mutex<()>,
+}
+
+impl Router {
+    /// Fails if no node of `addresses` answers.
+    pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
+        let nodes = addresses.iter().map(|address| Node::new(address)).collect();
+        let router = Self {
+            options,
+            topology: RwLock::new(Topology {
+                nodes,
+                primary_index: 0,
+            }),
+            read_count: AtomicUsize::new(0),
+            search_lock: tokio::sync::Mutex::default(),
+        };
+        router.find_primary().await?;
+        Ok(router)
+    }
+
+    /// Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
+    pub async fn execute(&self, target: Target, command: &Command) -> Outcome {
+        let deadline = Instant::now() + self.options.retry_timeout;
+        let mut backoff = MIN_BACKOFF;
+        let mut is_ambiguous = false;
+        loop {
+            let node = self.choose_node(target);
+            let result = self.execute_on_node(&node, command).await;
+            if let Err(error) = &result {
+                is_ambiguous |= error.is_ambiguous();
+                if error.is_transient() {
+                    self.handle_failure(target, &node, error).await;
+                    if Instant::now() + backoff < deadline {
+                        // The jitter keeps clients from retrying in step after a restart.
+                        sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                        backoff = (2 * backoff).min(MAX_BACKOFF);
+                        continue;
+                    }
+                }
+            }
+            return Outcome {
+                result,
+                is_ambiguous,
+            };
+        }
+    }
+
+    /// Waits for `operation`, which uses `connection`. A timeout closes the connection, because
+    /// all later replies on it are queued behind the missing one.
+    pub async fn limit_wait<T>(
+        &self,
+        connection: &Connection,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        wait_or_close(connection, self.options.request_timeout, operation).await
+    }
+
+    async fn execute_on_node(&self, node: &Node, command: &Command) -> Result<(Value, Connection)> {
+        let connection = node.get_connection(self.options.connect_timeout).await?;
+        let reply = self.limit_wait(&connection, connection.execute_command(command));
+        Ok((reply.await?, connection))
+    }
+
+    fn choose_node(&self, target: Target) -> Arc<Node> {
+        let topology = self.topology.read();
+        let primary = &topology.nodes[topology.primary_index];
+        if target == Target::Primary {
+            return primary.clone();
+        }
+        let now = Instant::now();
+        let is_available = |node: &Node| *node.suspended_until.lock() <= now;
+        let nodes = topology.nodes.iter();
+        let mut followers = nodes.filter(|node| !Arc::ptr_eq(node, primary) && is_available(node));
+        let read_index = self.read_count.fetch_add(1, Ordering::Relaxed);
+        let follower_count = followers.clone().count();
+        let follower = followers.nth(read_index % follower_count.max(1));
+        follower
+            .or(is_available(primary).then_some(primary))
+            .unwrap_or(&topology.nodes[read_index % topology.nodes.len()])
+            .clone()
+    }
+
+    async fn handle_failure(&self, target: Target, node: &Node, error: &Error) {
+        if target == Target::Reader {
+            *node.suspended_until.lock() = Instant::now() + SUSPENSION_DURATION;
+        } else if let Error::Server(error) = error
+            && let Some(address) = error.get_primary_address()
+        {
+            self.set_primary(address);
+        } else if error.get_code() != Some(ErrorCode::TryAgain)
+            && let Ok(_guard) = self.search_lock.try_lock()
+        {
+            // One search serves all failed requests. If it fails, the next attempt reports why.
+            let _ = self.find_primary().await;
+        }
+    }
+
+    /// Asks every known node for its role and chooses the primary with the highest term. If only
+    /// followers answer, it chooses one of them, whose `READONLY` reply then names the primary.
+    async fn find_primary(&self) -> Result<()> {
+        let nodes = self.topology.read().nodes.clone();
+        let ranks = join_all(nodes.iter().map(|node| self.get_rank(node))).await;
+        let answers = ranks.iter().zip(&nodes);
+        let answers = answers.filter_map(|(rank, node)| Some((rank.as_ref().ok()?, node)));
+        let Some((_, node)) = answers.max_by_key(|(rank, _)| **rank) else {
+            let first_error = ranks.into_iter().find_map(Result::err);
+            return Err(first_error.unwrap_or(Error::InvalidArgument("addresses is empty")));
+        };
+        self.set_primary(&node.address);
+        Ok(())
+    }
+
+    /// Returns the term of `node` and whether it is a primary. A follower in a newer term ranks
+    /// above a replaced primary.
+    async fn get_rank(&self, node: &Node) -> Result<(u64, bool)> {
+        // A separate connection keeps `INFO` from waiting behind slow requests.
+        let limit = self.options.connect_timeout;
+        let connection = Node::new(&node.address).get_connection(limit).await?;
+        let info = wait_or_close(&connection, limit, connection.get_info()).await?;
+        Ok((info.get_u64("term").unwrap_or(0), info.is_primary()))
+    }
+
+    fn set_primary(&self, address: &str) {
+        let mut topology = self.topology.write();
+        let index = (topology.nodes.iter()).position(|node| node.address == address);
+        topology.primary_index = index.unwrap_or_else(|| {
+            topology.nodes.push(Node::new(address));
+            topology.nodes.len() - 1
+        });
+    }
+}
+
+async fn wait_or_close<T>(
+    connection: &Connection,
+    limit: Duration,
+    operation: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let result = timeout(limit, operation).await;
+    result.unwrap_or_else(|_| Err(connection.close(describe_timeout(limit))))
+}
+
+fn describe_timeout(limit: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("timeout after {limit:?}"))
+}

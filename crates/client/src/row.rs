@@ -1,0 +1,159 @@
+//! Rows, and conversions between column values and Rust types.
+
+use bytes::Bytes;
+
+use crate::value::parse_decimal;
+use crate::{Error, Result, Value};
+
+/// The column names and values of a row to write. Columns that are left out are null.
+pub type Columns<'a> = [(&'a str, ColumnValue<'a>)];
+
+/// A value to write to a column, or to compare with one. Create it with `into()`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnValue<'a> {
+    /// A value of an `INT` column.
+    Int(i64),
+    /// A value of a `TEXT` or `BYTES` column.
+    Bytes(&'a [u8]),
+}
+
+impl From<i64> for ColumnValue<'_> {
+    fn from(value: i64) -> Self {
+        Self::Int(value)
+    }
+}
+
+impl<'a, T: AsRef<[u8]> + ?Sized> From<&'a T> for ColumnValue<'a> {
+    fn from(value: &'a T) -> Self {
+        Self::Bytes(value.as_ref())
+    }
+}
+
+/// A row that was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// The key.
+    pub key: Bytes,
+    /// Changes whenever the row is written. Pass it to
+    /// [`Transaction::check_version`](crate::Transaction::check_version).
+    pub version: u64,
+    /// The names and values of the columns that are not null. Integers are in decimal.
+    pub columns: Vec<(Bytes, Bytes)>,
+}
+
+impl Row {
+    /// Converts the value of `column`. Request an `Option` if the column may be null.
+    pub fn get<T: FromColumn>(&self, column: &str) -> Result<T> {
+        let entry = self.columns.iter().find(|(name, _)| name == column);
+        T::from_column(entry.map(|(_, value)| value)).ok_or_else(|| Error::ColumnType {
+            key: self.key.to_vec(),
+            column: column.to_owned(),
+            expected: std::any::type_name::<T>(),
+        })
+    }
+
+    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
+        let [key, version, columns] = reply.into_tuple()?;
+        let columns = columns
+            .into_pairs()?
+            .map(|(name, value)| Ok((name.into_bytes()?, value.into_bytes()?)));
+        Ok(Self {
+            key: key.into_bytes()?,
+            version: version.into_u64()?,
+            columns: columns.collect::<Result<_>>()?,
+        })
+    }
+}
+
+/// A type that reads return in place of a [`Row`].
+///
+/// ```
+/// use waybill_client::{FromRow, Result, Row};
+///
+/// struct Shipment {
+///     scan_count: i64,
+///     recipient: Option<String>,
+/// }
+///
+/// impl FromRow for Shipment {
+///     fn from_row(row: Row) -> Result<Self> {
+///         Ok(Self { scan_count: row.get("scan_count")?, recipient: row.get("recipient")? })
+///     }
+/// }
+/// ```
+pub trait FromRow: Sized {
+    /// Converts `row`.
+    fn from_row(row: Row) -> Result<Self>;
+}
+
+impl FromRow for Row {
+    fn from_row(row: Row) -> Result<Self> {
+        Ok(row)
+    }
+}
+
+/// A type that [`Row::get`] can return.
+pub trait FromColumn: Sized {
+    /// Converts `value`, which is `None` for a null column. Returns `None` if that is impossible.
+    fn from_column(value: Option<&Bytes>) -> Option<Self>;
+}
+
+impl FromColumn for i64 {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        parse_decimal(value?)
+    }
+}
+
+impl FromColumn for u64 {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        parse_decimal(value?)
+    }
+}
+
+impl FromColumn for String {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        str::from_utf8(value?).ok().map(str::to_owned)
+    }
+}
+
+impl FromColumn for Vec<u8> {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        Some(value?.to_vec())
+    }
+}
+
+impl FromColumn for Bytes {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        value.cloned()
+    }
+}
+
+impl<T: FromColumn> FromColumn for Option<T> {
+    fn from_column(value: Option<&Bytes>) -> Option<Self> {
+        match value {
+            None => Some(None),
+            Some(_) => T::from_column(value).map(Some),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn converts_columns_and_reports_mismatches() {
+        let row = Row {
+            key: "k".into(),
+            version: 1,
+            columns: vec![("count".into(), "-5".into()), ("name".into(), "x".into())],
+        };
+        assert_eq!(row.get::<i64>("count").unwrap(), -5);
+        assert_eq!(row.get::<Option<String>>("name").unwrap().unwrap(), "x");
+        assert_eq!(row.get::<Option<i64>>("absent").unwrap(), None);
+        assert!(row.get::<i64>("absent").is_err());
+        assert!(row.get::<Option<i64>>("name").is_err());
+        let message = row.get::<u64>("count").unwrap_err().to_string();
+        assert_eq!(message, "column count of row \"k\" is not u64");
+    }
+}

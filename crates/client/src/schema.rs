@@ -1,0 +1,109 @@
+//! Table definitions and the commands that change them.
+
+use crate::client::generate_commit_id;
+use crate::{Client, Command, Error, Lsn, Result, Value};
+
+/// The type of a column. Every column is nullable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnType {
+    /// A signed 64-bit integer.
+    Int,
+    /// UTF-8 text.
+    Text,
+    /// Arbitrary bytes.
+    Bytes,
+}
+
+impl ColumnType {
+    /// Returns the name of the type in the protocol.
+    pub fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Int => "INT",
+            Self::Text => "TEXT",
+            Self::Bytes => "BYTES",
+        }
+    }
+
+    fn from_reply(reply: Value) -> Result<Self> {
+        let keyword = reply.into_string()?;
+        [Self::Int, Self::Text, Self::Bytes]
+            .into_iter()
+            .find(|column_type| keyword.eq_ignore_ascii_case(column_type.get_keyword()))
+            .ok_or_else(|| Error::Protocol(format!("unknown column type {keyword}")))
+    }
+}
+
+/// A table and its columns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableDefinition {
+    /// The name of the table.
+    pub name: String,
+    /// The name and type of each column.
+    pub columns: Vec<(String, ColumnType)>,
+}
+
+impl TableDefinition {
+    fn from_reply(reply: Value) -> Result<Self> {
+        let [name, columns] = reply.into_tuple()?;
+        let columns = columns.into_pairs()?.map(|(name, column_type)| {
+            Ok((name.into_string()?, ColumnType::from_reply(column_type)?))
+        });
+        Ok(Self {
+            name: name.into_string()?,
+            columns: columns.collect::<Result<_>>()?,
+        })
+    }
+}
+
+impl Client {
+    /// Creates a table. Succeeds if it exists with the same definition.
+    ///
+    /// Keys that share their first `key_prefix_length` bytes are the fastest to scan together.
+    /// With `None`, the prefix ends at the first `/`.
+    pub async fn create_table(
+        &self,
+        table: &str,
+        columns: &[(&str, ColumnType)],
+        key_prefix_length: Option<u16>,
+    ) -> Result<Lsn> {
+        let mut command = Command::new("TABLE.CREATE");
+        command.add(table);
+        for (name, column_type) in columns {
+            command.add(name).add(column_type.get_keyword());
+        }
+        if let Some(length) = key_prefix_length {
+            command.add("KEYPREFIX").add_integer(length);
+        }
+        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+    }
+
+    /// Adds a column. Succeeds if it exists with the same type.
+    pub async fn add_column(
+        &self,
+        table: &str,
+        column: &str,
+        column_type: ColumnType,
+    ) -> Result<Lsn> {
+        let mut command = Command::new("TABLE.ADDCOLUMN");
+        command.add(table).add(column);
+        command.add(column_type.get_keyword());
+        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+    }
+
+    /// Drops a table with its rows, and aborts the imports into it.
+    pub async fn drop_table(&self, table: &str) -> Result<Lsn> {
+        let commit_id = generate_commit_id();
+        let mut command = Command::new("TABLE.DROP");
+        command.add(&commit_id).add(table);
+        self.execute_commit(commit_id.as_bytes(), &command).await
+    }
+
+    /// Returns the tables that the primary has.
+    pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
+        let command = Command::new("TABLE.LIST");
+        let reply = self.execute_on_primary(&command).await?;
+        let [_lsn, tables] = reply.into_tuple()?;
+        let tables = tables.into_array()?.into_iter();
+        tables.map(TableDefinition::from_reply).collect()
+    }
+}

@@ -1,0 +1,90 @@
+//! Many reads of one state, such as the pages of a long scan.
+
+use bytes::Bytes;
+
+use crate::{Client, Command, Connection, FromRow, Lsn, Query, ReadReply, Result, Scan, Value};
+
+/// One state of the database, pinned on one node.
+///
+/// Its reads are not retried, because no other node has it. The node releases it on
+/// [`Snapshot::close`] or when it has been idle for too long.
+#[derive(Debug)]
+pub struct Snapshot {
+    client: Client,
+    connection: Connection,
+    id: Bytes,
+    lsn: Lsn,
+}
+
+impl Client {
+    /// Pins a state that reflects everything that this session has seen.
+    pub async fn open_snapshot(&self) -> Result<Snapshot> {
+        let arguments = Command::default();
+        let (reply, connection) = self.execute_in_session("SNAPSHOT.OPEN", &arguments).await?;
+        let [lsn, id] = reply.into_tuple()?;
+        Ok(Snapshot {
+            client: self.clone(),
+            connection,
+            id: id.into_bytes()?,
+            lsn: self.observe_lsn_reply(lsn)?,
+        })
+    }
+}
+
+impl Snapshot {
+    /// Returns the commit whose state the snapshot holds.
+    pub fn get_lsn(&self) -> Lsn {
+        self.lsn
+    }
+
+    /// Runs `queries` on the snapshot.
+    pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
+        let mut command = Command::new("READ");
+        command.add("SNAPSHOT").add(&self.id).add_queries(queries);
+        ReadReply::parse(self.execute(&command).await?, queries)
+    }
+
+    /// Returns all rows in the range of `scan`, in pages of at most its limit.
+    pub fn scan_pages(&self, scan: Scan) -> PagedScan<'_> {
+        PagedScan {
+            snapshot: self,
+            remainder: Some(scan),
+        }
+    }
+
+    /// Releases the snapshot.
+    pub async fn close(self) -> Result<()> {
+        let mut command = Command::new("SNAPSHOT.CLOSE");
+        self.execute(command.add(&self.id)).await.map(drop)
+    }
+
+    async fn execute(&self, command: &Command) -> Result<Value> {
+        let reply = self.connection.execute_command(command);
+        let router = self.client.get_router();
+        router.limit_wait(&self.connection, reply).await
+    }
+}
+
+/// A scan in progress on a [`Snapshot`].
+#[derive(Debug)]
+pub struct PagedScan<'a> {
+    snapshot: &'a Snapshot,
+    /// The part of the range that has not been returned, or `None` at its end.
+    remainder: Option<Scan>,
+}
+
+impl PagedScan<'_> {
+    /// Returns the next non-empty page, or `None` at the end of the range.
+    pub async fn next_page<T: FromRow>(&mut self) -> Result<Option<Vec<T>>> {
+        let Some(scan) = &self.remainder else {
+            return Ok(None);
+        };
+        let mut reply = self.snapshot.read(&[Query::scan(scan)]).await?;
+        let rows = &reply.results[0];
+        let last_row = rows.last().filter(|_| rows.len() == scan.limit);
+        let remainder = last_row.map(|row| scan.clone().continue_after(&row.key));
+        let page = reply.take_rows(0)?;
+        self.remainder = remainder;
+        Ok((!page.is_empty()).then_some(page))
+    }
+}

@@ -1,0 +1,184 @@
+//! The builder of a commit's operations.
+
+use crate::{ColumnValue, Columns, Command};
+
+/// Operations that apply in order, see each other, and take effect together or not at all.
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    pub(crate) operations: Command,
+    operation_count: usize,
+}
+
+/// A comparison by the column's type. A null column or an absent row satisfies only `NotEqual`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Equal => "EQ",
+            Self::NotEqual => "NE",
+            Self::Less => "LT",
+            Self::LessOrEqual => "LE",
+            Self::Greater => "GT",
+            Self::GreaterOrEqual => "GE",
+        }
+    }
+}
+
+/// The state in which [`Transaction::check_version`] expects a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpectedVersion {
+    /// The row does not exist.
+    Absent,
+    /// The row exists, with any version.
+    Present,
+    /// The row has this [`Row::version`](crate::Row::version).
+    Exact(u64),
+}
+
+impl Transaction {
+    /// Creates a transaction without operations.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns the number of operations.
+    pub fn get_operation_count(&self) -> usize {
+        self.operation_count
+    }
+
+    /// Creates or replaces a row.
+    pub fn put(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
+        self.add_operation("PUT", table, key).add_columns(columns)
+    }
+
+    /// Creates a row. Conflicts if it exists.
+    pub fn insert(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
+        self.add_operation("INSERT", table, key)
+            .add_columns(columns)
+    }
+
+    /// Sets some columns of a row. Conflicts if the row is absent.
+    pub fn update(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
+        self.add_operation("UPDATE", table, key)
+            .add_columns(columns)
+    }
+
+    /// Adds `delta` to an `INT` column. An absent row or a null column counts as 0.
+    pub fn increment(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        column: &str,
+        delta: i64,
+    ) -> &mut Self {
+        self.add_operation("INCR", table, key);
+        self.operations.add(column).add_integer(delta);
+        self
+    }
+
+    /// Deletes a row if it exists.
+    pub fn delete(&mut self, table: &str, key: impl AsRef<[u8]>) -> &mut Self {
+        self.add_operation("DELETE", table, key)
+    }
+
+    /// Deletes the rows with `from <= key < before`, at a cost independent of their number.
+    pub fn delete_range(
+        &mut self,
+        table: &str,
+        from: impl AsRef<[u8]>,
+        before: impl AsRef<[u8]>,
+    ) -> &mut Self {
+        self.add_operation("DELETERANGE", table, from);
+        self.operations.add(before);
+        self
+    }
+
+    /// Conflicts unless the row is in the `expected` state.
+    pub fn check_version(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        expected: ExpectedVersion,
+    ) -> &mut Self {
+        self.add_operation("CHECK", table, key);
+        match expected {
+            ExpectedVersion::Absent => self.operations.add("0"),
+            ExpectedVersion::Present => self.operations.add("*"),
+            ExpectedVersion::Exact(version) => self.operations.add_integer(version),
+        };
+        self
+    }
+
+    /// Conflicts unless `condition`, which is a column, a comparison and a value, holds.
+    pub fn require(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        condition: (&str, Comparison, ColumnValue),
+    ) -> &mut Self {
+        self.add_operation("REQUIRE", table, key)
+            .add_condition(condition)
+    }
+
+    /// Applies the operations of `body` only if `condition` holds.
+    pub fn apply_if(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        condition: (&str, Comparison, ColumnValue),
+        body: &Self,
+    ) -> &mut Self {
+        self.add_operation("IF", table, key)
+            .add_condition(condition);
+        self.operations
+            .add_integer(body.operation_count)
+            .append(&body.operations);
+        self.operation_count += body.operation_count;
+        self
+    }
+
+    /// Removes all operations and keeps the allocation.
+    pub fn clear(&mut self) {
+        self.operations.clear();
+        self.operation_count = 0;
+    }
+
+    fn add_operation(&mut self, keyword: &str, table: &str, key: impl AsRef<[u8]>) -> &mut Self {
+        self.operations.add(keyword).add(table).add(key);
+        self.operation_count += 1;
+        self
+    }
+
+    fn add_columns(&mut self, columns: &Columns) -> &mut Self {
+        self.operations.add_integer(columns.len());
+        for &(name, value) in columns {
+            self.operations.add(name);
+            self.add_value(value);
+        }
+        self
+    }
+
+    fn add_condition(&mut self, condition: (&str, Comparison, ColumnValue)) -> &mut Self {
+        let (column, comparison, value) = condition;
+        self.operations.add(column).add(comparison.get_keyword());
+        self.add_value(value);
+        self
+    }
+
+    fn add_value(&mut self, value: ColumnValue) {
+        match value {
+            ColumnValue::Int(integer) => self.operations.add_integer(integer),
+            ColumnValue::Bytes(bytes) => self.operations.add(bytes),
+        };
+    }
+}

@@ -1,0 +1,188 @@
+//! The client's reaction to failures, against nodes that follow a script.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use waybill_client::{
+    Client, ClientOptions, Error, ErrorCode, ReplyParser, Row, Transaction, Value,
+};
+
+/// In a script: close the connection instead of replying.
+const DISCONNECT: &str = "";
+const EMPTY_READ: &str = "*2\r\n:9\r\n*1\r\n$-1";
+
+/// A node that answers `INFO` with its role, and other requests with the next scripted reply.
+#[derive(Clone)]
+struct MockNode {
+    address: String,
+    role: &'static str,
+    replies: Arc<Mutex<VecDeque<String>>>,
+    requests: Arc<Mutex<Vec<String>>>,
+}
+
+impl MockNode {
+    async fn start(role: &'static str, replies: &[&str]) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = Self {
+            address: listener.local_addr().unwrap().to_string(),
+            role,
+            replies: Arc::new(Mutex::new(replies.iter().map(|&r| r.into()).collect())),
+            requests: Arc::default(),
+        };
+        let acceptor = node.clone();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(acceptor.clone().serve_connection(stream));
+            }
+        });
+        node
+    }
+
+    async fn serve_connection(self, mut stream: TcpStream) -> Option<()> {
+        let (mut parser, mut input) = (ReplyParser::default(), BytesMut::new());
+        while stream.read_buf(&mut input).await.ok()? > 0 {
+            while let Some(request) = parser.parse_reply(&mut input).unwrap() {
+                let reply = self
+                    .get_reply(request)
+                    .filter(|reply| reply != DISCONNECT)?;
+                stream.write_all((reply + "\r\n").as_bytes()).await.ok()?;
+            }
+        }
+        None
+    }
+
+    fn get_reply(&self, request: Value) -> Option<String> {
+        let words = request.into_array().unwrap().into_iter();
+        let words: Vec<_> = words.map(|word| word.into_string().unwrap()).collect();
+        if words == ["INFO"] {
+            return Some(format!("+role:{}", self.role));
+        }
+        self.requests.lock().push(words.join(" "));
+        self.replies.lock().pop_front()
+    }
+
+    fn get_requests(&self) -> Vec<String> {
+        self.requests.lock().clone()
+    }
+}
+
+fn build_transaction() -> Transaction {
+    let mut transaction = Transaction::new();
+    transaction.increment("t", "k", "n", 1);
+    transaction
+}
+
+#[tokio::test]
+async fn commit_is_resent_with_the_same_id() {
+    let script = [DISCONNECT, "-LOADING recovering", "-UNKNOWN stopping", ":7"];
+    let primary = MockNode::start("primary", &script).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 7);
+    let requests = primary.get_requests();
+    assert_eq!(requests, vec![requests[0].clone(); 4]);
+}
+
+#[tokio::test]
+async fn conflict_is_not_resent() {
+    let primary = MockNode::start("primary", &["-CONFLICT operation=0"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let error = client.commit(&build_transaction()).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Conflict));
+    assert_eq!(primary.get_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn rejection_after_a_lost_attempt_is_resolved() {
+    let cases: [(&[&str], _); 3] = [
+        (&["$-1"], Err(Some(ErrorCode::Conflict))),
+        (&[":7", ":7"], Ok(7)),
+        (&[":7", "-ERR id reused"], Err(Some(ErrorCode::Invalid))),
+    ];
+    for (last_replies, expected) in cases {
+        let script = [&[DISCONNECT, "-CONFLICT operation=0"], last_replies].concat();
+        let primary = MockNode::start("primary", &script).await;
+        let client = Client::connect([&primary.address]).await.unwrap();
+        let result = client.commit_with_id("a", &build_transaction()).await;
+        assert_eq!(result.map_err(|error| error.get_code()), expected);
+        assert_eq!(primary.get_requests()[2], "COMMIT.RESOLVE a");
+    }
+}
+
+#[tokio::test]
+async fn unanswered_commit_has_an_unknown_outcome() {
+    let primary = MockNode::start("primary", &[]).await;
+    let options = ClientOptions {
+        retry_timeout: Duration::from_millis(20),
+        ..ClientOptions::default()
+    };
+    let client = Client::connect_with_options([&primary.address], options).await;
+    let transaction = build_transaction();
+    let result = client.unwrap().commit_with_id("a", &transaction).await;
+    assert!(matches!(result, Err(Error::OutcomeUnknown { commit_id, .. }) if commit_id == b"a"));
+}
+
+#[tokio::test]
+async fn follower_redirects_commits_and_serves_reads_after_them() {
+    let primary = MockNode::start("primary", &[":7"]).await;
+    let redirect = format!("-READONLY follower primary={}", primary.address);
+    let follower = MockNode::start("follower", &[&redirect, EMPTY_READ, EMPTY_READ]).await;
+    let client = Client::connect([&follower.address]).await.unwrap();
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 7);
+    for _ in 0..2 {
+        assert_eq!(client.get::<Row>("t", "k").await.unwrap(), None);
+    }
+    let expected = ["READ MINLSN 7 GET t k", "READ MINLSN 9 GET t k"];
+    assert_eq!(follower.get_requests()[1..], expected);
+}
+
+#[tokio::test]
+async fn read_falls_back_to_the_primary() {
+    let primary = MockNode::start("primary", &[EMPTY_READ]).await;
+    let follower = MockNode::start("follower", &["-LOADING re-seeding"; 100]).await;
+    let client = Client::connect([&follower.address, &primary.address]).await;
+    assert_eq!(client.unwrap().get::<Row>("t", "k").await.unwrap(), None);
+    assert_eq!(primary.get_requests(), ["READ GET t k"]);
+    assert!(!follower.get_requests().is_empty());
+}
+
+#[tokio::test]
+async fn import_resends_unacknowledged_parts_in_order() {
+    let script = [":5", DISCONNECT, "+OK", "+OK", ":7"];
+    let primary = MockNode::start("primary", &script).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let mut import = client.begin_import().await.unwrap();
+    let value = "x".repeat(300_000);
+    for key in ["a", "b"] {
+        let columns = [("c", (&value).into())];
+        import.put("t", key, &columns).await.unwrap();
+    }
+    let lsn = import.commit_with("id", &Transaction::new()).await.unwrap();
+    assert_eq!(lsn, 7);
+    let requests = primary.get_requests();
+    let requests: Vec<_> = requests.iter().map(|r| r.trim_end_matches('x')).collect();
+    let expected = [
+        "IMPORT.BEGIN",
+        "IMPORT.PART 5 0 PUT t a 1 c ",
+        "IMPORT.PART 5 0 PUT t a 1 c ",
+        "IMPORT.PART 5 1 PUT t b 1 c ",
+        "COMMIT id IMPORT 5 2",
+    ];
+    assert_eq!(requests, expected);
+}
+
+#[tokio::test]
+async fn import_cannot_commit_after_a_rejected_part() {
+    let primary = MockNode::start("primary", &[":5", "-ERR unknown table"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let mut import = client.begin_import().await.unwrap();
+    import.delete("t", "k").await.unwrap();
+    let error = import.flush().await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Invalid));
+    let result = import.commit().await;
+    assert!(matches!(result, Err(Error::InvalidArgument(_))));
+}
