@@ -1,0 +1,167 @@
+//! A cursor over the arguments of one request.
+
+use std::str::FromStr;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::limits::{MAX_KEY_BYTES, MAX_NAME_BYTES};
+use crate::{Error, Quoted};
+
+/// The remaining arguments of a request. Each `take_*` method consumes arguments, and its
+/// `parameter` names them in errors.
+#[derive(Clone, Debug)]
+pub struct Arguments<'a> {
+    request: &'a [u8],
+    ranges: &'a [(u32, u32)],
+}
+
+/// An argument in upper case, for matching against keywords.
+pub(crate) struct Keyword<'a> {
+    buffer: [u8; 16],
+    pub(crate) original: &'a [u8],
+}
+
+impl Keyword<'_> {
+    /// Returns an empty slice if the argument is longer than any keyword.
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        self.buffer.get(..self.original.len()).unwrap_or_default()
+    }
+
+    #[cold]
+    pub(crate) fn reject(&self, expected: &str) -> Error {
+        Error::invalid(format_args!("expected {expected}, got {}", Quoted(self.original)))
+    }
+}
+
+impl<'a> Arguments<'a> {
+    pub(crate) fn new(request: &'a [u8], ranges: &'a [(u32, u32)]) -> Self {
+        Self { request, ranges }
+    }
+
+    /// Returns whether all arguments are consumed.
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    /// Returns a hash of the remaining arguments, which recognizes a resent request.
+    pub fn get_fingerprint(&self) -> u64 {
+        match (self.ranges.first(), self.ranges.last()) {
+            (Some(&(start, _)), Some(&(_, end))) => {
+                xxh3_64(&self.request[start as usize..end as usize])
+            }
+            _ => 0,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8], Error> {
+        self.next().ok_or_else(|| Error::invalid(format_args!("missing argument: {parameter}")))
+    }
+
+    #[inline]
+    pub(crate) fn take_keyword(&mut self, parameter: &str) -> Result<Keyword<'a>, Error> {
+        let original = self.take_bytes(parameter)?;
+        let mut buffer = [0; 16];
+        for (target, byte) in buffer.iter_mut().zip(original) {
+            *target = byte.to_ascii_uppercase();
+        }
+        Ok(Keyword { buffer, original })
+    }
+
+    /// Consumes the next argument if it is `keyword`.
+    #[inline]
+    pub(crate) fn take_if_keyword(&mut self, keyword: &str) -> bool {
+        let is_match = self.clone().next().is_some_and(|argument| argument.eq_ignore_ascii_case(keyword.as_bytes()));
+        is_match && self.next().is_some()
+    }
+
+    #[inline]
+    pub(crate) fn take_key(&mut self, parameter: &str) -> Result<&'a [u8], Error> {
+        let key = self.take_bytes(parameter)?;
+        if key.len() > MAX_KEY_BYTES {
+            return Err(Error::invalid(format_args!(
+                "{parameter} has {} bytes, the limit is {MAX_KEY_BYTES}",
+                key.len()
+            )));
+        }
+        Ok(key)
+    }
+
+    /// Takes the name of a new table or column.
+    pub(crate) fn take_name(&mut self, parameter: &str) -> Result<String, Error> {
+        let bytes = self.take_bytes(parameter)?;
+        str::from_utf8(bytes)
+            .ok()
+            .filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()))
+            .filter(|name| !name.chars().any(|character| character.is_whitespace() || character.is_control()))
+            .map(str::to_owned)
+            .ok_or_else(|| {
+                Error::invalid(format_args!(
+                    "{parameter} name {} must be 1 to {MAX_NAME_BYTES} bytes of UTF-8 without \
+                     white space or control characters",
+                    Quoted(bytes)
+                ))
+            })
+    }
+
+    #[inline]
+    pub(crate) fn take_number<T: FromStr>(&mut self, parameter: &str) -> Result<T, Error> {
+        let bytes = self.take_bytes(parameter)?;
+        str::from_utf8(bytes).ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+            let range = std::any::type_name::<T>();
+            Error::invalid(format_args!("{parameter} must be an integer ({range}), got {}", Quoted(bytes)))
+        })
+    }
+
+    /// Takes a pair count followed by that many column names and values.
+    #[inline]
+    pub(crate) fn take_pairs(&mut self) -> Result<Self, Error> {
+        let pair_count: u32 = self.take_number("column count")?;
+        let Some((ranges, rest)) = self.ranges.split_at_checked(2 * pair_count as usize) else {
+            return Err(Error::invalid(format_args!(
+                "column count is {pair_count}, but only {} arguments follow",
+                self.ranges.len()
+            )));
+        };
+        self.ranges = rest;
+        Ok(Self::new(self.request, ranges))
+    }
+
+    pub(crate) fn expect_end(&mut self) -> Result<(), Error> {
+        match self.next() {
+            Some(argument) => Err(Error::invalid(format_args!("unexpected argument {}", Quoted(argument)))),
+            None => Ok(()),
+        }
+    }
+}
+
+impl<'a> Iterator for Arguments<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let &(start, end) = self.ranges.split_off_first()?;
+        Some(&self.request[start as usize..end as usize])
+    }
+}
+
+/// A copy of [`Arguments`] that can move to another thread.
+#[derive(Debug)]
+pub struct OwnedArguments {
+    request: Vec<u8>,
+    ranges: Vec<(u32, u32)>,
+}
+
+impl OwnedArguments {
+    /// Borrows the arguments.
+    pub fn get_arguments(&self) -> Arguments<'_> {
+        Arguments::new(&self.request, &self.ranges)
+    }
+}
+
+impl From<&Arguments<'_>> for OwnedArguments {
+    fn from(arguments: &Arguments<'_>) -> Self {
+        let length = arguments.ranges.last().map_or(0, |range| range.1 as usize);
+        Self { request: arguments.request[..length].to_vec(), ranges: arguments.ranges.to_vec() }
+    }
+}

@@ -1,0 +1,228 @@
+//! The grammar of commands.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_COLUMN_COUNT, MAX_COMMIT_ID_BYTES, MAX_KEY_BYTES};
+use crate::{Arguments, Error, ErrorCode, ProtocolVersion, Quoted, ReadOptions};
+
+/// The type of a column. The variant order is part of the log format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnType {
+    /// A signed 64-bit integer.
+    Integer,
+    /// UTF-8 text.
+    Text,
+    /// Arbitrary bytes.
+    Bytes,
+}
+
+impl ColumnType {
+    /// Returns the keyword of the type.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Integer => "INT",
+            Self::Text => "TEXT",
+            Self::Bytes => "BYTES",
+        }
+    }
+}
+
+/// A column definition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// The name, unique in its table.
+    pub name: String,
+    /// The type of its values.
+    pub column_type: ColumnType,
+}
+
+/// The arguments of `TABLE.CREATE`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDefinition {
+    /// The table name.
+    pub name: String,
+    /// The columns, in definition order.
+    pub columns: Vec<Column>,
+    /// The argument of `KEYPREFIX`.
+    pub key_prefix_length: Option<u16>,
+}
+
+/// The arguments of `HELLO`.
+#[derive(Debug, Default)]
+pub struct Hello<'a> {
+    /// The version to switch to.
+    pub version: Option<ProtocolVersion>,
+    /// The user name and password.
+    pub credentials: Option<(&'a [u8], &'a [u8])>,
+}
+
+/// A parsed command. A commit `id` is `None` for `-`. `docs/commands.md` gives the semantics.
+///
+/// Operations and queries stay unparsed, so that they are parsed without an intermediate list and
+/// so that deduplication precedes their validation.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the variants and fields mirror the command reference")]
+pub enum Command<'a> {
+    Commit { id: Option<&'a [u8]>, operations: Arguments<'a> },
+    ResolveCommit { id: &'a [u8] },
+    CreateTable(TableDefinition),
+    AddColumn { table: &'a [u8], column: Column },
+    DropTable { id: Option<&'a [u8]>, table: &'a [u8] },
+    ListTables,
+    BeginImport,
+    AddImportPart { import_id: u64, part_index: u32, operations: Arguments<'a> },
+    AbortImport { import_id: u64 },
+    Read { options: ReadOptions, queries: Arguments<'a> },
+    OpenSnapshot(ReadOptions),
+    CloseSnapshot { snapshot_id: u64 },
+    Digest { at_lsn: Option<u64> },
+    Checkpoint,
+    Info,
+    Hello(Hello<'a>),
+    Authenticate { user: Option<&'a [u8]>, password: &'a [u8] },
+    Ping(Option<&'a [u8]>),
+    Echo(&'a [u8]),
+    Quit,
+    SetClientAttribute,
+    DescribeCommands,
+    Replicate,
+}
+
+impl<'a> Command<'a> {
+    /// Parses a request.
+    pub fn parse(mut arguments: Arguments<'a>) -> Result<Self, Error> {
+        let name = arguments.take_keyword("command")?;
+        let command = match name.as_bytes() {
+            b"COMMIT" => {
+                let id = arguments.take_commit_id()?;
+                return Ok(Self::Commit { id, operations: arguments });
+            }
+            b"READ" => {
+                let options = arguments.take_read_options()?;
+                return Ok(Self::Read { options, queries: arguments });
+            }
+            b"IMPORT.PART" => {
+                return Ok(Self::AddImportPart {
+                    import_id: arguments.take_number("import_id")?,
+                    part_index: arguments.take_number("part_index")?,
+                    operations: arguments,
+                });
+            }
+            b"COMMIT.RESOLVE" => match arguments.take_commit_id()? {
+                Some(id) => Self::ResolveCommit { id },
+                None => return Err(Error::invalid("commits with the id \"-\" cannot be resolved")),
+            },
+            b"TABLE.CREATE" => Self::CreateTable(arguments.take_table_definition()?),
+            b"TABLE.ADDCOLUMN" => Self::AddColumn {
+                table: arguments.take_bytes("table")?,
+                column: arguments.take_column()?,
+            },
+            b"TABLE.DROP" => Self::DropTable {
+                id: arguments.take_commit_id()?,
+                table: arguments.take_bytes("table")?,
+            },
+            b"TABLE.LIST" => Self::ListTables,
+            b"IMPORT.BEGIN" => Self::BeginImport,
+            b"IMPORT.ABORT" => Self::AbortImport { import_id: arguments.take_number("import_id")? },
+            b"SNAPSHOT.OPEN" => Self::OpenSnapshot(arguments.take_read_options()?),
+            b"SNAPSHOT.CLOSE" => Self::CloseSnapshot { snapshot_id: arguments.take_number("snapshot_id")? },
+            b"DB.DIGEST" => Self::Digest {
+                at_lsn: arguments.take_if_keyword("AT").then(|| arguments.take_number("AT")).transpose()?,
+            },
+            b"DB.CHECKPOINT" => Self::Checkpoint,
+            // Stock clients pass section names and subcommands, which all get the same reply.
+            b"INFO" => return Ok(Self::Info),
+            b"COMMAND" => return Ok(Self::DescribeCommands),
+            b"CLIENT" => {
+                let subcommand = arguments.take_keyword("subcommand")?;
+                return match subcommand.as_bytes() {
+                    b"SETNAME" | b"SETINFO" => Ok(Self::SetClientAttribute),
+                    _ => Err(subcommand.reject("CLIENT SETNAME or CLIENT SETINFO")),
+                };
+            }
+            b"HELLO" => Self::Hello(arguments.take_hello()?),
+            b"AUTH" => match (arguments.take_bytes("password")?, arguments.next()) {
+                (user, Some(password)) => Self::Authenticate { user: Some(user), password },
+                (password, None) => Self::Authenticate { user: None, password },
+            },
+            b"PING" => Self::Ping(arguments.next()),
+            b"ECHO" => Self::Echo(arguments.take_bytes("message")?),
+            b"QUIT" => Self::Quit,
+            b"REPLICATE" => Self::Replicate,
+            _ => return Err(Error::invalid(format_args!("unknown command {}", Quoted(name.original)))),
+        };
+        arguments.expect_end()?;
+        Ok(command)
+    }
+}
+
+impl<'a> Arguments<'a> {
+    fn take_commit_id(&mut self) -> Result<Option<&'a [u8]>, Error> {
+        let id = self.take_bytes("id")?;
+        if !(1..=MAX_COMMIT_ID_BYTES).contains(&id.len()) {
+            return Err(Error::invalid(format_args!(
+                "id has {} bytes, expected 1 to {MAX_COMMIT_ID_BYTES}",
+                id.len()
+            )));
+        }
+        Ok((id != b"-").then_some(id))
+    }
+
+    fn take_column(&mut self) -> Result<Column, Error> {
+        let name = self.take_name("column")?;
+        let keyword = self.take_keyword("column type")?;
+        let column_type = match keyword.as_bytes() {
+            b"INT" => ColumnType::Integer,
+            b"TEXT" => ColumnType::Text,
+            b"BYTES" => ColumnType::Bytes,
+            _ => return Err(keyword.reject(&format!("INT, TEXT or BYTES as the type of column {name}"))),
+        };
+        Ok(Column { name, column_type })
+    }
+
+    fn take_table_definition(&mut self) -> Result<TableDefinition, Error> {
+        let name = self.take_name("table")?;
+        let mut columns: Vec<Column> = Vec::new();
+        let mut key_prefix_length = None;
+        while !self.is_empty() {
+            if self.take_if_keyword("KEYPREFIX") {
+                let length: u16 = self.take_number("KEYPREFIX")?;
+                if !(1..=MAX_KEY_BYTES).contains(&length.into()) {
+                    return Err(Error::invalid(format_args!(
+                        "KEYPREFIX is {length}, expected 1 to {MAX_KEY_BYTES}"
+                    )));
+                }
+                key_prefix_length = Some(length);
+                break;
+            }
+            let column = self.take_column()?;
+            if columns.iter().any(|other| other.name == column.name) {
+                return Err(Error::invalid(format_args!("column {} is defined twice", column.name)));
+            }
+            if columns.len() == MAX_COLUMN_COUNT {
+                return Err(Error::invalid(format_args!("a table has at most {MAX_COLUMN_COUNT} columns")));
+            }
+            columns.push(column);
+        }
+        Ok(TableDefinition { name, columns, key_prefix_length })
+    }
+
+    fn take_hello(&mut self) -> Result<Hello<'a>, Error> {
+        let version = match self.next() {
+            None => None,
+            Some(b"2") => Some(ProtocolVersion::Resp2),
+            Some(b"3") => Some(ProtocolVersion::Resp3),
+            Some(_) => return Err(Error::new(ErrorCode::NoProtocol, "the protocol version must be 2 or 3")),
+        };
+        let mut credentials = None;
+        loop {
+            if self.take_if_keyword("AUTH") {
+                credentials = Some((self.take_bytes("user")?, self.take_bytes("password")?));
+            } else if self.take_if_keyword("SETNAME") {
+                self.take_bytes("client name")?;
+            } else {
+                return Ok(Hello { version, credentials });
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Error replies.
+
+use std::fmt;
+
+/// The first word of an error reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorCode {
+    /// An `INSERT`, `UPDATE`, `CHECK` or `REQUIRE` condition failed.
+    Conflict,
+    /// The request is invalid or exceeds a limit.
+    Invalid,
+    /// A write was sent to a follower.
+    ReadOnly,
+    /// The node is recovering, catching up or re-seeding.
+    Loading,
+    /// A temporary condition prevented the request.
+    TryAgain,
+    /// `MINLSN` names an LSN that a promotion or restore discarded.
+    Diverged,
+    /// Stored data failed its checksum.
+    Corrupt,
+    /// The write may or may not have been applied.
+    Unknown,
+    /// `HELLO` named an unsupported protocol version.
+    NoProtocol,
+}
+
+impl ErrorCode {
+    /// Returns the code as it appears on the wire.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Conflict => "CONFLICT",
+            Self::Invalid => "ERR",
+            Self::ReadOnly => "READONLY",
+            Self::Loading => "LOADING",
+            Self::TryAgain => "TRYAGAIN",
+            Self::Diverged => "DIVERGED",
+            Self::Corrupt => "CORRUPT",
+            Self::Unknown => "UNKNOWN",
+            Self::NoProtocol => "NOPROTO",
+        }
+    }
+}
+
+/// An error that is reported to a client.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{} {message}", code.as_str())]
+pub struct Error {
+    /// The class of the error.
+    pub code: ErrorCode,
+    /// The cause.
+    pub message: Box<str>,
+}
+
+impl Error {
+    /// Creates an error.
+    #[cold]
+    pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
+        Self { code, message: message.to_string().into() }
+    }
+
+    /// Creates an `ERR` error.
+    #[cold]
+    pub fn invalid(message: impl fmt::Display) -> Self {
+        Self::new(ErrorCode::Invalid, message)
+    }
+
+    /// Prefixes the message with the index of the operation that failed.
+    #[cold]
+    pub fn at_operation(self, index: usize) -> Self {
+        Self::new(self.code, format_args!("operation={index}: {}", self.message))
+    }
+
+    /// Prefixes the message with the index, table and key of the operation that failed.
+    #[cold]
+    pub fn at_row(self, index: usize, table: &[u8], key: &[u8]) -> Self {
+        let table = table[..table.len().min(crate::limits::MAX_NAME_BYTES)].escape_ascii();
+        let location = format!("operation={index} table={table} key={}", Quoted(key));
+        Self::new(self.code, format_args!("{location}: {}", self.message))
+    }
+}
+
+/// Displays client input in double quotes, escaped to one ASCII line. Input longer than any valid
+/// key is cut off and followed by `...`.
+#[derive(Clone, Copy, Debug)]
+pub struct Quoted<'a>(pub &'a [u8]);
+
+impl fmt::Display for Quoted<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const EXCERPT_BYTES: usize = 64;
+        if self.0.len() > crate::limits::MAX_KEY_BYTES {
+            write!(formatter, "\"{}\"...", self.0[..EXCERPT_BYTES].escape_ascii())
+        } else {
+            write!(formatter, "\"{}\"", self.0.escape_ascii())
+        }
+    }
+}

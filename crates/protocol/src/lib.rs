@@ -1,0 +1,18 @@
+//! The wire protocol: RESP framing, the command grammar and the error codes. Performs no I/O.
+
+mod arguments;
+mod command;
+mod error;
+pub mod limits;
+mod operation;
+mod query;
+mod reply;
+mod request;
+
+pub use arguments::{Arguments, OwnedArguments};
+pub use command::{Column, ColumnType, Command, Hello, TableDefinition};
+pub use error::{Error, ErrorCode, Quoted};
+pub use operation::{Comparison, Condition, ExpectedVersion, Operation, RowAction};
+pub use query::{KeyRange, Query, ReadOptions};
+pub use reply::{ProtocolVersion, ReplyWriter};
+pub use request::{FramingError, Parsed, RequestParser, encode_request};

@@ -1,0 +1,18 @@
+//! Size limits that clients can rely on.
+
+/// Maximum length of a key.
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+/// Maximum sum of the value lengths of a row. An `INT` counts as 8 bytes.
+pub const MAX_ROW_BYTES: usize = 4 << 20;
+/// Maximum encoded length of one request, and of the after-images of one commit.
+pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// Maximum encoded length of one reply.
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
+/// Maximum length of a commit id.
+pub const MAX_COMMIT_ID_BYTES: usize = 128;
+/// Maximum length of a table or column name.
+pub const MAX_NAME_BYTES: usize = 128;
+/// Maximum number of columns of a table.
+pub const MAX_COLUMN_COUNT: usize = 1024;
+/// Maximum number of tables of a database.
+pub const MAX_TABLE_COUNT: usize = 4096;

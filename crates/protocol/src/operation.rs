@@ -1,0 +1,146 @@
+//! The grammar of the operations of `COMMIT` and `IMPORT.PART`.
+
+use std::cmp::Ordering;
+
+use crate::{Arguments, Error};
+
+/// One operation, with names and values as the client sent them.
+#[derive(Debug)]
+pub struct Operation<'a> {
+    /// The table name.
+    pub table: &'a [u8],
+    /// The row's key, or the start of a deleted range.
+    pub key: &'a [u8],
+    /// The effect on that key.
+    pub action: RowAction<'a>,
+}
+
+/// The effect of an [`Operation`]. [`Arguments`] hold alternating column names and values.
+#[derive(Debug)]
+pub enum RowAction<'a> {
+    /// Creates or replaces the row.
+    Put(Arguments<'a>),
+    /// Creates the row; conflicts if it exists.
+    Insert(Arguments<'a>),
+    /// Sets columns; conflicts if the row is absent.
+    Update(Arguments<'a>),
+    /// Adds a delta to the named column.
+    Increment(&'a [u8], i64),
+    /// Deletes the row.
+    Delete,
+    /// Deletes the rows up to, but excluding, this key.
+    DeleteRange(&'a [u8]),
+    /// Conflicts unless the row's version matches.
+    Check(ExpectedVersion),
+    /// Conflicts unless the condition holds.
+    Require(Condition<'a>),
+    /// Skips this many operations unless the condition holds.
+    If(Condition<'a>, u32),
+}
+
+/// The argument of `CHECK`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpectedVersion {
+    /// `*`: the row exists.
+    Present,
+    /// The row has this version; 0 means that it is absent.
+    Exactly(u64),
+}
+
+/// A comparison of a column with a value.
+#[derive(Debug)]
+pub struct Condition<'a> {
+    /// The column name.
+    pub column: &'a [u8],
+    /// The operator.
+    pub comparison: Comparison,
+    /// The right-hand side.
+    pub value: &'a [u8],
+}
+
+/// A comparison operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants are the usual operators")]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    /// Evaluates the operator. `ordering` is `None` for a null column or an absent row.
+    pub fn is_satisfied_by(self, ordering: Option<Ordering>) -> bool {
+        ordering.map_or(self == Self::NotEqual, |ordering| match self {
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+        })
+    }
+}
+
+impl<'a> Arguments<'a> {
+    /// Takes a leading `IMPORT import_id part_count`.
+    pub fn take_import(&mut self) -> Result<Option<(u64, u32)>, Error> {
+        if !self.take_if_keyword("IMPORT") {
+            return Ok(None);
+        }
+        Ok(Some((self.take_number("import_id")?, self.take_number("part_count")?)))
+    }
+
+    /// Takes one operation. Errors name `index` as its index in the request.
+    #[inline]
+    pub fn take_operation(&mut self, index: usize) -> Result<Operation<'a>, Error> {
+        let keyword = self.take_keyword("operation").map_err(|error| error.at_operation(index))?;
+        let take_action: fn(&mut Self) -> Result<RowAction<'a>, Error> = match keyword.as_bytes() {
+            b"PUT" => |rest| rest.take_pairs().map(RowAction::Put),
+            b"INSERT" => |rest| rest.take_pairs().map(RowAction::Insert),
+            b"UPDATE" => |rest| rest.take_pairs().map(RowAction::Update),
+            b"INCR" => |rest| Ok(RowAction::Increment(rest.take_bytes("column")?, rest.take_number("delta")?)),
+            b"DELETE" => |_| Ok(RowAction::Delete),
+            b"DELETERANGE" => |rest| rest.take_key("before").map(RowAction::DeleteRange),
+            b"CHECK" => |rest| rest.take_expected_version().map(RowAction::Check),
+            b"REQUIRE" => |rest| rest.take_condition().map(RowAction::Require),
+            b"IF" => |rest| Ok(RowAction::If(rest.take_condition()?, rest.take_number("operation count")?)),
+            b"IMPORT" => {
+                let error = Error::invalid("IMPORT is allowed only as the first operation of a COMMIT");
+                return Err(error.at_operation(index));
+            }
+            _ => {
+                let expected = "PUT, INSERT, UPDATE, INCR, DELETE, DELETERANGE, CHECK, REQUIRE or IF";
+                return Err(keyword.reject(expected).at_operation(index));
+            }
+        };
+        let table = self.take_bytes("table").map_err(|error| error.at_operation(index))?;
+        let key = self.take_key("key").map_err(|error| error.at_operation(index))?;
+        let action = take_action(self).map_err(|error| error.at_row(index, table, key))?;
+        Ok(Operation { table, key, action })
+    }
+
+    fn take_expected_version(&mut self) -> Result<ExpectedVersion, Error> {
+        if self.take_if_keyword("*") {
+            return Ok(ExpectedVersion::Present);
+        }
+        self.take_number("version").map(ExpectedVersion::Exactly)
+    }
+
+    fn take_condition(&mut self) -> Result<Condition<'a>, Error> {
+        let column = self.take_bytes("column")?;
+        let keyword = self.take_keyword("comparison")?;
+        let comparison = match keyword.as_bytes() {
+            b"EQ" => Comparison::Equal,
+            b"NE" => Comparison::NotEqual,
+            b"LT" => Comparison::Less,
+            b"LE" => Comparison::LessOrEqual,
+            b"GT" => Comparison::Greater,
+            b"GE" => Comparison::GreaterOrEqual,
+            _ => return Err(keyword.reject("EQ, NE, LT, LE, GT or GE")),
+        };
+        Ok(Condition { column, comparison, value: self.take_bytes("value")? })
+    }
+}

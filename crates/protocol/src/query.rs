@@ -1,0 +1,173 @@
+//! The grammar of `READ`.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use crate::{Arguments, Error};
+
+const DEFAULT_MIN_LSN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The options of `READ` and `SNAPSHOT.OPEN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadOptions {
+    /// The LSN to wait for, or 0.
+    pub min_lsn: u64,
+    /// How long to wait for `min_lsn`.
+    pub timeout: Duration,
+    /// The largest acceptable lag of the node.
+    pub max_lag: Option<Duration>,
+    /// The snapshot to read from.
+    pub snapshot_id: Option<u64>,
+}
+
+/// One query of a `READ`.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Query<'a> {
+    /// Reads one row.
+    Get {
+        /// The table name.
+        table: &'a [u8],
+        /// The key of the row.
+        key: &'a [u8],
+    },
+    /// Reads consecutive rows.
+    Scan {
+        /// The table name.
+        table: &'a [u8],
+        /// The intersection of all bounds of the query.
+        range: KeyRange<'a>,
+        /// Whether keys descend.
+        is_reverse: bool,
+        /// The maximum row count.
+        limit: u64,
+    },
+}
+
+/// The keys from `lower` up to, but excluding, `upper`.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct KeyRange<'a> {
+    /// The inclusive lower bound.
+    pub lower: Cow<'a, [u8]>,
+    /// The exclusive upper bound, if any.
+    pub upper: Option<Cow<'a, [u8]>>,
+}
+
+impl<'a> KeyRange<'a> {
+    /// Returns whether no key is in the range.
+    pub fn is_empty(&self) -> bool {
+        self.upper.as_ref().is_some_and(|upper| *upper <= self.lower)
+    }
+
+    fn restrict_lower(&mut self, lower: Cow<'a, [u8]>) {
+        if lower > self.lower {
+            self.lower = lower;
+        }
+    }
+
+    fn restrict_upper(&mut self, upper: Cow<'a, [u8]>) {
+        if self.upper.as_ref().is_none_or(|current| upper < *current) {
+            self.upper = Some(upper);
+        }
+    }
+
+    fn restrict_to_prefix(&mut self, prefix: &'a [u8]) {
+        self.restrict_lower(prefix.into());
+        if let Some(index) = prefix.iter().rposition(|&byte| byte != u8::MAX) {
+            let mut upper = prefix[..=index].to_vec();
+            upper[index] += 1;
+            self.restrict_upper(upper.into());
+        }
+    }
+}
+
+impl<'a> Arguments<'a> {
+    pub(crate) fn take_read_options(&mut self) -> Result<ReadOptions, Error> {
+        let mut options = ReadOptions {
+            min_lsn: 0,
+            timeout: DEFAULT_MIN_LSN_TIMEOUT,
+            max_lag: None,
+            snapshot_id: None,
+        };
+        loop {
+            if self.take_if_keyword("MINLSN") {
+                options.min_lsn = self.take_number("MINLSN")?;
+            } else if self.take_if_keyword("TIMEOUT") {
+                options.timeout = Duration::from_millis(self.take_number::<u32>("TIMEOUT")?.into());
+            } else if self.take_if_keyword("MAXLAG") {
+                options.max_lag = Some(Duration::from_millis(self.take_number("MAXLAG")?));
+            } else if self.take_if_keyword("SNAPSHOT") {
+                options.snapshot_id = Some(self.take_number("snapshot_id")?);
+            } else {
+                return Ok(options);
+            }
+        }
+    }
+
+    /// Takes one query.
+    pub fn take_query(&mut self) -> Result<Query<'a>, Error> {
+        let keyword = self.take_keyword("query")?;
+        match keyword.as_bytes() {
+            b"GET" => Ok(Query::Get { table: self.take_bytes("table")?, key: self.take_key("key")? }),
+            b"SCAN" => self.take_scan(),
+            _ => Err(keyword.reject("GET or SCAN")),
+        }
+    }
+
+    fn take_scan(&mut self) -> Result<Query<'a>, Error> {
+        let table = self.take_bytes("table")?;
+        let (mut range, mut is_reverse) = (KeyRange::default(), false);
+        loop {
+            let keyword = self.take_keyword("LIMIT, which ends a SCAN")?;
+            match keyword.as_bytes() {
+                b"PREFIX" => range.restrict_to_prefix(self.take_key("PREFIX")?),
+                b"FROM" => range.restrict_lower(self.take_key("FROM")?.into()),
+                b"AFTER" => range.restrict_lower([self.take_key("AFTER")?, &[0]].concat().into()),
+                b"BEFORE" => range.restrict_upper(self.take_key("BEFORE")?.into()),
+                b"REV" => is_reverse = true,
+                b"LIMIT" => {
+                    let limit = self.take_number("LIMIT")?;
+                    return Ok(Query::Scan { table, range, is_reverse, limit });
+                }
+                _ => return Err(keyword.reject("PREFIX, FROM, AFTER, BEFORE, REV or LIMIT")),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+    use crate::{RequestParser, encode_request};
+
+    fn generate_key() -> impl Strategy<Value = Vec<u8>> {
+        vec(select(&[0, 1, 254, 255][..]), 0..3)
+    }
+
+    proptest! {
+        #[test]
+        fn range_contains_exactly_keys_that_satisfy_all_bounds(
+            bounds in vec((select(&["prefix", "FROM", "After", "BEFORE"][..]), generate_key()), 0..3),
+            key in generate_key(),
+        ) {
+            let mut words: Vec<&[u8]> = vec![b"SCAN", b"table"];
+            words.extend(bounds.iter().flat_map(|(keyword, bound)| [keyword.as_bytes(), bound]));
+            words.extend([&b"LIMIT"[..], b"1"]);
+            let (request, mut parser) = (encode_request(&words), RequestParser::default());
+            parser.parse(&request).unwrap();
+            let Query::Scan { range, .. } = parser.get_arguments(&request).take_query().unwrap() else {
+                panic!("expected a scan");
+            };
+            let expected = bounds.iter().all(|(keyword, bound)| match *keyword {
+                "prefix" => key.starts_with(bound),
+                "FROM" => key >= *bound,
+                "After" => key > *bound,
+                _ => key < *bound,
+            });
+            prop_assert_eq!(*range.lower <= *key && range.upper.is_none_or(|upper| *key < *upper), expected);
+        }
+    }
+}
