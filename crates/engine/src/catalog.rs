@@ -1,0 +1,194 @@
+//! The tables of the database.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_TABLE_COUNT};
+use waybill_protocol::{Column, Error, Quoted, TableDefinition};
+use waybill_store::TableId;
+use waybill_wal::Lsn;
+
+use crate::format::FormatError;
+
+/// The hidden table that maps the hash of a commit id to the fingerprint of its operations. The
+/// version of a row is the LSN of that commit.
+pub(crate) const COMMIT_ID_TABLE: TableId = 0;
+
+/// A logged change of the catalog. The variant order is part of the log format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SchemaChange {
+    CreateTable(TableId, TableDefinition),
+    AddColumn(TableId, Column),
+    DropTable(TableId),
+}
+
+/// What the sequencer must do for a schema command.
+pub(crate) enum SchemaPlan {
+    Change(SchemaChange),
+    /// The command repeats the commit with this LSN.
+    Repeated(Lsn),
+}
+
+/// A table of the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    /// The id in log records. It is never reused.
+    pub id: TableId,
+    /// The name, the current columns and the key prefix.
+    pub definition: TableDefinition,
+    created_lsn: Lsn,
+    /// The commit LSN of each column that `TABLE.ADDCOLUMN` added.
+    added_column_lsns: Vec<Lsn>,
+}
+
+impl Table {
+    /// Returns the index and definition of a column. The search starts at `start_index`, which
+    /// makes it constant-time for clients that list columns in definition order.
+    #[inline]
+    pub(crate) fn find_column(
+        &self,
+        name: &[u8],
+        start_index: usize,
+    ) -> Result<(usize, &Column), Error> {
+        let columns = &self.definition.columns;
+        (start_index..columns.len())
+            .chain(0..start_index)
+            .map(|index| (index, &columns[index]))
+            .find(|(_, column)| column.name.as_bytes() == name)
+            .ok_or_else(|| Error::invalid(format_args!("no such column {}", Quoted(name))))
+    }
+
+    fn get_initial_column_count(&self) -> usize {
+        self.definition.columns.len() - self.added_column_lsns.len()
+    }
+
+    fn get_column_lsn(&self, index: usize) -> Lsn {
+        let added_index = index.checked_sub(self.get_initial_column_count());
+        added_index.map_or(self.created_lsn, |index| self.added_column_lsns[index])
+    }
+}
+
+/// The set of tables at one LSN.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    tables: BTreeMap<TableId, Arc<Table>>,
+    ids_by_name: BTreeMap<Box<[u8]>, TableId>,
+    last_table_id: TableId,
+}
+
+impl Catalog {
+    /// Returns the table called `name`.
+    #[inline]
+    pub fn find_table(&self, name: &[u8]) -> Result<&Table, Error> {
+        match self.ids_by_name.get(name) {
+            Some(id) => Ok(&self.tables[id]),
+            None => Err(Error::invalid(format_args!(
+                "no such table {}",
+                Quoted(name)
+            ))),
+        }
+    }
+
+    /// Returns the table with `id`, unless it was dropped.
+    #[inline]
+    pub fn get_table(&self, id: TableId) -> Option<&Table> {
+        self.tables.get(&id).map(Arc::as_ref)
+    }
+
+    /// Returns the tables in name order.
+    pub fn list_tables(&self) -> impl ExactSizeIterator<Item = &Table> {
+        self.ids_by_name.values().map(|id| self.tables[id].as_ref())
+    }
+
+    /// A definition repeats the existing table also if columns were added since, so that an
+    /// application can run its whole list of migrations at every start.
+    pub(crate) fn plan_create_table(
+        &self,
+        definition: &TableDefinition,
+    ) -> Result<SchemaPlan, Error> {
+        let Ok(table) = self.find_table(definition.name.as_bytes()) else {
+            if self.tables.len() == MAX_TABLE_COUNT {
+                return Err(Error::invalid(format_args!(
+                    "a database has at most {MAX_TABLE_COUNT} tables"
+                )));
+            }
+            let change = SchemaChange::CreateTable(self.last_table_id + 1, definition.clone());
+            return Ok(SchemaPlan::Change(change));
+        };
+        let column_count = definition.columns.len();
+        if table.definition.key_prefix_length == definition.key_prefix_length
+            && table.definition.columns.starts_with(&definition.columns)
+            && column_count >= table.get_initial_column_count()
+        {
+            let last_index = column_count.checked_sub(1);
+            let lsn = last_index.map_or(table.created_lsn, |index| table.get_column_lsn(index));
+            return Ok(SchemaPlan::Repeated(lsn));
+        }
+        Err(Error::invalid(format_args!(
+            "table {} exists with a different definition",
+            definition.name
+        )))
+    }
+
+    pub(crate) fn plan_add_column(
+        &self,
+        table: &[u8],
+        column: &Column,
+    ) -> Result<SchemaPlan, Error> {
+        let table = self.find_table(table)?;
+        match table.find_column(column.name.as_bytes(), 0) {
+            Ok((index, existing)) if existing == column => {
+                Ok(SchemaPlan::Repeated(table.get_column_lsn(index)))
+            }
+            Ok((_, existing)) => Err(Error::invalid(format_args!(
+                "column {} exists with type {}",
+                existing.name,
+                existing.column_type.as_str()
+            ))),
+            Err(_) if table.definition.columns.len() == MAX_COLUMN_COUNT => Err(Error::invalid(
+                format_args!("a table has at most {MAX_COLUMN_COUNT} columns"),
+            )),
+            Err(_) => Ok(SchemaPlan::Change(SchemaChange::AddColumn(
+                table.id,
+                column.clone(),
+            ))),
+        }
+    }
+
+    /// Applies the change that the commit at `lsn` carries.
+    pub(crate) fn apply_change(
+        &mut self,
+        change: &SchemaChange,
+        lsn: Lsn,
+    ) -> Result<(), FormatError> {
+        let reject = || FormatError::invalid(format_args!("{change:?} does not fit the catalog"));
+        match change {
+            SchemaChange::CreateTable(id, definition) => {
+                let name = definition.name.as_bytes();
+                if *id <= self.last_table_id || self.ids_by_name.contains_key(name) {
+                    return Err(reject());
+                }
+                let table = Table {
+                    id: *id,
+                    definition: definition.clone(),
+                    created_lsn: lsn,
+                    added_column_lsns: Vec::new(),
+                };
+                self.ids_by_name.insert(name.into(), *id);
+                self.tables.insert(*id, Arc::new(table));
+                self.last_table_id = *id;
+            }
+            SchemaChange::AddColumn(id, column) => {
+                let table = Arc::make_mut(self.tables.get_mut(id).ok_or_else(reject)?);
+                table.definition.columns.push(column.clone());
+                table.added_column_lsns.push(lsn);
+            }
+            SchemaChange::DropTable(id) => {
+                let table = self.tables.remove(id).ok_or_else(reject)?;
+                self.ids_by_name.remove(table.definition.name.as_bytes());
+            }
+        }
+        Ok(())
+    }
+}

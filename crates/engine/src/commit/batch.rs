@@ -1,0 +1,420 @@
+//! Binds the commits of one connection to the catalog, ready for prefetching and sequencing.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use smallvec::SmallVec;
+use waybill_protocol::{
+    Arguments, Column, ColumnType, Comparison, Condition, Error, ExpectedVersion, Operation,
+    RowAction, TableDefinition,
+};
+use waybill_store::TableId;
+use waybill_wal::Lsn;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Span;
+use crate::catalog::{COMMIT_ID_TABLE, Catalog, Table};
+use crate::format::payload::{FENCED_FINGERPRINT, get_commit_id_key};
+use crate::format::row::{Value, append_column, check_row_size};
+
+/// A commit with at most this many rows finds repeated keys by linear search.
+const LINEAR_SEARCH_ROW_COUNT: usize = 16;
+
+/// Consecutive commits of one connection. They take effect in order and fail independently.
+///
+/// Everything is stored in flat lists, so that a batch costs few allocations and the sequencer
+/// reads it sequentially.
+#[derive(Debug, Default)]
+pub struct CommitBatch {
+    pub(super) arena: Vec<u8>,
+    pub(super) commits: Vec<Commit>,
+    pub(super) operations: Vec<BoundOperation>,
+    pub(super) rows: Vec<RowSlot>,
+    /// The LSN of the prefetched rows, and the pin that retains all later writes.
+    pub(super) prefetch: Option<(Lsn, Arc<()>)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Commit {
+    pub id: Option<CommitId>,
+    /// An invalid commit still reaches the sequencer, because deduplication comes first.
+    pub body: Result<CommitBody, Error>,
+}
+
+#[derive(Debug)]
+pub(super) struct CommitId {
+    pub text: Span,
+    pub fingerprint: [u8; 8],
+    /// The id's row in the commit id table.
+    pub row: RowSlot,
+}
+
+#[derive(Debug)]
+pub(super) enum CommitBody {
+    Transaction(Transaction),
+    Resolve,
+    CreateTable(Box<TableDefinition>),
+    AddColumn(Span, Box<Column>),
+    DropTable(Span),
+}
+
+#[derive(Debug)]
+pub(super) struct Transaction {
+    /// The id and part count of the import to publish.
+    pub import: Option<(u64, u32)>,
+    pub operations: Range<usize>,
+    pub rows: Range<usize>,
+}
+
+/// What a commit needs to know about the current state of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RowDemand {
+    Nothing,
+    Version,
+    Value,
+}
+
+/// A distinct row that a commit touches.
+#[derive(Debug)]
+pub(super) struct RowSlot {
+    pub table: TableId,
+    pub key: Span,
+    /// A hash of the table and key, computed here to spare the sequencer.
+    pub hash: u64,
+    pub demand: RowDemand,
+    /// The prefetched version and, if demanded, value. `None` if the row is absent.
+    pub prefetched: Option<(Lsn, Span)>,
+}
+
+impl RowSlot {
+    fn new(arena: &mut Vec<u8>, table: TableId, key: &[u8], demand: RowDemand) -> Self {
+        let hash = xxh3_64_with_seed(key, table.into());
+        Self {
+            table,
+            key: Span::append(arena, key),
+            hash,
+            demand,
+            prefetched: None,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct BoundOperation {
+    /// The index of the row among those of its commit.
+    pub row_index: usize,
+    pub action: BoundAction,
+}
+
+/// A [`RowAction`] with columns resolved. Spans of columns hold an encoded row.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum BoundAction {
+    Put(Span),
+    Insert(Span),
+    Update(Span),
+    Increment {
+        column_index: usize,
+        delta: i64,
+    },
+    Delete,
+    DeleteRange {
+        before: Span,
+    },
+    Check(ExpectedVersion),
+    Require {
+        operand: Span,
+        comparison: Comparison,
+    },
+    If {
+        operand: Span,
+        comparison: Comparison,
+        skip_count: u32,
+    },
+}
+
+impl BoundAction {
+    fn get_demand(self) -> RowDemand {
+        match self {
+            Self::Put(_) | Self::Delete | Self::DeleteRange { .. } => RowDemand::Nothing,
+            Self::Insert(_) | Self::Check(_) => RowDemand::Version,
+            Self::Update(_) | Self::Increment { .. } | Self::Require { .. } | Self::If { .. } => {
+                RowDemand::Value
+            }
+        }
+    }
+}
+
+impl CommitBatch {
+    /// Returns the number of commits.
+    pub fn get_commit_count(&self) -> usize {
+        self.commits.len()
+    }
+
+    /// Returns the memory that the commits occupy.
+    pub fn get_size_bytes(&self) -> usize {
+        self.arena.len()
+            + size_of_val(&*self.commits)
+            + size_of_val(&*self.operations)
+            + size_of_val(&*self.rows)
+    }
+
+    /// Returns whether the batch publishes an import. It may then wait for the import to be
+    /// staged, while later batches overtake it.
+    pub fn has_import(&self) -> bool {
+        self.list_imports().next().is_some()
+    }
+
+    /// Adds a `COMMIT`.
+    pub fn add_commit(&mut self, catalog: &Catalog, id: Option<&[u8]>, operations: Arguments<'_>) {
+        if self.commits.is_empty() {
+            self.arena.reserve(1024);
+            self.operations.reserve(8);
+            self.rows.reserve(8);
+        }
+        let fingerprint = operations.get_fingerprint();
+        let body = self
+            .bind_transaction(catalog, operations)
+            .map(CommitBody::Transaction);
+        self.push_commit(id, fingerprint, body);
+    }
+
+    /// Adds a `COMMIT.RESOLVE`.
+    pub fn add_resolve(&mut self, id: &[u8]) {
+        self.push_commit(Some(id), 0, Ok(CommitBody::Resolve));
+    }
+
+    /// Adds a `TABLE.CREATE`.
+    pub fn add_create_table(&mut self, definition: TableDefinition) {
+        self.push_commit(None, 0, Ok(CommitBody::CreateTable(Box::new(definition))));
+    }
+
+    /// Adds a `TABLE.ADDCOLUMN`.
+    pub fn add_column(&mut self, table: &[u8], column: Column) {
+        let body = CommitBody::AddColumn(Span::append(&mut self.arena, table), Box::new(column));
+        self.push_commit(None, 0, Ok(body));
+    }
+
+    /// Adds a `TABLE.DROP`.
+    pub fn add_drop_table(&mut self, id: Option<&[u8]>, table: &[u8]) {
+        let body = CommitBody::DropTable(Span::append(&mut self.arena, table));
+        self.push_commit(id, xxh3_64_with_seed(table, 1), Ok(body));
+    }
+
+    /// Returns the ids of the imports that the batch publishes.
+    pub(super) fn list_imports(&self) -> impl Iterator<Item = u64> {
+        self.commits.iter().filter_map(|commit| match &commit.body {
+            Ok(CommitBody::Transaction(transaction)) => Some(transaction.import?.0),
+            _ => None,
+        })
+    }
+
+    /// Commits that free a large amount of space with little log are allowed to use the reserve.
+    pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody) -> bool {
+        match body {
+            CommitBody::DropTable(_) => true,
+            CommitBody::Transaction(Transaction {
+                import: None,
+                operations,
+                ..
+            }) => self.operations[operations.clone()]
+                .iter()
+                .all(|operation| matches!(operation.action, BoundAction::DeleteRange { .. })),
+            _ => false,
+        }
+    }
+
+    fn push_commit(
+        &mut self,
+        id: Option<&[u8]>,
+        fingerprint: u64,
+        body: Result<CommitBody, Error>,
+    ) {
+        let id = id.map(|id| CommitId {
+            text: Span::append(&mut self.arena, id),
+            fingerprint: match body {
+                Ok(CommitBody::Resolve) => FENCED_FINGERPRINT,
+                _ => fingerprint.max(1).to_le_bytes(),
+            },
+            row: RowSlot::new(
+                &mut self.arena,
+                COMMIT_ID_TABLE,
+                &get_commit_id_key(id),
+                RowDemand::Value,
+            ),
+        });
+        self.commits.push(Commit { id, body });
+    }
+
+    fn bind_transaction(
+        &mut self,
+        catalog: &Catalog,
+        mut arguments: Arguments<'_>,
+    ) -> Result<Transaction, Error> {
+        if arguments.is_empty() {
+            return Err(Error::invalid("COMMIT needs at least one operation"));
+        }
+        let import = arguments
+            .take_import()
+            .map_err(|error| error.at_operation(0))?;
+        let (first_operation, first_row) = (self.operations.len(), self.rows.len());
+        let mut row_indexes = HashTable::new();
+        let mut index = usize::from(import.is_some());
+        // The index of the last operation that an `IF` can skip, and of that `IF`.
+        let mut furthest_skip = (0, 0);
+        while !arguments.is_empty() {
+            let Operation {
+                table: table_name,
+                key,
+                action,
+            } = arguments.take_operation(index)?;
+            let (table, action) = catalog
+                .find_table(table_name)
+                .and_then(|table| Ok((table.id, bind_action(table, action, &mut self.arena)?)))
+                .map_err(|error| error.at_row(index, table_name, key))?;
+            if let BoundAction::If { skip_count, .. } = action {
+                furthest_skip = furthest_skip.max((index + skip_count as usize, index));
+            }
+            let slot = RowSlot::new(&mut self.arena, table, key, action.get_demand());
+            let row_index = self.add_row(slot, first_row, &mut row_indexes);
+            self.operations.push(BoundOperation { row_index, action });
+            index += 1;
+        }
+        if furthest_skip.0 >= index {
+            let error = Error::invalid("IF skips more operations than follow it");
+            return Err(error.at_operation(furthest_skip.1));
+        }
+        Ok(Transaction {
+            import,
+            operations: first_operation..self.operations.len(),
+            rows: first_row..self.rows.len(),
+        })
+    }
+
+    /// Adds `slot` to the rows from `first_row` on, unless it repeats one. Returns its index there.
+    #[inline]
+    fn add_row(
+        &mut self,
+        slot: RowSlot,
+        first_row: usize,
+        row_indexes: &mut HashTable<usize>,
+    ) -> usize {
+        let (arena, rows) = (&self.arena, &self.rows[first_row..]);
+        let is_same = |row: &RowSlot| {
+            row.hash == slot.hash
+                && row.table == slot.table
+                && row.key.get_bytes(arena) == slot.key.get_bytes(arena)
+        };
+        let existing_index = if rows.len() <= LINEAR_SEARCH_ROW_COUNT {
+            rows.iter().position(is_same)
+        } else {
+            for index in row_indexes.len()..rows.len() {
+                row_indexes.insert_unique(rows[index].hash, index, |&index| rows[index].hash);
+            }
+            row_indexes
+                .find(slot.hash, |&index| is_same(&rows[index]))
+                .copied()
+        };
+        let Some(index) = existing_index else {
+            self.rows.push(slot);
+            return self.rows.len() - 1 - first_row;
+        };
+        let row = &mut self.rows[first_row + index];
+        row.demand = row.demand.max(slot.demand);
+        index
+    }
+}
+
+#[inline]
+fn bind_action(
+    table: &Table,
+    action: RowAction<'_>,
+    arena: &mut Vec<u8>,
+) -> Result<BoundAction, Error> {
+    Ok(match action {
+        RowAction::Put(pairs) => BoundAction::Put(encode_row(table, pairs, arena)?),
+        RowAction::Insert(pairs) => BoundAction::Insert(encode_row(table, pairs, arena)?),
+        RowAction::Update(pairs) => BoundAction::Update(encode_row(table, pairs, arena)?),
+        RowAction::Increment(name, delta) => {
+            let (column_index, column) = table.find_column(name, 0)?;
+            if column.column_type != ColumnType::Integer {
+                return Err(Error::invalid(format_args!(
+                    "INCR needs an INT column, but column {} has type {}",
+                    column.name,
+                    column.column_type.as_str()
+                )));
+            }
+            BoundAction::Increment {
+                column_index,
+                delta,
+            }
+        }
+        RowAction::Delete => BoundAction::Delete,
+        RowAction::DeleteRange(before) => BoundAction::DeleteRange {
+            before: Span::append(arena, before),
+        },
+        RowAction::Check(version) => BoundAction::Check(version),
+        RowAction::Require(condition) => BoundAction::Require {
+            operand: encode_operand(table, &condition, arena)?,
+            comparison: condition.comparison,
+        },
+        RowAction::If(condition, skip_count) => BoundAction::If {
+            operand: encode_operand(table, &condition, arena)?,
+            comparison: condition.comparison,
+            skip_count,
+        },
+    })
+}
+
+/// Appends the row that consists of `pairs` to `arena`.
+#[inline]
+pub(super) fn encode_row(
+    table: &Table,
+    mut pairs: Arguments<'_>,
+    arena: &mut Vec<u8>,
+) -> Result<Span, Error> {
+    let mut columns: SmallVec<[(usize, Value<'_>); 8]> = SmallVec::new();
+    while let (Some(name), Some(argument)) = (pairs.next(), pairs.next()) {
+        let (index, column) =
+            table.find_column(name, columns.last().map_or(0, |last| last.0 + 1))?;
+        // The usual order is ascending, which needs neither a search nor a shift.
+        let insertion_index = columns
+            .iter()
+            .rposition(|other| other.0 <= index)
+            .map_or(0, |other| other + 1);
+        if columns[..insertion_index]
+            .last()
+            .is_some_and(|other| other.0 == index)
+        {
+            return Err(Error::invalid(format_args!(
+                "column {} is given twice",
+                column.name
+            )));
+        }
+        columns.insert(insertion_index, (index, Value::parse(column, argument)?));
+    }
+    let start = arena.len();
+    for &(index, value) in &columns {
+        append_column(arena, index, value);
+    }
+    check_row_size(&arena[start..])?;
+    Ok(Span {
+        start,
+        end: arena.len(),
+    })
+}
+
+/// Appends the right-hand side of `condition` to `arena`, as a row with one column.
+fn encode_operand(
+    table: &Table,
+    condition: &Condition<'_>,
+    arena: &mut Vec<u8>,
+) -> Result<Span, Error> {
+    let (index, column) = table.find_column(condition.column, 0)?;
+    let start = arena.len();
+    append_column(arena, index, Value::parse(column, condition.value)?);
+    Ok(Span {
+        start,
+        end: arena.len(),
+    })
+}

@@ -1,0 +1,354 @@
+//! Runs the operations of one transaction against reconciled rows and encodes their effects.
+
+use waybill_protocol::limits::MAX_REQUEST_BYTES;
+use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion};
+use waybill_store::StagedView;
+use waybill_wal::Lsn;
+
+use super::Span;
+use super::batch::{BoundAction, CommitBatch, RowSlot, Transaction};
+use super::recent_writes::{RecentWrites, find_imported_row};
+use crate::catalog::Catalog;
+use crate::format::record::Record;
+use crate::format::row::{Value, check_row_size, decode_row, get_column, merge_rows};
+use crate::replay::get_row_version;
+
+/// Bounds the time for which one commit occupies the sequencer, in bytes copied or compared.
+const MAX_WORK_BYTES: usize = 192 << 20;
+/// The work of comparing one row's key with a deleted range.
+const RANGE_COMPARISON_WORK_BYTES: usize = 8;
+
+#[derive(Clone, Copy)]
+enum RowState {
+    /// No operation has touched the row yet.
+    Untouched,
+    /// The row as earlier commits, the import or a range delete of this commit left it.
+    Read(Option<(Lsn, Span)>),
+    /// The after-image; `None` if the row is deleted.
+    Written(Option<Span>),
+}
+
+/// The state that a transaction runs against.
+pub struct ExecutionContext<'a> {
+    pub batch: &'a CommitBatch,
+    pub prefetch_lsn: Lsn,
+    pub catalog: &'a Catalog,
+    pub recent_writes: &'a RecentWrites,
+    /// The import that the transaction publishes before its other operations.
+    pub import: Option<&'a StagedView>,
+}
+
+/// Holds the effects of the last transaction. Its buffers are reused for the next one.
+#[derive(Default)]
+pub struct Executor {
+    /// Parallel to the transaction's row slots.
+    rows: Vec<RowState>,
+    values: Vec<u8>,
+    merged_row: Vec<u8>,
+    /// The row index that holds the table and start of each deleted range, and its end.
+    deleted_ranges: Vec<(usize, Span)>,
+    work_bytes: usize,
+    records: Vec<u8>,
+    /// The end of each written row's record in `records`.
+    record_ends: Vec<usize>,
+}
+
+impl Executor {
+    /// Runs `transaction` and returns its encoded records. It has no other effect.
+    pub fn execute(
+        &mut self,
+        context: &ExecutionContext<'_>,
+        transaction: &Transaction,
+    ) -> Result<&[u8], Error> {
+        let batch = context.batch;
+        let slots = &batch.rows[transaction.rows.clone()];
+        self.reset(slots.len());
+        let mut skip_count = 0;
+        let indexes = usize::from(transaction.import.is_some())..;
+        for (index, operation) in indexes.zip(&batch.operations[transaction.operations.clone()]) {
+            if skip_count > 0 {
+                skip_count -= 1;
+                continue;
+            }
+            let slot = &slots[operation.row_index];
+            let Some(table) = context.catalog.get_table(slot.table) else {
+                return Err(Error::invalid("no such table: it was dropped").at_operation(index));
+            };
+            skip_count = self
+                .execute_action(context, slots, operation.row_index, operation.action)
+                .map_err(|error| {
+                    error.at_row(
+                        index,
+                        table.definition.name.as_bytes(),
+                        slot.key.get_bytes(&batch.arena),
+                    )
+                })?;
+        }
+        self.encode_records(slots, &batch.arena);
+        if self.records.len() > MAX_REQUEST_BYTES {
+            return Err(Error::invalid(format_args!(
+                "the after-images have {} bytes, the limit is {MAX_REQUEST_BYTES}; use an import",
+                self.records.len()
+            )));
+        }
+        Ok(&self.records)
+    }
+
+    /// Records the effects of the last transaction, whose records were logged from `first_lsn`.
+    pub fn record_effects(
+        &self,
+        batch: &CommitBatch,
+        transaction: &Transaction,
+        first_lsn: Lsn,
+        commit_lsn: Lsn,
+        recent_writes: &mut RecentWrites,
+    ) {
+        let (slots, arena) = (&batch.rows[transaction.rows.clone()], &batch.arena);
+        for &(row_index, before) in &self.deleted_ranges {
+            let slot = &slots[row_index];
+            recent_writes.record_range_delete(
+                slot.table,
+                slot.key.get_bytes(arena),
+                before.get_bytes(arena),
+                commit_lsn,
+            );
+        }
+        for ((slot, value), &end) in
+            list_written_rows(slots, &self.rows, &self.values).zip(&self.record_ends)
+        {
+            let image = value.map(|value| (get_row_version(first_lsn, end), value));
+            recent_writes.record_row(slot, slot.key.get_bytes(arena), image, commit_lsn);
+        }
+    }
+
+    fn reset(&mut self, row_count: usize) {
+        self.rows.clear();
+        self.rows.resize(row_count, RowState::Untouched);
+        self.values.clear();
+        self.values.shrink_to(4 << 20);
+        self.deleted_ranges.clear();
+        self.work_bytes = 0;
+        self.records.clear();
+        self.records.shrink_to(4 << 20);
+        self.record_ends.clear();
+    }
+
+    /// Returns the number of following operations to skip.
+    #[inline]
+    fn execute_action(
+        &mut self,
+        context: &ExecutionContext<'_>,
+        slots: &[RowSlot],
+        row_index: usize,
+        action: BoundAction,
+    ) -> Result<u32, Error> {
+        let conflict = |reason: &str| Err(Error::new(ErrorCode::Conflict, reason));
+        let (slot, arena) = (&slots[row_index], &context.batch.arena[..]);
+        match action {
+            BoundAction::Put(row) => self.replace_row(row_index, row.get_bytes(arena)),
+            BoundAction::Insert(row) => match self.load_row(context, slot, row_index)? {
+                Some(_) => return conflict("the row exists"),
+                None => self.replace_row(row_index, row.get_bytes(arena)),
+            },
+            BoundAction::Update(patch) => match self.load_row(context, slot, row_index)? {
+                Some((_, base)) => {
+                    self.update_row(row_index, base, decode_row(patch.get_bytes(arena)))?
+                }
+                None => return conflict("the row is absent"),
+            },
+            BoundAction::Increment {
+                column_index,
+                delta,
+            } => {
+                let base = self
+                    .load_row(context, slot, row_index)?
+                    .unwrap_or_default()
+                    .1;
+                let current = match get_column(base.get_bytes(&self.values), column_index) {
+                    Some(Value::Integer(current)) => current,
+                    _ => 0,
+                };
+                let sum = current.checked_add(delta).ok_or_else(|| {
+                    Error::invalid(format_args!(
+                        "INCR overflows: {current} + {delta} is not a 64-bit integer"
+                    ))
+                })?;
+                self.update_row(row_index, base, [(column_index, Value::Integer(sum))])?;
+            }
+            BoundAction::Delete => self.rows[row_index] = RowState::Written(None),
+            BoundAction::DeleteRange { before } => {
+                self.delete_range(slots, arena, row_index, before)?
+            }
+            BoundAction::Check(expected) => {
+                let version = self
+                    .load_row(context, slot, row_index)?
+                    .map_or(0, |row| row.0);
+                match (expected, version) {
+                    (ExpectedVersion::Present, 1..) => {}
+                    (_, Lsn::MAX) => return conflict("this commit has written the row"),
+                    (ExpectedVersion::Exactly(expected), _) if expected == version => {}
+                    (_, 0) => return conflict("the row is absent"),
+                    _ => return conflict(&format!("the row has version {version}")),
+                }
+            }
+            BoundAction::Require {
+                operand,
+                comparison,
+            } => {
+                if !self.compare_column(context, slot, row_index, operand, comparison)? {
+                    return conflict("the required comparison does not hold");
+                }
+            }
+            BoundAction::If {
+                operand,
+                comparison,
+                skip_count,
+            } => {
+                if !self.compare_column(context, slot, row_index, operand, comparison)? {
+                    return Ok(skip_count);
+                }
+            }
+        }
+        Ok(0)
+    }
+
+    /// Returns the version and value of a row. A row that this commit wrote has no version yet,
+    /// which `Lsn::MAX` stands for.
+    #[inline]
+    fn load_row(
+        &mut self,
+        context: &ExecutionContext<'_>,
+        slot: &RowSlot,
+        row_index: usize,
+    ) -> Result<Option<(Lsn, Span)>, Error> {
+        match self.rows[row_index] {
+            RowState::Read(image) => return Ok(image),
+            RowState::Written(value) => return Ok(value.map(|value| (Lsn::MAX, value))),
+            RowState::Untouched => {}
+        }
+        let arena = &context.batch.arena;
+        let imported = context
+            .import
+            .map(|import| find_imported_row(import, slot.table, slot.key.get_bytes(arena)));
+        let image = match imported.transpose()?.flatten() {
+            Some(image) => image,
+            None => context
+                .recent_writes
+                .reconcile(slot, arena, context.prefetch_lsn)?,
+        };
+        self.add_work(image.as_ref().map_or(0, |image| image.1.len()))?;
+        let image = image.map(|(version, value)| (version, Span::append(&mut self.values, &value)));
+        self.rows[row_index] = RowState::Read(image);
+        Ok(image)
+    }
+
+    #[inline]
+    fn replace_row(&mut self, row_index: usize, row: &[u8]) {
+        self.rows[row_index] = RowState::Written(Some(Span::append(&mut self.values, row)));
+    }
+
+    #[inline]
+    fn update_row<'a>(
+        &mut self,
+        row_index: usize,
+        base: Span,
+        patch: impl IntoIterator<Item = (usize, Value<'a>)>,
+    ) -> Result<(), Error> {
+        self.merged_row.clear();
+        merge_rows(base.get_bytes(&self.values), patch, &mut self.merged_row);
+        check_row_size(&self.merged_row)?;
+        self.add_work(self.merged_row.len())?;
+        self.rows[row_index] =
+            RowState::Written(Some(Span::append(&mut self.values, &self.merged_row)));
+        Ok(())
+    }
+
+    fn compare_column(
+        &mut self,
+        context: &ExecutionContext<'_>,
+        slot: &RowSlot,
+        row_index: usize,
+        operand: Span,
+        comparison: Comparison,
+    ) -> Result<bool, Error> {
+        let mut operand = decode_row(operand.get_bytes(&context.batch.arena));
+        let (column_index, right) = operand.next().expect("an operand has one column");
+        let row = self
+            .load_row(context, slot, row_index)?
+            .unwrap_or_default()
+            .1;
+        let left = get_column(row.get_bytes(&self.values), column_index);
+        Ok(comparison.is_satisfied_by(left.map(|left| left.cmp(&right))))
+    }
+
+    /// Discards this commit's earlier writes in the range, so that replay can apply all range
+    /// deletes of a commit below all of its rows.
+    fn delete_range(
+        &mut self,
+        slots: &[RowSlot],
+        arena: &[u8],
+        row_index: usize,
+        before: Span,
+    ) -> Result<(), Error> {
+        let first = &slots[row_index];
+        let range = first.key.get_bytes(arena)..before.get_bytes(arena);
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.add_work(slots.len() * RANGE_COMPARISON_WORK_BYTES)?;
+        for (slot, state) in slots.iter().zip(&mut self.rows) {
+            if slot.table == first.table && range.contains(&slot.key.get_bytes(arena)) {
+                *state = RowState::Read(None);
+            }
+        }
+        self.deleted_ranges.push((row_index, before));
+        Ok(())
+    }
+
+    #[inline]
+    fn add_work(&mut self, work_bytes: usize) -> Result<(), Error> {
+        self.work_bytes += work_bytes;
+        if self.work_bytes > MAX_WORK_BYTES {
+            return Err(Error::invalid(
+                "the commit has too many range deletes or rewrites of large rows; split it",
+            ));
+        }
+        Ok(())
+    }
+
+    fn encode_records(&mut self, slots: &[RowSlot], arena: &[u8]) {
+        for &(row_index, before) in &self.deleted_ranges {
+            let RowSlot { table, key, .. } = slots[row_index];
+            Record::DeleteRange {
+                table,
+                from: key.get_bytes(arena),
+                before: before.get_bytes(arena),
+            }
+            .encode(&mut self.records);
+        }
+        for (slot, value) in list_written_rows(slots, &self.rows, &self.values) {
+            Record::Row {
+                table: slot.table,
+                key: slot.key.get_bytes(arena),
+                value,
+            }
+            .encode(&mut self.records);
+            self.record_ends.push(self.records.len());
+        }
+    }
+}
+
+#[inline]
+fn list_written_rows<'a>(
+    slots: &'a [RowSlot],
+    rows: &'a [RowState],
+    values: &'a [u8],
+) -> impl Iterator<Item = (&'a RowSlot, Option<&'a [u8]>)> {
+    slots
+        .iter()
+        .zip(rows)
+        .filter_map(|(slot, state)| match state {
+            RowState::Written(value) => Some((slot, value.map(|value| value.get_bytes(values)))),
+            _ => None,
+        })
+}

@@ -1,0 +1,358 @@
+//! The primary's open imports: validates their parts and paces them into the log.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use waybill_protocol::{Arguments, Error, ErrorCode, Operation, RowAction};
+use waybill_store::TableId;
+use waybill_wal::{BatchBuilder, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
+
+use super::batch::encode_row;
+use super::{Completion, Outcome, Outcomes};
+use crate::DatabaseOptions;
+use crate::catalog::Catalog;
+use crate::format::payload::ChainSummary;
+use crate::format::record::Record;
+
+const MAX_OPEN_IMPORT_COUNT: usize = 512;
+/// Limit on the parts of all open imports together, each of which costs 8 bytes of memory.
+const MAX_PART_COUNT: usize = 4 << 20;
+const CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES - size_of::<u64>();
+/// Staging a row costs about as much as writing and copying this many bytes.
+const ROW_COST_BYTES: usize = 256;
+/// The cost of the import frames that may be logged but not yet staged. It bounds how long a small
+/// commit waits behind them, to about 1 ms.
+const WINDOW_COST_BYTES: usize = 1 << 20;
+/// The cost of the import frames in one group.
+const GROUP_COST_BYTES: usize = WINDOW_COST_BYTES / 3;
+
+/// An `IMPORT.PART`, encoded as records.
+#[derive(Debug)]
+pub struct ImportPart {
+    import_id: u64,
+    part_index: u32,
+    fingerprint: u64,
+    records: Vec<u8>,
+    row_count: usize,
+    tables: BTreeSet<TableId>,
+}
+
+impl ImportPart {
+    /// Validates and encodes the operations of a part.
+    pub fn encode(
+        catalog: &Catalog,
+        import_id: u64,
+        part_index: u32,
+        mut operations: Arguments<'_>,
+    ) -> Result<Self, Error> {
+        let fingerprint = operations.get_fingerprint();
+        let (mut records, mut row, mut row_count, mut tables) =
+            (Vec::new(), Vec::new(), 0, BTreeSet::new());
+        while !operations.is_empty() {
+            let Operation {
+                table: table_name,
+                key,
+                action,
+            } = operations.take_operation(row_count)?;
+            let encode_record = || {
+                let table = catalog.find_table(table_name)?;
+                row.clear();
+                let value = match action {
+                    RowAction::Put(pairs) => {
+                        Some(encode_row(table, pairs, &mut row)?.get_bytes(&row))
+                    }
+                    RowAction::Delete => None,
+                    _ => return Err(Error::invalid("an import allows only PUT and DELETE")),
+                };
+                Record::Row {
+                    table: table.id,
+                    key,
+                    value,
+                }
+                .encode(&mut records);
+                Ok(table.id)
+            };
+            tables
+                .insert(encode_record().map_err(|error| error.at_row(row_count, table_name, key))?);
+            row_count += 1;
+        }
+        Ok(Self {
+            import_id,
+            part_index,
+            fingerprint,
+            records,
+            row_count,
+            tables,
+        })
+    }
+
+    /// Returns the memory that the part occupies.
+    pub fn get_size_bytes(&self) -> usize {
+        self.records.capacity()
+    }
+}
+
+struct OpenImport {
+    summary: ChainSummary,
+    part_fingerprints: Vec<u64>,
+    tables: BTreeSet<TableId>,
+    last_part_time: Duration,
+    /// The sequencer's count of logged bytes when the import began.
+    start_offset: u64,
+}
+
+/// A part that is accepted but not completely logged.
+struct QueuedPart {
+    part: ImportPart,
+    logged_length: usize,
+    sender: oneshot::Sender<Outcomes>,
+}
+
+/// The open imports of one epoch.
+#[derive(Default)]
+pub struct OpenImports {
+    imports: BTreeMap<u64, OpenImport>,
+    queue: VecDeque<QueuedPart>,
+    /// The LSN and cost of each import frame that is not yet applied.
+    window: VecDeque<(Lsn, usize)>,
+}
+
+fn reject_unknown_import(import_id: u64) -> Error {
+    Error::invalid(format_args!(
+        "import {import_id} is not open: it never began, has committed, or was aborted by a \
+         client, a restart, a dropped table, its timeout or its log limit"
+    ))
+}
+
+impl OpenImports {
+    pub fn has_queued_parts(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn begin(
+        &mut self,
+        builder: &mut BatchBuilder,
+        now: Duration,
+        start_offset: u64,
+    ) -> Result<Outcome, Error> {
+        if self.imports.len() == MAX_OPEN_IMPORT_COUNT {
+            let message =
+                format_args!("{MAX_OPEN_IMPORT_COUNT} imports are open, which is the limit");
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        let import_id = builder.append(FrameKind::ImportBegin, &[]);
+        let import = OpenImport {
+            summary: ChainSummary::new(builder.get_last()),
+            part_fingerprints: Vec::new(),
+            tables: BTreeSet::new(),
+            last_part_time: now,
+            start_offset,
+        };
+        self.imports.insert(import_id, import);
+        Ok(Outcome::ImportOpened(import_id))
+    }
+
+    /// Counts `part` as received. A repeated part loses its records.
+    pub fn accept_part(
+        &mut self,
+        part: &mut ImportPart,
+        catalog: &Catalog,
+        now: Duration,
+    ) -> Result<(), Error> {
+        let ImportPart {
+            import_id,
+            part_index,
+            ..
+        } = *part;
+        let total_part_count: usize = self
+            .imports
+            .values()
+            .map(|import| import.part_fingerprints.len())
+            .sum();
+        let import = self
+            .imports
+            .get_mut(&import_id)
+            .ok_or_else(|| reject_unknown_import(import_id))?;
+        import.last_part_time = now;
+        let reject = |reason: &str| {
+            Err(Error::invalid(format_args!(
+                "part {part_index} of import {import_id} {reason}"
+            )))
+        };
+        let next_index = import.part_fingerprints.len();
+        match import.part_fingerprints.get(part_index as usize) {
+            Some(&fingerprint) if fingerprint == part.fingerprint => part.records = Vec::new(),
+            Some(_) => return reject("differs from the part already received with that index"),
+            None if part_index as usize > next_index => {
+                return reject(&format!("skips part {next_index}"));
+            }
+            None if total_part_count == MAX_PART_COUNT => {
+                return reject(&format!(
+                    "exceeds the limit of {MAX_PART_COUNT} open parts; use larger parts"
+                ));
+            }
+            None if part
+                .tables
+                .iter()
+                .any(|&table| catalog.get_table(table).is_none()) =>
+            {
+                return reject("writes to a dropped table");
+            }
+            None => {
+                import.part_fingerprints.push(part.fingerprint);
+                import.tables.extend(&part.tables);
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues an accepted part for [`Self::log_queued_parts`].
+    pub fn queue_part(&mut self, part: ImportPart, sender: oneshot::Sender<Outcomes>) {
+        self.queue.push_back(QueuedPart {
+            part,
+            logged_length: 0,
+            sender,
+        });
+    }
+
+    /// Appends as many import frames as the group's share and the window allow.
+    pub fn log_queued_parts(
+        &mut self,
+        builder: &mut BatchBuilder,
+        applied_lsn: Lsn,
+        now: Duration,
+        completions: &mut Vec<Completion>,
+    ) {
+        while self
+            .window
+            .pop_front_if(|frame| frame.0 <= applied_lsn)
+            .is_some()
+        {}
+        let window_cost: usize = self.window.iter().map(|frame| frame.1).sum();
+        let mut budget = WINDOW_COST_BYTES
+            .saturating_sub(window_cost)
+            .min(GROUP_COST_BYTES);
+        while let Some(QueuedPart {
+            part,
+            logged_length,
+            ..
+        }) = self.queue.front_mut()
+        {
+            let mut outcome = Err(());
+            if let Some(import) = self.imports.get_mut(&part.import_id) {
+                import.last_part_time = now;
+                let cost_per_byte =
+                    1 + (part.row_count * ROW_COST_BYTES).div_ceil(part.records.len().max(1));
+                let chunk_length = CHUNK_BYTES.min(GROUP_COST_BYTES / cost_per_byte).max(1);
+                for chunk in part.records[*logged_length..].chunks(chunk_length) {
+                    if budget == 0 {
+                        return;
+                    }
+                    let lsn = builder.append(
+                        FrameKind::ImportChunk,
+                        &[&part.import_id.to_le_bytes(), chunk],
+                    );
+                    import.summary.add_frame(builder.get_last());
+                    *logged_length += chunk.len();
+                    self.window.push_back((lsn, chunk.len() * cost_per_byte));
+                    budget = budget.saturating_sub(chunk.len() * cost_per_byte);
+                }
+                outcome = Ok(Outcome::Logged);
+            }
+            let outcomes = vec![outcome.map_err(|()| reject_unknown_import(part.import_id))];
+            let sender = self
+                .queue
+                .pop_front()
+                .expect("the queue has a front")
+                .sender;
+            completions.push(Completion {
+                lsn: builder.get_last().lsn,
+                outcomes,
+                sender,
+            });
+        }
+    }
+
+    /// Returns whether an import is open and has frames that `staged` does not cover.
+    pub fn is_staging(&self, import_id: u64, staged: Option<ChainSummary>) -> bool {
+        self.imports.get(&import_id).is_some_and(|import| {
+            staged != Some(import.summary)
+                || self
+                    .queue
+                    .iter()
+                    .any(|queued| queued.part.import_id == import_id)
+        })
+    }
+
+    /// Checks that an import is open and has `part_count` parts.
+    pub fn check_complete(
+        &mut self,
+        import_id: u64,
+        part_count: u32,
+        now: Duration,
+    ) -> Result<(), Error> {
+        let import = self
+            .imports
+            .get_mut(&import_id)
+            .ok_or_else(|| reject_unknown_import(import_id))?;
+        import.last_part_time = now;
+        match import.part_fingerprints.len() {
+            actual if actual == part_count as usize => Ok(()),
+            actual => Err(Error::invalid(format_args!(
+                "part_count is {part_count}, but import {import_id} has {actual} parts"
+            ))),
+        }
+    }
+
+    /// Closes an import whose commit frame was logged.
+    pub fn finish(&mut self, import_id: u64) {
+        self.imports.remove(&import_id);
+    }
+
+    pub fn abort(&mut self, builder: &mut BatchBuilder, import_id: u64) -> Result<Outcome, Error> {
+        self.imports
+            .get(&import_id)
+            .ok_or_else(|| reject_unknown_import(import_id))?;
+        self.abort_matching(builder, "a client requested it", |import| {
+            import.summary.first_lsn == import_id
+        });
+        Ok(Outcome::Logged)
+    }
+
+    pub fn abort_imports_into(&mut self, builder: &mut BatchBuilder, table: TableId) {
+        self.abort_matching(builder, "its table was dropped", |import| {
+            import.tables.contains(&table)
+        });
+    }
+
+    /// Aborts the imports that are idle for too long or pin too much log.
+    pub fn abort_expired(
+        &mut self,
+        builder: &mut BatchBuilder,
+        options: &DatabaseOptions,
+        now: Duration,
+        log_offset: u64,
+    ) {
+        self.abort_matching(
+            builder,
+            "no part arrived within the import timeout",
+            |import| now - import.last_part_time > options.import_timeout,
+        );
+        self.abort_matching(builder, "it reached the import log limit", |import| {
+            log_offset - import.start_offset > options.import_log_limit_bytes
+        });
+    }
+
+    fn abort_matching(
+        &mut self,
+        builder: &mut BatchBuilder,
+        reason: &str,
+        predicate: impl Fn(&OpenImport) -> bool,
+    ) {
+        for (import_id, _) in self.imports.extract_if(.., |_, import| predicate(import)) {
+            builder.append(FrameKind::ImportAbort, &[&import_id.to_le_bytes()]);
+            tracing::info!(import_id, reason, "import aborted");
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The commit path of a primary.
+//!
+//! Connections parse commits and prefetch their rows in parallel ([`CommitBatch`]). The serial
+//! sequencer reconciles those rows with newer writes, computes after-images and assigns LSNs, so a
+//! hot row costs no lock and no retry.
+
+mod batch;
+mod executor;
+mod imports;
+mod prefetch;
+mod recent_writes;
+mod sequencer;
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::sync::oneshot;
+use waybill_protocol::{Error, ErrorCode};
+use waybill_wal::Lsn;
+
+pub use batch::CommitBatch;
+pub use imports::ImportPart;
+pub(crate) use recent_writes::PrefetchPins;
+pub(crate) use sequencer::{Sequencer, SequencerInput};
+
+/// The successful result of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The commit has this LSN.
+    Committed(Lsn),
+    /// `COMMIT.RESOLVE`: the id has not committed and now cannot.
+    Fenced,
+    /// `IMPORT.BEGIN`: the import has this id.
+    ImportOpened(u64),
+    /// An import part or abort is logged.
+    Logged,
+}
+
+/// Work for the sequencer.
+#[derive(Debug)]
+pub enum WriteRequest {
+    /// Prefetched commits, each with its own outcome.
+    Commits(CommitBatch),
+    /// `IMPORT.BEGIN`.
+    BeginImport,
+    /// `IMPORT.PART`.
+    AddImportPart(ImportPart),
+    /// `IMPORT.ABORT` with an import id.
+    AbortImport(u64),
+}
+
+type Outcomes = Vec<Result<Outcome, Error>>;
+
+/// A request that waits for the sequencer.
+pub(crate) struct Submission {
+    request: WriteRequest,
+    sender: oneshot::Sender<Outcomes>,
+}
+
+impl Submission {
+    pub fn new(request: WriteRequest) -> (Self, PendingOutcomes) {
+        let (sender, receiver) = oneshot::channel();
+        let outcome_count = request.get_outcome_count();
+        (
+            Self { request, sender },
+            PendingOutcomes {
+                receiver,
+                outcome_count,
+            },
+        )
+    }
+
+    /// Answers a request that was not sequenced.
+    pub fn reject(self, error: Error) {
+        let outcomes = vec![Err(error); self.request.get_outcome_count()];
+        Completion {
+            lsn: 0,
+            outcomes,
+            sender: self.sender,
+        }
+        .send();
+    }
+}
+
+impl WriteRequest {
+    fn get_outcome_count(&self) -> usize {
+        match self {
+            Self::Commits(batch) => batch.get_commit_count(),
+            _ => 1,
+        }
+    }
+}
+
+/// Outcomes that are withheld until the frame at `lsn` is applied. Errors and duplicates are
+/// withheld too, because they can rest on a commit that is not durable yet.
+pub(crate) struct Completion {
+    pub lsn: Lsn,
+    outcomes: Outcomes,
+    sender: oneshot::Sender<Outcomes>,
+}
+
+impl Completion {
+    pub fn send(self) {
+        // An error means that the client has disconnected.
+        let _ = self.sender.send(self.outcomes);
+    }
+}
+
+/// Resolves to one result per command of a [`WriteRequest`], once those are durable and visible.
+#[derive(Debug)]
+pub struct PendingOutcomes {
+    receiver: oneshot::Receiver<Outcomes>,
+    outcome_count: usize,
+}
+
+impl Future for PendingOutcomes {
+    type Output = Outcomes;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcomes> {
+        Pin::new(&mut self.receiver).poll(context).map(|result| {
+            result.unwrap_or_else(|_| {
+                let message =
+                    "the node stopped before the write was confirmed; resend it with the same id";
+                vec![Err(Error::new(ErrorCode::Unknown, message)); self.outcome_count]
+            })
+        })
+    }
+}
+
+/// A range of bytes in an arena.
+#[derive(Clone, Copy, Debug, Default)]
+struct Span {
+    start: usize,
+    end: usize,
+}
+
+impl Span {
+    #[inline]
+    fn append(arena: &mut Vec<u8>, bytes: &[u8]) -> Self {
+        let start = arena.len();
+        arena.extend_from_slice(bytes);
+        Self {
+            start,
+            end: arena.len(),
+        }
+    }
+
+    #[inline]
+    fn get_bytes(self, arena: &[u8]) -> &[u8] {
+        &arena[self.start..self.end]
+    }
+}

@@ -1,0 +1,251 @@
+//! The writes that a prefetch may have missed.
+//!
+//! Invariant: every write of a commit above `floor_lsn` is retained, whether or not it is applied.
+//! A row prefetched at or above `floor_lsn` can therefore be brought up to date exactly.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use hashbrown::HashTable;
+use rangemap::RangeMap;
+use waybill_protocol::Error;
+use waybill_store::{IoMode, ReadError, StagedView, TableId};
+use waybill_wal::Lsn;
+
+use super::Span;
+use super::batch::RowSlot;
+use crate::convert_storage_error;
+
+/// The pin that prefetches hold. The sequencer replaces it and waits for the old one's release.
+pub(crate) type PrefetchPins = ArcSwap<()>;
+
+/// The version and value of a row, or `None` if it is absent.
+pub type RowImage<'a> = Option<(Lsn, Cow<'a, [u8]>)>;
+
+struct RecentRow {
+    hash: u64,
+    table: TableId,
+    key: Span,
+    image: Option<(Lsn, Span)>,
+    commit_lsn: Lsn,
+}
+
+/// The writes of consecutive commits.
+#[derive(Default)]
+struct Generation {
+    rows: HashTable<RecentRow>,
+    arena: Vec<u8>,
+    /// The LSN of the last range delete that covers each key.
+    deleted_ranges: RangeMap<(TableId, Vec<u8>), Lsn>,
+    deleted_range_bytes: usize,
+    /// Published imports with their commit LSNs, oldest first.
+    imports: Vec<(Lsn, StagedView)>,
+    last_lsn: Lsn,
+}
+
+impl Generation {
+    /// Returns the state of a row if this generation changed it after `prefetch_lsn`.
+    #[inline]
+    fn find_row(
+        &self,
+        slot: &RowSlot,
+        key: &[u8],
+        prefetch_lsn: Lsn,
+    ) -> Result<Option<RowImage<'_>>, Error> {
+        if self.last_lsn <= prefetch_lsn {
+            return Ok(None);
+        }
+        // Within one commit, the import is below the range deletes, which are below the rows.
+        let (mut newest_lsn, mut newest) = (prefetch_lsn, None);
+        let is_same = |row: &RecentRow| row.is_same(slot, key, &self.arena);
+        if let Some(row) = self
+            .rows
+            .find(slot.hash, is_same)
+            .filter(|row| row.commit_lsn > newest_lsn)
+        {
+            let image = row
+                .image
+                .map(|(version, value)| (version, value.get_bytes(&self.arena).into()));
+            (newest_lsn, newest) = (row.commit_lsn, Some(image));
+        }
+        if !self.deleted_ranges.is_empty()
+            && let Some(&lsn) = self.deleted_ranges.get(&(slot.table, key.to_vec()))
+            && lsn > newest_lsn
+        {
+            (newest_lsn, newest) = (lsn, Some(None));
+        }
+        for (_, import) in self
+            .imports
+            .iter()
+            .rev()
+            .take_while(|import| import.0 > newest_lsn)
+        {
+            if let Some(image) = find_imported_row(import, slot.table, key)? {
+                return Ok(Some(image));
+            }
+        }
+        Ok(newest)
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.arena.len() + self.rows.len() * size_of::<RecentRow>() + self.deleted_range_bytes
+    }
+
+    /// Keeps enough capacity for steady load, and releases what a large commit left behind.
+    fn clear(&mut self) {
+        self.rows.clear();
+        self.rows.shrink_to(8 << 10, |row| row.hash);
+        self.arena.clear();
+        self.arena.shrink_to(2 << 20);
+        self.deleted_ranges.clear();
+        self.deleted_range_bytes = 0;
+        self.imports.clear();
+    }
+}
+
+impl RecentRow {
+    #[inline]
+    fn is_same(&self, slot: &RowSlot, key: &[u8], arena: &[u8]) -> bool {
+        self.hash == slot.hash && self.table == slot.table && self.key.get_bytes(arena) == key
+    }
+}
+
+/// Returns the state of a row if `import` writes it.
+///
+/// This is the sequencer's only read. It reaches a file only if the import has spilled and that
+/// file's filter matches, and only for commits that were in flight when the import committed.
+pub fn find_imported_row(
+    import: &StagedView,
+    table: TableId,
+    key: &[u8],
+) -> Result<Option<RowImage<'static>>, Error> {
+    match import.get(table, key, IoMode::Blocking) {
+        Ok(row) => Ok(row.map(|(version, value)| value.map(|value| (version, value.into())))),
+        Err(ReadError::Storage(error)) => Err(convert_storage_error(&error)),
+        Err(ReadError::WouldBlock) => unreachable!("the read is blocking"),
+    }
+}
+
+/// Two generations of writes. The older one is dropped once no prefetch can have missed it.
+pub struct RecentWrites {
+    current: Generation,
+    previous: Generation,
+    floor_lsn: Lsn,
+    /// The pin of the prefetches that began before all of `previous` was applied.
+    retired_pin: Option<Arc<()>>,
+    budget_bytes: usize,
+}
+
+impl RecentWrites {
+    /// `floor_lsn` is the last commit before the first one that will be recorded.
+    pub fn new(floor_lsn: Lsn, budget_bytes: usize) -> Self {
+        let create_generation = || Generation {
+            last_lsn: floor_lsn,
+            ..Generation::default()
+        };
+        Self {
+            current: create_generation(),
+            previous: create_generation(),
+            floor_lsn,
+            retired_pin: None,
+            budget_bytes,
+        }
+    }
+
+    /// Returns whether all writes after `prefetch_lsn` are retained.
+    pub fn can_reconcile(&self, prefetch_lsn: Lsn) -> bool {
+        prefetch_lsn >= self.floor_lsn
+    }
+
+    /// Returns the current state of a row that was prefetched into `arena` at `prefetch_lsn`.
+    #[inline]
+    pub fn reconcile<'a>(
+        &'a self,
+        slot: &RowSlot,
+        arena: &'a [u8],
+        prefetch_lsn: Lsn,
+    ) -> Result<RowImage<'a>, Error> {
+        let key = slot.key.get_bytes(arena);
+        for generation in [&self.current, &self.previous] {
+            if let Some(image) = generation.find_row(slot, key, prefetch_lsn)? {
+                return Ok(image);
+            }
+        }
+        Ok(slot
+            .prefetched
+            .map(|(version, value)| (version, value.get_bytes(arena).into())))
+    }
+
+    #[inline]
+    pub fn record_row(
+        &mut self,
+        slot: &RowSlot,
+        key: &[u8],
+        image: Option<(Lsn, &[u8])>,
+        commit_lsn: Lsn,
+    ) {
+        let Generation {
+            rows,
+            arena,
+            last_lsn,
+            ..
+        } = &mut self.current;
+        *last_lsn = commit_lsn;
+        let image = image.map(|(version, value)| (version, Span::append(arena, value)));
+        match rows.find_mut(slot.hash, |row| row.is_same(slot, key, arena)) {
+            Some(row) => (row.image, row.commit_lsn) = (image, commit_lsn),
+            None => {
+                let key = Span::append(arena, key);
+                let row = RecentRow {
+                    hash: slot.hash,
+                    table: slot.table,
+                    key,
+                    image,
+                    commit_lsn,
+                };
+                rows.insert_unique(slot.hash, row, |row| row.hash);
+            }
+        }
+    }
+
+    pub fn record_range_delete(
+        &mut self,
+        table: TableId,
+        from: &[u8],
+        before: &[u8],
+        commit_lsn: Lsn,
+    ) {
+        const ENTRY_OVERHEAD_BYTES: usize = 128;
+        self.current.last_lsn = commit_lsn;
+        self.current
+            .deleted_ranges
+            .insert((table, from.to_vec())..(table, before.to_vec()), commit_lsn);
+        self.current.deleted_range_bytes += from.len() + before.len() + ENTRY_OVERHEAD_BYTES;
+    }
+
+    pub fn record_import(&mut self, import: StagedView, commit_lsn: Lsn) {
+        self.current.last_lsn = commit_lsn;
+        self.current.imports.push((commit_lsn, import));
+    }
+
+    /// Drops the older generation if it is applied and either unpinned or over the budget. In the
+    /// second case, a prefetch that still needs it fails [`Self::can_reconcile`].
+    pub fn drop_unneeded_writes(&mut self, applied_lsn: Lsn, pins: &PrefetchPins) {
+        if applied_lsn < self.previous.last_lsn || self.current.last_lsn == self.floor_lsn {
+            return;
+        }
+        // A prefetch takes its pin before its view, so holders of the new pin see `previous`.
+        let retired_pin = self
+            .retired_pin
+            .get_or_insert_with(|| pins.swap(Arc::new(())));
+        if Arc::strong_count(retired_pin) > 1 && self.current.get_size_bytes() < self.budget_bytes {
+            return;
+        }
+        self.retired_pin = None;
+        self.floor_lsn = self.previous.last_lsn;
+        std::mem::swap(&mut self.current, &mut self.previous);
+        self.current.clear();
+        self.current.last_lsn = self.previous.last_lsn;
+    }
+}

@@ -1,0 +1,363 @@
+//! Orders the writes of a primary and turns them into frames.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waybill_protocol::{Error, ErrorCode, Quoted};
+use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
+
+use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
+use super::executor::{ExecutionContext, Executor};
+use super::imports::OpenImports;
+use super::recent_writes::{PrefetchPins, RecentWrites};
+use super::{Completion, Outcome, Submission, WriteRequest};
+use crate::DatabaseOptions;
+use crate::catalog::{Catalog, SchemaChange, SchemaPlan};
+use crate::format::payload::{ChainSummary, CommitHeader, EpochPayload, FENCED_FINGERPRINT};
+use crate::format::record::Record;
+use crate::replay::{ReplayState, StagedImports};
+
+/// What the sequencer knows about the rest of the node during one step.
+pub struct SequencerInput<'a> {
+    pub now: Duration,
+    pub unix_time: Duration,
+    pub applied_lsn: Lsn,
+    /// The ids of commits below this LSN have expired.
+    pub commit_id_expiry_lsn: Lsn,
+    pub is_disk_low: bool,
+    pub staged_imports: &'a StagedImports,
+    pub prefetch_pins: &'a PrefetchPins,
+    pub options: &'a DatabaseOptions,
+}
+
+impl SequencerInput<'_> {
+    fn check_disk_space(&self) -> Result<(), Error> {
+        if self.is_disk_low {
+            let reserve_bytes = self.options.disk_reserve_bytes;
+            let message = format_args!("the disk has less than {reserve_bytes} bytes free");
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        Ok(())
+    }
+}
+
+/// Appends the frames of commits.
+struct CommitLogger {
+    builder: BatchBuilder,
+    header_bytes: Vec<u8>,
+}
+
+impl CommitLogger {
+    /// Logs a commit, chained if it exceeds one frame. Returns the LSN at which `records` start
+    /// and the commit LSN.
+    #[inline]
+    fn append_commit(&mut self, mut header: CommitHeader<'_>, mut records: &[u8]) -> (Lsn, Lsn) {
+        let first_lsn = self.builder.get_last().lsn + 1;
+        if records.len() > MAX_PAYLOAD_BYTES - CommitHeader::MAX_BYTES {
+            for chunk in std::mem::take(&mut records).chunks(MAX_PAYLOAD_BYTES) {
+                self.builder.append(FrameKind::CommitChunk, &[chunk]);
+                match &mut header.chunks {
+                    Some(summary) => summary.add_frame(self.builder.get_last()),
+                    None => header.chunks = Some(ChainSummary::new(self.builder.get_last())),
+                }
+            }
+        }
+        self.header_bytes.clear();
+        header.encode(&mut self.header_bytes);
+        (
+            first_lsn,
+            self.builder
+                .append(FrameKind::Commit, &[&self.header_bytes, records]),
+        )
+    }
+}
+
+/// The serial part of the commit path, for one epoch.
+pub struct Sequencer {
+    logger: CommitLogger,
+    /// The bytes of all frames that earlier steps produced.
+    log_offset: u64,
+    /// The catalog after the last sequenced commit, which may not be applied yet.
+    catalog: Arc<Catalog>,
+    recent_writes: RecentWrites,
+    executor: Executor,
+    imports: OpenImports,
+    /// Import commits that wait until their import is staged.
+    deferred: Vec<Submission>,
+    start_time: Duration,
+    start_uptime_ms: u64,
+}
+
+impl Sequencer {
+    /// Starts an epoch after the fully replayed log `state`. The first step returns its frame.
+    pub fn new(
+        state: &ReplayState,
+        epoch: &EpochPayload,
+        options: &DatabaseOptions,
+        now: Duration,
+    ) -> Self {
+        let mut builder = BatchBuilder::new(state.position);
+        builder.append(FrameKind::Epoch, &[&epoch.encode()]);
+        Self {
+            logger: CommitLogger {
+                builder,
+                header_bytes: Vec::new(),
+            },
+            log_offset: 0,
+            catalog: state.catalog.clone(),
+            recent_writes: RecentWrites::new(
+                state.commit_lsn,
+                options.get_recent_writes_budget_bytes(),
+            ),
+            executor: Executor::default(),
+            imports: OpenImports::default(),
+            deferred: Vec::new(),
+            start_time: now,
+            start_uptime_ms: state.commit_ids.uptime_ms,
+        }
+    }
+
+    /// Returns whether work is waiting for earlier frames to be applied.
+    pub fn is_waiting_for_apply(&self) -> bool {
+        self.imports.has_queued_parts() || !self.deferred.is_empty()
+    }
+
+    /// Returns the frames that were appended since the last call.
+    pub fn take_frames(&mut self) -> FrameBatch {
+        let frames = self.logger.builder.take_batch();
+        self.log_offset += frames.as_bytes().len() as u64;
+        frames
+    }
+
+    /// Sequences `submissions` in order. Returns their completions, in ascending LSN order.
+    pub fn sequence(
+        &mut self,
+        input: &SequencerInput<'_>,
+        submissions: Vec<Submission>,
+    ) -> Vec<Completion> {
+        self.imports.abort_expired(
+            &mut self.logger.builder,
+            input.options,
+            input.now,
+            self.log_offset,
+        );
+        let mut completions = Vec::with_capacity(submissions.len());
+        for submission in std::mem::take(&mut self.deferred)
+            .into_iter()
+            .chain(submissions)
+        {
+            completions.extend(self.sequence_submission(input, submission));
+        }
+        self.imports.log_queued_parts(
+            &mut self.logger.builder,
+            input.applied_lsn,
+            input.now,
+            &mut completions,
+        );
+        self.recent_writes
+            .drop_unneeded_writes(input.applied_lsn, input.prefetch_pins);
+        completions
+    }
+
+    fn sequence_submission(
+        &mut self,
+        input: &SequencerInput<'_>,
+        submission: Submission,
+    ) -> Option<Completion> {
+        let is_staging = |id| {
+            self.imports
+                .is_staging(id, input.staged_imports.get(&id).map(|staged| staged.0))
+        };
+        if matches!(&submission.request, WriteRequest::Commits(batch) if batch.list_imports().any(is_staging))
+        {
+            self.deferred.push(submission);
+            return None;
+        }
+        let Submission { request, sender } = submission;
+        let builder = &mut self.logger.builder;
+        let outcomes = match request {
+            WriteRequest::Commits(batch) => batch
+                .commits
+                .iter()
+                .map(|commit| self.sequence_commit(input, &batch, commit))
+                .collect(),
+            WriteRequest::BeginImport => {
+                vec![
+                    input
+                        .check_disk_space()
+                        .and_then(|()| self.imports.begin(builder, input.now, self.log_offset)),
+                ]
+            }
+            WriteRequest::AddImportPart(mut part) => {
+                match input.check_disk_space().and_then(|()| {
+                    self.imports
+                        .accept_part(&mut part, &self.catalog, input.now)
+                }) {
+                    Ok(()) => {
+                        self.imports.queue_part(part, sender);
+                        return None;
+                    }
+                    Err(error) => vec![Err(error)],
+                }
+            }
+            WriteRequest::AbortImport(import_id) => vec![self.imports.abort(builder, import_id)],
+        };
+        Some(Completion {
+            lsn: self.logger.builder.get_last().lsn,
+            outcomes,
+            sender,
+        })
+    }
+
+    #[inline]
+    fn sequence_commit(
+        &mut self,
+        input: &SequencerInput<'_>,
+        batch: &CommitBatch,
+        commit: &Commit,
+    ) -> Result<Outcome, Error> {
+        let prefetch_lsn = batch
+            .prefetch
+            .as_ref()
+            .expect("a submitted batch is prefetched")
+            .0;
+        if !self.recent_writes.can_reconcile(prefetch_lsn) {
+            return Err(Error::new(
+                ErrorCode::TryAgain,
+                "reading the rows of the commit took too long under the current load",
+            ));
+        }
+        if let Some(id) = &commit.id
+            && let Some((lsn, fingerprint)) =
+                self.recent_writes
+                    .reconcile(&id.row, &batch.arena, prefetch_lsn)?
+            && lsn >= input.commit_id_expiry_lsn
+        {
+            return answer_repeated_id(id, &batch.arena, lsn, &fingerprint);
+        }
+        let body = commit.body.as_ref().map_err(Error::clone)?;
+        if input.is_disk_low && !batch.is_allowed_on_low_disk(body) {
+            input.check_disk_space()?;
+        }
+        let header = CommitHeader {
+            unix_time_us: input.unix_time.as_micros() as u64,
+            uptime_ms: self.start_uptime_ms + (input.now - self.start_time).as_millis() as u64,
+            id: commit
+                .id
+                .as_ref()
+                .map(|id| (id.text.get_bytes(&batch.arena), &id.fingerprint)),
+            ..CommitHeader::default()
+        };
+        let lsn = match body {
+            CommitBody::Transaction(transaction) => {
+                self.commit_transaction(input, batch, prefetch_lsn, transaction, header)?
+            }
+            CommitBody::Resolve => self.logger.append_commit(header, &[]).1,
+            CommitBody::CreateTable(definition) => {
+                self.commit_schema_plan(self.catalog.plan_create_table(definition)?, header)
+            }
+            CommitBody::AddColumn(table, column) => self.commit_schema_plan(
+                self.catalog
+                    .plan_add_column(table.get_bytes(&batch.arena), column)?,
+                header,
+            ),
+            CommitBody::DropTable(table) => {
+                let table = self.catalog.find_table(table.get_bytes(&batch.arena))?.id;
+                self.imports
+                    .abort_imports_into(&mut self.logger.builder, table);
+                self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
+            }
+        };
+        if let Some(CommitId {
+            row, fingerprint, ..
+        }) = &commit.id
+        {
+            self.recent_writes.record_row(
+                row,
+                row.key.get_bytes(&batch.arena),
+                Some((lsn, fingerprint)),
+                lsn,
+            );
+        }
+        Ok(if matches!(body, CommitBody::Resolve) {
+            Outcome::Fenced
+        } else {
+            Outcome::Committed(lsn)
+        })
+    }
+
+    #[inline]
+    fn commit_transaction(
+        &mut self,
+        input: &SequencerInput<'_>,
+        batch: &CommitBatch,
+        prefetch_lsn: Lsn,
+        transaction: &Transaction,
+        mut header: CommitHeader<'_>,
+    ) -> Result<Lsn, Error> {
+        let mut import = None;
+        if let Some((import_id, part_count)) = transaction.import {
+            self.imports
+                .check_complete(import_id, part_count, input.now)
+                .map_err(|error| error.at_operation(0))?;
+            let (summary, view) = &input.staged_imports[&import_id];
+            (header.import, import) = (Some(*summary), Some(view));
+        }
+        let context = ExecutionContext {
+            batch,
+            prefetch_lsn,
+            catalog: &self.catalog,
+            recent_writes: &self.recent_writes,
+            import,
+        };
+        let records = self.executor.execute(&context, transaction)?;
+        let (first_lsn, commit_lsn) = self.logger.append_commit(header, records);
+        if let Some((summary, view)) = header.import.zip(import) {
+            self.imports.finish(summary.first_lsn);
+            self.recent_writes.record_import(view.clone(), commit_lsn);
+        }
+        self.executor.record_effects(
+            batch,
+            transaction,
+            first_lsn,
+            commit_lsn,
+            &mut self.recent_writes,
+        );
+        Ok(commit_lsn)
+    }
+
+    fn commit_schema_plan(&mut self, plan: SchemaPlan, header: CommitHeader<'_>) -> Lsn {
+        let change = match plan {
+            SchemaPlan::Change(change) => change,
+            SchemaPlan::Repeated(lsn) => return lsn,
+        };
+        let mut records = Vec::new();
+        Record::Schema(Box::new(change.clone())).encode(&mut records);
+        let (_, lsn) = self.logger.append_commit(header, &records);
+        Arc::make_mut(&mut self.catalog)
+            .apply_change(&change, lsn)
+            .expect("the change was planned on this catalog");
+        lsn
+    }
+}
+
+/// Answers a request whose id the commit at `lsn` has logged with `fingerprint`.
+fn answer_repeated_id(
+    id: &CommitId,
+    arena: &[u8],
+    lsn: Lsn,
+    fingerprint: &[u8],
+) -> Result<Outcome, Error> {
+    let text = Quoted(id.text.get_bytes(arena));
+    let is_resolve = id.fingerprint == FENCED_FINGERPRINT;
+    match (fingerprint == FENCED_FINGERPRINT, is_resolve) {
+        (true, true) => Ok(Outcome::Fenced),
+        (true, false) => Err(Error::invalid(format_args!(
+            "id {text} cannot commit: COMMIT.RESOLVE has reported it as absent"
+        ))),
+        (false, _) if is_resolve || fingerprint == id.fingerprint => Ok(Outcome::Committed(lsn)),
+        (false, _) => Err(Error::invalid(format_args!(
+            "id {text} has committed at LSN {lsn} with other operations"
+        ))),
+    }
+}

@@ -1,0 +1,326 @@
+//! The interface of a running database.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use arc_swap::Guard;
+use tokio::sync::{oneshot, watch};
+use waybill_protocol::Error;
+use waybill_store::{Checkpoint, IoMode, Store, StoreStatistics};
+use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_wal::{DatabaseId, FrameBatch, Log, LogPosition, Lsn};
+
+use crate::background::Background;
+use crate::commit::{Sequencer, Submission};
+use crate::format::payload::EpochPayload;
+use crate::pipeline::Pipeline;
+use crate::recovery::{Recovered, recover};
+use crate::replay::CheckpointMetadata;
+use crate::signal::Signals;
+use crate::{
+    Catalog, Clock, CommitBatch, DatabaseOptions, Epoch, PendingOutcomes, STORE_DIRECTORY_NAME,
+    View, WriteRequest,
+};
+
+/// A durable checkpoint whose files stay on disk while this value exists.
+#[derive(Clone)]
+pub struct CheckpointPin {
+    /// The manifest and its files.
+    pub checkpoint: Arc<Checkpoint>,
+    /// Recovery from the checkpoint reads the log after this frame.
+    pub replay_after: LogPosition,
+    /// The last frame that the checkpoint covers. A log that it is opened with must reach it.
+    pub position: LogPosition,
+}
+
+/// The log and the state of one node.
+///
+/// It takes frames from upstream through [`Database::append_frames`], or, between
+/// [`Database::begin_epoch`] and [`Database::end_epoch`], writes through [`Database::submit`].
+pub struct Database {
+    pub(crate) file_system: SharedFileSystem,
+    pub(crate) directory: PathBuf,
+    pub(crate) options: DatabaseOptions,
+    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) store: Arc<Store<Catalog>>,
+    pub(crate) pipeline: Pipeline,
+    pub(crate) background: Background,
+    pub(crate) signals: Signals,
+    pub(crate) durable_lsn: watch::Sender<Lsn>,
+    pub(crate) applied_lsn: watch::Sender<Lsn>,
+    failure: watch::Sender<Option<StorageError>>,
+}
+
+/// Life cycle and status.
+impl Database {
+    /// Recovers the database in `directory`. Nothing else happens until its stages are run.
+    pub fn open(
+        file_system: &SharedFileSystem,
+        directory: &Path,
+        database_id: DatabaseId,
+        options: DatabaseOptions,
+        clock: Arc<dyn Clock>,
+    ) -> Result<Arc<Self>, StorageError> {
+        let Recovered {
+            log,
+            store,
+            replayer,
+        } = recover(file_system, directory, database_id, &options)?;
+        let last_lsn = log.report.last.lsn;
+        store.set_expiry_lsn(replayer.get_state().commit_ids.expiry_lsn);
+        let database = Self {
+            file_system: file_system.clone(),
+            directory: directory.to_owned(),
+            options,
+            background: Background::new(&log.log, clock.get_monotonic_time()),
+            clock,
+            log: log.log,
+            store,
+            pipeline: Pipeline::new(log.writer, log.witness, replayer),
+            signals: Signals::default(),
+            durable_lsn: watch::Sender::new(last_lsn),
+            applied_lsn: watch::Sender::new(last_lsn),
+            failure: watch::Sender::default(),
+        };
+        database.update_checkpoint_status()?;
+        Ok(Arc::new(database))
+    }
+
+    /// Returns the log.
+    pub fn get_log(&self) -> &Arc<Log> {
+        &self.log
+    }
+
+    /// Returns the LSN of the last replayed frame. The current view reflects the last commit at or
+    /// below it.
+    pub fn get_applied_lsn(&self) -> Lsn {
+        *self.applied_lsn.borrow()
+    }
+
+    /// Returns the LSN of the newest durable checkpoint.
+    pub fn get_checkpoint_lsn(&self) -> Lsn {
+        self.background.checkpoint.borrow().lsn
+    }
+
+    /// Returns the counters of the store.
+    pub fn get_store_statistics(&self) -> StoreStatistics {
+        self.store.get_statistics()
+    }
+
+    /// Follows the LSN of the last witnessed frame.
+    pub fn subscribe_durable(&self) -> watch::Receiver<Lsn> {
+        self.durable_lsn.subscribe()
+    }
+
+    /// Follows [`Self::get_applied_lsn`].
+    pub fn subscribe_applied(&self) -> watch::Receiver<Lsn> {
+        self.applied_lsn.subscribe()
+    }
+
+    /// Follows the error that stops the database. The process must then exit.
+    pub fn subscribe_failure(&self) -> watch::Receiver<Option<StorageError>> {
+        self.failure.subscribe()
+    }
+
+    /// Records damage in stored data that the running node does not depend on.
+    pub fn report_corruption(&self, error: StorageError) {
+        self.background.corruption.lock().get_or_insert_with(|| {
+            tracing::error!(%error, "stored data is damaged");
+            error
+        });
+    }
+
+    /// Returns the first damage that was reported since the start.
+    pub fn get_corruption(&self) -> Option<StorageError> {
+        self.background.corruption.lock().clone()
+    }
+
+    /// Returns the last I/O error of a background stage.
+    pub fn get_background_error(&self) -> Option<StorageError> {
+        self.background.last_error.lock().clone()
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failure.borrow().is_some()
+    }
+
+    pub(crate) fn fail(&self, error: &StorageError) {
+        self.failure
+            .send_modify(|failure| *failure = failure.take().or_else(|| Some(error.clone())));
+        self.pipeline.abandon_requests();
+    }
+}
+
+/// Reads and checkpoints.
+impl Database {
+    /// Returns the current state.
+    pub fn get_view(&self) -> Arc<View> {
+        self.store.get_view()
+    }
+
+    /// As [`Self::get_view`], without touching a shared reference count. For short use.
+    pub fn load_view(&self) -> Guard<Arc<View>> {
+        self.store.load_view()
+    }
+
+    /// Requests the state at the last commit at or below `lsn`, which arrives once `lsn` is
+    /// applied. Fails if a later commit is applied already. Waits for the current apply step.
+    pub fn request_view(&self, lsn: Lsn) -> Result<oneshot::Receiver<Arc<View>>, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let mut applier = self.pipeline.applier.lock();
+        let state = applier.replayer.get_state();
+        if state.commit_lsn > lsn {
+            return Err(Error::invalid(format_args!(
+                "LSN {lsn} is in the past: this node has applied the commit at LSN {}",
+                state.commit_lsn
+            )));
+        }
+        if state.position.lsn >= lsn {
+            let _ = sender.send(self.get_view());
+        } else {
+            applier
+                .view_requests
+                .retain(|request| !request.1.is_closed());
+            let index = applier
+                .view_requests
+                .partition_point(|request| request.0 <= lsn);
+            applier.view_requests.insert(index, (lsn, sender));
+        }
+        Ok(receiver)
+    }
+
+    /// Requests a checkpoint of the current state. The result is its LSN, once it is durable.
+    pub fn request_checkpoint(&self) -> impl Future<Output = Result<Lsn, StorageError>> + use<> {
+        let lsn = self.load_view().get_lsn();
+        let mut status = self.background.checkpoint.subscribe();
+        self.pipeline.is_checkpoint_requested.store(true, SeqCst);
+        self.signals.apply.notify();
+        async move {
+            match status
+                .wait_for(|status| status.lsn >= lsn || status.error.is_some())
+                .await
+                .map(|status| status.clone())
+            {
+                Ok(status) => status
+                    .error
+                    .filter(|_| status.lsn < lsn)
+                    .map_or(Ok(status.lsn), Err),
+                // The caller holds the database, and thereby the sender.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Pins the newest durable checkpoint.
+    pub fn pin_checkpoint(&self) -> CheckpointPin {
+        self.read_checkpoint_pin()
+            .expect("recovery has decoded this metadata, or replay has encoded it")
+    }
+
+    pub(crate) fn read_checkpoint_pin(&self) -> Result<CheckpointPin, StorageError> {
+        let checkpoint = self.store.get_checkpoint();
+        let metadata =
+            CheckpointMetadata::decode(&checkpoint, &self.directory.join(STORE_DIRECTORY_NAME))?;
+        Ok(CheckpointPin {
+            checkpoint,
+            replay_after: metadata.replay_after,
+            position: metadata.state.position,
+        })
+    }
+}
+
+/// The follower's side.
+impl Database {
+    /// Returns the last frame that is in the log or queued for it.
+    pub fn get_appended_position(&self) -> LogPosition {
+        self.pipeline.appended.lock().position
+    }
+
+    /// Returns the epochs of all appended frames, oldest first.
+    pub fn get_epochs(&self) -> Arc<Vec<Epoch>> {
+        self.pipeline.appended.lock().epochs.clone()
+    }
+
+    /// Queues frames from upstream, which must continue [`Self::get_appended_position`].
+    pub fn append_frames(&self, batch: FrameBatch) {
+        if !batch.is_empty() {
+            self.pipeline.record_epochs(&batch);
+            self.pipeline.append(batch);
+            self.signals.write.notify();
+        }
+    }
+
+    /// Returns whether memory and disk space allow another [`Self::append_frames`].
+    pub fn has_append_capacity(&self) -> bool {
+        self.has_pipeline_capacity() && !self.background.is_disk_low()
+    }
+
+    /// Waits until [`Self::has_append_capacity`].
+    pub async fn wait_for_append_capacity(&self) {
+        if !self.has_append_capacity() {
+            let mut applied_lsn = self.subscribe_applied();
+            let _ = applied_lsn.wait_for(|_| self.has_append_capacity()).await;
+        }
+    }
+}
+
+/// The primary's side.
+impl Database {
+    /// Logs an epoch frame, whose LSN it returns, and starts accepting writes. All appended frames
+    /// must be applied.
+    pub fn begin_epoch(&self, epoch_id: u64, term: u64) -> Lsn {
+        let mut active_sequencer = self.pipeline.sequencer.lock();
+        let state = self.pipeline.applier.lock().replayer.get_state().clone();
+        let commit_id_retention_ms = self.options.commit_id_retention.as_millis() as u64;
+        let epoch = EpochPayload {
+            id: epoch_id,
+            term,
+            commit_id_retention_ms,
+        };
+        let mut sequencer = Sequencer::new(
+            &state,
+            &epoch,
+            &self.options,
+            self.clock.get_monotonic_time(),
+        );
+        let frames = sequencer.take_frames();
+        let lsn = frames.get_last().lsn;
+        self.append_frames(frames);
+        *active_sequencer = Some(sequencer);
+        lsn
+    }
+
+    /// Refuses writes from now on. Those already sequenced still complete.
+    pub fn end_epoch(&self) {
+        *self.pipeline.sequencer.lock() = None;
+        self.signals.write.notify();
+    }
+
+    /// Reads the rows that `batch` needs. Returns `false` if `io_mode` forbids a necessary disk
+    /// read.
+    #[must_use]
+    pub fn prefetch(&self, batch: &mut CommitBatch, io_mode: IoMode) -> bool {
+        let pin = self.pipeline.prefetch_pins.load_full();
+        batch.prefetch(pin, &self.load_view(), io_mode).is_ok()
+    }
+
+    /// Queues a write. Writes take effect in the order of these calls, except as
+    /// [`CommitBatch::has_import`] notes. Commits must be prefetched. The caller bounds the memory
+    /// of its outstanding requests.
+    pub fn submit(&self, request: WriteRequest) -> PendingOutcomes {
+        let (submission, outcomes) = Submission::new(request);
+        let mut submissions = self.pipeline.submissions.lock();
+        if self.pipeline.is_abandoned.load(SeqCst) {
+            return outcomes;
+        }
+        submissions.push(submission);
+        let is_first = submissions.len() == 1;
+        drop(submissions);
+        if is_first {
+            self.signals.write.notify();
+        }
+        outcomes
+    }
+}

@@ -1,0 +1,131 @@
+//! Records: the resolved effects that commits and imports carry.
+
+use waybill_store::TableId;
+
+use super::{Decoder, FormatError, append_bytes, append_varint};
+use crate::catalog::SchemaChange;
+
+const PUT: u8 = 1;
+const DELETE: u8 = 2;
+const DELETE_RANGE: u8 = 3;
+const SCHEMA: u8 = 4;
+
+/// One effect of a transaction.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// The after-image of a row; `None` deletes it.
+    Row {
+        table: TableId,
+        key: &'a [u8],
+        value: Option<&'a [u8]>,
+    },
+    /// Deletes the rows of earlier transactions with `from <= key < before`.
+    DeleteRange {
+        table: TableId,
+        from: &'a [u8],
+        before: &'a [u8],
+    },
+    Schema(Box<SchemaChange>),
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let (kind, table, first, second) = match *self {
+            Self::Row { table, key, value } => (
+                if value.is_some() { PUT } else { DELETE },
+                table,
+                key,
+                value,
+            ),
+            Self::DeleteRange {
+                table,
+                from,
+                before,
+            } => (DELETE_RANGE, table, from, Some(before)),
+            Self::Schema(ref change) => {
+                output.push(SCHEMA);
+                let bytes = postcard::to_stdvec(change).expect("a schema change is serializable");
+                return append_bytes(output, &bytes);
+            }
+        };
+        output.push(kind);
+        append_varint(output, table.into());
+        append_bytes(output, first);
+        if let Some(second) = second {
+            append_bytes(output, second);
+        }
+    }
+
+    /// Consumes one record. After an error, the decoder is at an unspecified offset.
+    #[inline]
+    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
+        let kind = decoder.take_byte()?;
+        match kind {
+            PUT | DELETE | DELETE_RANGE => {}
+            SCHEMA => {
+                let change = postcard::from_bytes(decoder.take_bytes()?);
+                return change.map(Self::Schema).map_err(FormatError::invalid);
+            }
+            _ => {
+                return Err(FormatError::invalid(format_args!(
+                    "unknown record kind {kind}"
+                )));
+            }
+        }
+        let table = TableId::try_from(decoder.take_varint()?).map_err(FormatError::invalid)?;
+        let key = decoder.take_bytes()?;
+        Ok(match kind {
+            PUT => Self::Row {
+                table,
+                key,
+                value: Some(decoder.take_bytes()?),
+            },
+            DELETE => Self::Row {
+                table,
+                key,
+                value: None,
+            },
+            _ => Self::DeleteRange {
+                table,
+                from: key,
+                before: decoder.take_bytes()?,
+            },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn decodes_whole_record_and_reports_prefix_as_incomplete(
+            table: TableId, key: Vec<u8>, value: Option<Vec<u8>>,
+        ) {
+            for record in [
+                Record::Row { table, key: &key, value: value.as_deref() },
+                Record::DeleteRange { table, from: &key, before: b"z" },
+                Record::Schema(Box::new(SchemaChange::DropTable(table))),
+            ] {
+                let mut bytes = Vec::new();
+                record.encode(&mut bytes);
+                for length in 0..bytes.len() {
+                    prop_assert_eq!(Record::decode(&mut Decoder(&bytes[..length])), Err(FormatError::Incomplete));
+                }
+                prop_assert_eq!(Record::decode(&mut Decoder(&bytes)), Ok(record));
+            }
+        }
+    }
+
+    #[test]
+    fn rejects_unknown_kind() {
+        assert_eq!(
+            Record::decode(&mut Decoder(&[9])),
+            Err(FormatError::invalid("unknown record kind 9"))
+        );
+    }
+}

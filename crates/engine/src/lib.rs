@@ -1,0 +1,55 @@
+//! The database engine: everything between a parsed command and the log and store.
+//!
+//! ```text
+//! CommitBatch ─ Sequence ─┐
+//!                         ├─ Write ─ Witness ─ Apply ─ acknowledge
+//! frames from upstream ───┘                      │
+//! recovery: checkpoint + log ────────────────────┘
+//! ```
+//!
+//! Only [`Stage::Apply`] and recovery change the state, both through the same replayer, and only
+//! with frames that the durable witness covers. Each [`Stage`] is a step function:
+//! [`Database::start_threads`] runs them on threads, and a simulator runs them in any order.
+
+mod background;
+mod catalog;
+mod clock;
+mod commit;
+mod database;
+mod digest;
+mod format;
+mod options;
+mod pipeline;
+mod recovery;
+mod replay;
+mod signal;
+mod stage;
+mod workers;
+
+pub use catalog::{Catalog, Table};
+pub use clock::{Clock, SystemClock};
+pub use commit::{CommitBatch, ImportPart, Outcome, PendingOutcomes, WriteRequest};
+pub use database::{CheckpointPin, Database};
+pub use digest::compute_digest;
+pub use format::row::{Value, decode_row};
+pub use options::DatabaseOptions;
+pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
+pub use replay::Epoch;
+pub use stage::Stage;
+pub use workers::Workers;
+
+use waybill_protocol::{Error, ErrorCode};
+use waybill_vfs::StorageError;
+
+/// The state of the database at one commit LSN.
+pub type View = waybill_store::View<Catalog>;
+
+/// Converts the failure of a read into the error that the client receives.
+pub fn convert_storage_error(error: &StorageError) -> Error {
+    let code = if error.is_corruption() {
+        ErrorCode::Corrupt
+    } else {
+        ErrorCode::TryAgain
+    };
+    Error::new(code, error)
+}

@@ -1,0 +1,75 @@
+//! Settings of a database, and the division of its memory limit.
+
+use std::time::Duration;
+
+use waybill_store::StoreOptions;
+use waybill_wal::LogOptions;
+
+/// Settings of a [`crate::Database`].
+#[derive(Clone, Debug)]
+pub struct DatabaseOptions {
+    /// The memory of the whole process, without the page cache.
+    pub memory_limit_bytes: u64,
+    /// Log kept for followers, beyond what recovery needs.
+    pub log_retention_bytes: u64,
+    /// A checkpoint starts after at most this much log.
+    pub checkpoint_interval_bytes: u64,
+    /// Writes are refused while the disk has less free space than this.
+    pub disk_reserve_bytes: u64,
+    /// The primary uptime for which a commit id is remembered.
+    pub commit_id_retention: Duration,
+    /// An import is aborted after this long without a part.
+    pub import_timeout: Duration,
+    /// An import is aborted once the log has grown by this much since it began.
+    pub import_log_limit_bytes: u64,
+    /// The pause between two passes of the scrub.
+    pub scrub_interval: Duration,
+    /// Settings of the log. Its tail cache is reduced to fit the memory limit.
+    pub log: LogOptions,
+}
+
+impl Default for DatabaseOptions {
+    fn default() -> Self {
+        Self {
+            memory_limit_bytes: 4 << 30,
+            log_retention_bytes: 4 << 30,
+            checkpoint_interval_bytes: 256 << 20,
+            disk_reserve_bytes: 512 << 20,
+            commit_id_retention: Duration::from_secs(600),
+            import_timeout: Duration::from_secs(60),
+            import_log_limit_bytes: 32 << 30,
+            scrub_interval: Duration::from_secs(600),
+            log: LogOptions::default(),
+        }
+    }
+}
+
+/// The shares add up to about 80% of the limit. The rest is slack for the allocator and stacks.
+impl DatabaseOptions {
+    /// Returns the share of the memory limit for the buffers of client connections.
+    pub fn get_connection_budget_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 8
+    }
+
+    pub(crate) fn get_store_options(&self) -> StoreOptions {
+        StoreOptions::with_memory_limit(self.memory_limit_bytes / 2)
+    }
+
+    pub(crate) fn get_log_options(&self) -> LogOptions {
+        let mut log = self.log.clone();
+        log.tail_cache_bytes = log
+            .tail_cache_bytes
+            .min((self.memory_limit_bytes / 16) as _);
+        log
+    }
+
+    /// Returns the limit on frames that are appended but not yet applied.
+    pub(crate) fn get_pipeline_budget_bytes(&self) -> u64 {
+        (self.memory_limit_bytes / 32).min(32 << 20)
+    }
+
+    /// Returns the limit on the writes that the sequencer retains for slow prefetches.
+    pub(crate) fn get_recent_writes_budget_bytes(&self) -> usize {
+        (self.memory_limit_bytes / 32) as usize
+    }
+}

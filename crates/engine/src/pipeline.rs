@@ -1,0 +1,291 @@
+//! The stages that a frame passes: sequence, write, witness and apply.
+//!
+//! Each stage owns its state behind a mutex and hands over through a queue, so group `n + 1` is
+//! written while group `n` is witnessed and group `n - 1` is applied. There is no batching timer:
+//! a step takes whatever has arrived since the last one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use waybill_protocol::{Error, ErrorCode};
+use waybill_vfs::StorageError;
+use waybill_wal::{FrameBatch, FrameKind, LogPosition, LogWriter, Lsn, SyncedGroup, WitnessWriter};
+
+use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submission};
+use crate::format::payload::EpochPayload;
+use crate::replay::{Epoch, Replayer, StagedImports};
+use crate::{Database, View};
+
+/// One apply step replays about this much, so that a backlog does not delay its oldest replies.
+const APPLY_STEP_BYTES: usize = 256 << 10;
+
+/// Frames that wait for the log writer.
+pub(crate) struct AppendQueue {
+    batches: Vec<FrameBatch>,
+    /// The last frame ever appended, and the epochs up to it.
+    pub position: LogPosition,
+    pub epochs: Arc<Vec<Epoch>>,
+}
+
+/// The state of the apply stage.
+pub(crate) struct Applier {
+    pub replayer: Replayer,
+    /// Callers that wait for the view at the last commit at or below an LSN, by ascending LSN.
+    pub view_requests: VecDeque<(Lsn, oneshot::Sender<Arc<View>>)>,
+}
+
+/// The stages' states and the queues between them, in the order in which they may be locked.
+pub(crate) struct Pipeline {
+    /// `None` unless this node is the primary.
+    pub sequencer: Mutex<Option<Sequencer>>,
+    writer: Mutex<LogWriter>,
+    witness: Mutex<WitnessWriter>,
+    pub applier: Mutex<Applier>,
+
+    pub submissions: Mutex<Vec<Submission>>,
+    pub appended: Mutex<AppendQueue>,
+    synced: Mutex<Vec<SyncedGroup>>,
+    witnessed: Mutex<VecDeque<FrameBatch>>,
+    /// By ascending LSN.
+    completions: Mutex<VecDeque<Completion>>,
+
+    pub prefetch_pins: PrefetchPins,
+    staged_imports: ArcSwap<StagedImports>,
+    commit_id_expiry_lsn: AtomicU64,
+    unapplied_bytes: AtomicU64,
+    /// Whether the sequencer has work that the next apply step may unblock.
+    is_sequencer_waiting: AtomicBool,
+    pub is_checkpoint_requested: AtomicBool,
+    /// Whether the stages have stopped for good.
+    pub is_abandoned: AtomicBool,
+}
+
+impl Pipeline {
+    pub fn new(writer: LogWriter, witness: WitnessWriter, replayer: Replayer) -> Self {
+        let state = replayer.get_state();
+        let appended = AppendQueue {
+            batches: Vec::new(),
+            position: state.position,
+            epochs: Arc::new(state.epochs.clone()),
+        };
+        Self {
+            commit_id_expiry_lsn: state.commit_ids.expiry_lsn.into(),
+            sequencer: Mutex::default(),
+            writer: Mutex::new(writer),
+            witness: Mutex::new(witness),
+            applier: Mutex::new(Applier {
+                replayer,
+                view_requests: VecDeque::new(),
+            }),
+            submissions: Mutex::default(),
+            appended: Mutex::new(appended),
+            synced: Mutex::default(),
+            witnessed: Mutex::default(),
+            completions: Mutex::default(),
+            prefetch_pins: PrefetchPins::default(),
+            staged_imports: ArcSwap::default(),
+            unapplied_bytes: AtomicU64::new(0),
+            is_sequencer_waiting: AtomicBool::new(false),
+            is_checkpoint_requested: AtomicBool::new(false),
+            is_abandoned: AtomicBool::new(false),
+        }
+    }
+
+    /// Queues `batch` for the log writer. It must continue the appended frames.
+    pub fn append(&self, batch: FrameBatch) {
+        let mut queue = self.appended.lock();
+        assert_eq!(
+            batch.get_previous(),
+            queue.position,
+            "the batch must continue the log"
+        );
+        queue.position = batch.get_last();
+        self.unapplied_bytes
+            .fetch_add(batch.get_length() as u64, SeqCst);
+        queue.batches.push(batch);
+    }
+
+    /// Notes the epochs that start in `batch`. Replay reports an epoch frame that is malformed.
+    pub fn record_epochs(&self, batch: &FrameBatch) {
+        let mut previous_lsn = batch.get_previous().lsn;
+        for frame in batch.iter() {
+            if frame.kind == FrameKind::Epoch
+                && let Ok(payload) = EpochPayload::decode(frame.payload)
+            {
+                Arc::make_mut(&mut self.appended.lock().epochs).push(Epoch::new(
+                    &payload,
+                    frame.lsn,
+                    previous_lsn,
+                ));
+            }
+            previous_lsn = frame.lsn;
+        }
+    }
+
+    /// Drops all unanswered and future requests, which reports their outcome as unknown.
+    pub fn abandon_requests(&self) {
+        self.is_abandoned.store(true, SeqCst);
+        self.submissions.lock().clear();
+        self.completions.lock().clear();
+    }
+}
+
+impl Database {
+    /// Returns whether the frames that are not yet applied fit in their memory budget.
+    pub(crate) fn has_pipeline_capacity(&self) -> bool {
+        self.pipeline.unapplied_bytes.load(SeqCst) < self.options.get_pipeline_budget_bytes()
+    }
+
+    pub(crate) fn run_sequence(&self) -> bool {
+        let pipeline = &self.pipeline;
+        let mut sequencer = pipeline.sequencer.lock();
+        let Some(sequencer) = sequencer.as_mut() else {
+            let submissions = std::mem::take(&mut *pipeline.submissions.lock());
+            let has_work = !submissions.is_empty();
+            for submission in submissions {
+                submission.reject(Error::new(
+                    ErrorCode::TryAgain,
+                    "the node has stopped accepting writes",
+                ));
+            }
+            return has_work;
+        };
+        // Set before the progress of the apply stage is read, so that no wake-up is lost.
+        pipeline.is_sequencer_waiting.store(true, SeqCst);
+        if !self.has_pipeline_capacity() {
+            return false;
+        }
+        let submissions = std::mem::take(&mut *pipeline.submissions.lock());
+        let has_submissions = !submissions.is_empty();
+        let input = SequencerInput {
+            now: self.clock.get_monotonic_time(),
+            unix_time: self.clock.get_unix_time(),
+            applied_lsn: self.get_applied_lsn(),
+            commit_id_expiry_lsn: pipeline.commit_id_expiry_lsn.load(SeqCst),
+            is_disk_low: self.background.is_disk_low(),
+            staged_imports: &pipeline.staged_imports.load(),
+            prefetch_pins: &pipeline.prefetch_pins,
+            options: &self.options,
+        };
+        let completions = sequencer.sequence(&input, submissions);
+        pipeline
+            .is_sequencer_waiting
+            .store(sequencer.is_waiting_for_apply(), SeqCst);
+        let frames = sequencer.take_frames();
+        let (has_frames, has_completions) = (!frames.is_empty(), !completions.is_empty());
+        let first_lsn = completions.first().map(|completion| completion.lsn);
+        pipeline.completions.lock().extend(completions);
+        if has_frames {
+            pipeline.append(frames);
+        }
+        // Rejections and duplicates may rest only on frames that are already applied.
+        if first_lsn.is_some_and(|lsn| lsn <= self.get_applied_lsn()) {
+            self.send_completions();
+        }
+        has_submissions || has_frames || has_completions
+    }
+
+    pub(crate) fn run_write(&self) -> Result<bool, StorageError> {
+        let mut writer = self.pipeline.writer.lock();
+        let batches = std::mem::take(&mut self.pipeline.appended.lock().batches);
+        if batches.is_empty() {
+            return Ok(false);
+        }
+        let group = writer.write_group(&batches)?;
+        self.pipeline.synced.lock().push(group);
+        Ok(true)
+    }
+
+    pub(crate) fn run_witness(&self) -> Result<bool, StorageError> {
+        let mut witness = self.pipeline.witness.lock();
+        let groups = std::mem::take(&mut *self.pipeline.synced.lock());
+        if groups.is_empty() {
+            return Ok(false);
+        }
+        let position = witness.record(&groups)?;
+        self.pipeline
+            .witnessed
+            .lock()
+            .extend(groups.iter().flat_map(SyncedGroup::get_batches).cloned());
+        self.durable_lsn.send_replace(position.lsn);
+        Ok(true)
+    }
+
+    pub(crate) fn run_apply(&self) -> Result<bool, StorageError> {
+        let pipeline = &self.pipeline;
+        let Applier {
+            replayer,
+            view_requests,
+        } = &mut *pipeline.applier.lock();
+        let batch = self.take_witnessed_frames(view_requests.front().map(|request| request.0));
+        if let Some(batch) = &batch {
+            replayer.apply_batch(batch)?;
+            if let Some(imports) = replayer.take_changed_imports() {
+                pipeline.staged_imports.store(Arc::new(imports));
+            }
+            let expiry_lsn = replayer.get_state().commit_ids.expiry_lsn;
+            if pipeline.commit_id_expiry_lsn.swap(expiry_lsn, SeqCst) != expiry_lsn {
+                self.store.set_expiry_lsn(expiry_lsn);
+            }
+            let applied_lsn = batch.get_last().lsn;
+            pipeline
+                .unapplied_bytes
+                .fetch_sub(batch.get_length() as u64, SeqCst);
+            self.applied_lsn.send_replace(applied_lsn);
+            self.send_completions();
+            let is_reached = |request: &mut (Lsn, _)| request.0 <= applied_lsn;
+            let skipped_request = batch
+                .is_empty()
+                .then(|| view_requests.pop_front())
+                .flatten();
+            for (_, sender) in skipped_request.into_iter().chain(std::iter::from_fn(|| {
+                view_requests.pop_front_if(is_reached)
+            })) {
+                // An error means that the client has disconnected.
+                let _ = sender.send(self.store.get_view());
+            }
+            if pipeline.is_sequencer_waiting.load(SeqCst) {
+                self.signals.write.notify();
+            }
+            replayer.begin_checkpoint_if_due(self.options.checkpoint_interval_bytes);
+        }
+        if pipeline.is_checkpoint_requested.swap(false, SeqCst) {
+            replayer.begin_checkpoint();
+        }
+        if replayer.take_background_work_flag() {
+            self.signals.flush.notify();
+        }
+        Ok(batch.is_some())
+    }
+
+    /// Returns the frames for one apply step. They end at `stop_lsn` at the latest, and are empty
+    /// if the LSNs jump past it.
+    fn take_witnessed_frames(&self, stop_lsn: Option<Lsn>) -> Option<FrameBatch> {
+        if self.store.get_pressure() >= 1.0 {
+            return None;
+        }
+        let mut queue = self.pipeline.witnessed.lock();
+        let batch = queue.pop_front()?;
+        let (mut step, mut rest) = batch.split_at_length(APPLY_STEP_BYTES);
+        if let Some(stop_lsn) = stop_lsn.filter(|&lsn| lsn < step.get_last().lsn) {
+            (step, rest) = batch.split_after(stop_lsn);
+        }
+        if !rest.is_empty() {
+            queue.push_front(rest);
+        }
+        Some(step)
+    }
+
+    fn send_completions(&self) {
+        let mut queue = self.pipeline.completions.lock();
+        let applied_lsn = self.get_applied_lsn();
+        let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);
+        let completions: Vec<Completion> = queue.drain(..count).collect();
+        drop(queue);
+        completions.into_iter().for_each(Completion::send);
+    }
+}

@@ -1,0 +1,120 @@
+//! Creates a database, and rebuilds its state from the checkpoint and the log.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use waybill_store::{Store, create_store, read_checkpoint};
+use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_wal::{CursorError, DatabaseId, LogPosition, OpenedLog, create_log, open_log};
+
+use crate::replay::{CheckpointMetadata, Replayer};
+use crate::{Catalog, DatabaseOptions};
+
+/// The subdirectory of a data directory that holds the log.
+pub const LOG_DIRECTORY_NAME: &str = "wal";
+/// The subdirectory of a data directory that holds the checkpoint.
+pub const STORE_DIRECTORY_NAME: &str = "store";
+
+const REPLAY_BATCH_BYTES: usize = 1 << 20;
+
+/// Creates the log and the store of an empty database in `directory`.
+pub fn create_database(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    database_id: DatabaseId,
+    options: &DatabaseOptions,
+) -> Result<(), StorageError> {
+    let origin = LogPosition::origin(database_id);
+    let log_directory = directory.join(LOG_DIRECTORY_NAME);
+    create_log(
+        file_system,
+        &log_directory,
+        database_id,
+        origin,
+        &options.get_log_options(),
+    )?;
+    let metadata = CheckpointMetadata::new(origin).encode();
+    create_store(
+        file_system,
+        &directory.join(STORE_DIRECTORY_NAME),
+        &metadata,
+    )
+}
+
+/// A database whose whole log is replayed.
+pub(crate) struct Recovered {
+    pub log: OpenedLog,
+    pub store: Arc<Store<Catalog>>,
+    pub replayer: Replayer,
+}
+
+/// Verifies the checkpoint and the log before it changes any file, and then replays the log.
+pub(crate) fn recover(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    database_id: DatabaseId,
+    options: &DatabaseOptions,
+) -> Result<Recovered, StorageError> {
+    let (log_directory, store_directory) = (
+        directory.join(LOG_DIRECTORY_NAME),
+        directory.join(STORE_DIRECTORY_NAME),
+    );
+    let checkpoint = read_checkpoint(file_system, &store_directory)?;
+    let metadata = CheckpointMetadata::decode(&checkpoint, &store_directory)?;
+    let (checkpoint_lsn, replay_after) = (metadata.state.position.lsn, metadata.replay_after);
+    let catalog = metadata.state.catalog.clone();
+    let (store, writer) = Store::open(
+        file_system,
+        &store_directory,
+        checkpoint,
+        catalog,
+        options.get_store_options(),
+    )?;
+    let log = open_log(
+        file_system,
+        &log_directory,
+        database_id,
+        replay_after,
+        &options.get_log_options(),
+    )?;
+    let last_lsn = log.report.last.lsn;
+    if last_lsn < checkpoint_lsn {
+        let reason = format!(
+            "the log ends at LSN {last_lsn}, before the checkpoint at LSN {checkpoint_lsn}"
+        );
+        return Err(StorageError::corrupt(&log_directory, 0, reason));
+    }
+    if let Some(torn_tail) = &log.report.torn_tail {
+        tracing::warn!(?torn_tail, last_lsn, "trimmed an unsynced log tail");
+    }
+    tracing::info!(
+        checkpoint_lsn,
+        last_lsn,
+        log_bytes = log.report.frame_bytes,
+        "log verified; replaying"
+    );
+    store.remove_unreferenced_files()?;
+
+    let mut replayer = Replayer::new(writer, metadata, log_directory);
+    let mut cursor = log
+        .log
+        .open_cursor(replay_after.lsn)?
+        .expect("open_log verified this position");
+    while cursor.get_position().lsn < last_lsn {
+        let batch = cursor
+            .read_batch(REPLAY_BATCH_BYTES)
+            .map_err(|error| match error {
+                CursorError::Storage(error) => error,
+                CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
+            })?;
+        replayer.apply_batch(&batch)?;
+        replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
+        // Flushing is left to the background threads unless memory runs out first.
+        while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
+    }
+    Ok(Recovered {
+        log,
+        store,
+        replayer,
+    })
+}
