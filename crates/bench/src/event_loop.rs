@@ -1,0 +1,287 @@
+//! One generator thread: sends requests when they are due, and checks their replies.
+//!
+//! A connection has one *slot* per request that it may have in flight. A due request takes the slot
+//! that has been free longest, which spreads requests over the connections as independent clients
+//! would. A request that finds no slot waits, and the wait counts as latency.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+
+use crate::Statistics;
+use crate::pipeline::{Pipeline, Traffic};
+
+const TIMER_TOKEN: Token = Token(usize::MAX);
+/// Bounds the timer interrupts of a thread, and so also the delay that pacing adds to a request.
+const MIN_TIMER_DELAY: Duration = Duration::from_micros(50);
+/// Bounds the delay of a reconnect, and of noticing that the load has been stopped.
+const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Small, so that requests which become due do not wait for a long batch of replies.
+const MAX_EVENTS_PER_POLL: usize = 32;
+const RECEIVE_BUFFER_BYTES: usize = 256 * 1024;
+
+/// The times at which the requests of an open loop are due.
+#[derive(Clone, Copy)]
+pub(crate) struct Schedule {
+    pub start: Instant,
+    pub interval_nanos: f64,
+}
+
+/// The part of the load that one thread generates.
+pub(crate) struct Assignment {
+    /// The index among all connections of the traffic, and the socket, of each connection.
+    pub sockets: Vec<(u32, std::net::TcpStream)>,
+    pub depth: u32,
+    pub statistics: Arc<Mutex<Statistics>>,
+    pub is_stopped: Arc<AtomicBool>,
+}
+
+struct Link<T: Traffic> {
+    connection_index: u32,
+    address: SocketAddr,
+    /// `None` while waiting to reconnect.
+    stream: Option<TcpStream>,
+    pipeline: Pipeline<T>,
+}
+
+pub(crate) struct EventLoop<T: Traffic> {
+    traffic: T,
+    rng: SmallRng,
+    poll: Poll,
+    /// `epoll_wait` rounds its timeout up to a millisecond, which would count as latency.
+    timer: OwnedFd,
+    timer_deadline: Option<Instant>,
+    links: Vec<Link<T>>,
+    /// The link index of each free slot, longest free first.
+    free_slots: VecDeque<usize>,
+    slot_count: usize,
+    /// Links that have new output.
+    unflushed_links: Vec<usize>,
+    /// The time of the next connection attempt of each disconnected link, earliest first.
+    reconnects: VecDeque<(Instant, usize)>,
+    /// `None` runs a closed loop.
+    schedule: Option<Schedule>,
+    issued_count: u64,
+    receive_buffer: Box<[u8]>,
+    statistics: Arc<Mutex<Statistics>>,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl<T: Traffic> EventLoop<T> {
+    pub fn new(traffic: T, assignment: Assignment) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let mut timer_source = SourceFd(&timer.as_raw_fd());
+        (poll.registry()).register(&mut timer_source, TIMER_TOKEN, Interest::READABLE)?;
+        let mut links = Vec::new();
+        for (connection_index, socket) in assignment.sockets {
+            socket.set_nonblocking(true)?;
+            let address = socket.peer_addr()?;
+            let stream = register_stream(&poll, TcpStream::from_std(socket), links.len())?;
+            links.push(Link {
+                connection_index,
+                address,
+                stream: Some(stream),
+                pipeline: Pipeline::new(),
+            });
+        }
+        let slot_count = links.len() * assignment.depth as usize;
+        Ok(Self {
+            traffic,
+            rng: SmallRng::from_rng(&mut rand::rng()),
+            poll,
+            timer,
+            timer_deadline: None,
+            free_slots: (0..links.len()).cycle().take(slot_count).collect(),
+            slot_count,
+            links,
+            unflushed_links: Vec::new(),
+            reconnects: VecDeque::new(),
+            schedule: None,
+            issued_count: 0,
+            receive_buffer: vec![0; RECEIVE_BUFFER_BYTES].into(),
+            statistics: assignment.statistics,
+            is_stopped: assignment.is_stopped,
+        })
+    }
+
+    /// Generates requests until the load is stopped, then waits for their replies.
+    pub fn run(mut self, schedule: Option<Schedule>) -> io::Result<()> {
+        self.schedule = schedule;
+        let mut events = Events::with_capacity(MAX_EVENTS_PER_POLL);
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            self.issue_due_requests();
+            self.arm_timer()?;
+            self.handle_events(&mut events)?;
+        }
+
+        let stop_time = Instant::now();
+        if let Some(due_time) = self.get_next_due_time().filter(|&time| time < stop_time) {
+            // A backlog of unsent requests must not escape the latency limits.
+            self.statistics.lock().record_latency(stop_time - due_time);
+        }
+        while self.free_slots.len() < self.slot_count {
+            if stop_time.elapsed() > DRAIN_TIMEOUT {
+                let count = self.slot_count - self.free_slots.len();
+                let message = format!("{count} requests got no reply within {DRAIN_TIMEOUT:?}");
+                self.statistics.lock().errors.record(message);
+                break;
+            }
+            self.handle_events(&mut events)?;
+        }
+        Ok(())
+    }
+
+    fn get_next_due_time(&self) -> Option<Instant> {
+        let schedule = self.schedule?;
+        let offset_nanos = self.issued_count as f64 * schedule.interval_nanos;
+        Some(schedule.start + Duration::from_nanos(offset_nanos as u64))
+    }
+
+    fn issue_due_requests(&mut self) {
+        let now = Instant::now();
+        while let due_time = self.get_next_due_time().unwrap_or(now)
+            && due_time <= now
+            && let Some(link_index) = self.free_slots.pop_front()
+        {
+            let link = &mut self.links[link_index];
+            // If output remains, the link is either listed or waiting to become writable.
+            if link.pipeline.output.is_empty() {
+                self.unflushed_links.push(link_index);
+            }
+            let request = (self.traffic).generate_request(&mut self.rng, link.connection_index);
+            link.pipeline.add_request(request, due_time);
+            self.issued_count += 1;
+        }
+        for position in 0..self.unflushed_links.len() {
+            self.flush_link(self.unflushed_links[position]);
+        }
+        self.unflushed_links.clear();
+    }
+
+    /// Ensures a wake-up for the next due request. Without a free slot, a reply provides it.
+    fn arm_timer(&mut self) -> io::Result<()> {
+        let Some(due_time) = self.get_next_due_time() else {
+            return Ok(());
+        };
+        let now = Instant::now();
+        if self.free_slots.is_empty() || self.timer_deadline.is_some_and(|time| time > now) {
+            return Ok(());
+        }
+        let delay = due_time.saturating_duration_since(now).max(MIN_TIMER_DELAY);
+        let setting = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value: delay.try_into().map_err(io::Error::other)?,
+        };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+        self.timer_deadline = Some(now + delay);
+        Ok(())
+    }
+
+    fn handle_events(&mut self, events: &mut Events) -> io::Result<()> {
+        match self.poll.poll(events, Some(MAX_POLL_TIMEOUT)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            result => result?,
+        }
+        for event in events.iter().filter(|event| event.token() != TIMER_TOKEN) {
+            let Token(link_index) = event.token();
+            let is_closing = event.is_read_closed() || event.is_error();
+            if event.is_readable() || is_closing {
+                self.read_link(link_index, is_closing);
+            }
+            if event.is_writable() {
+                self.flush_link(link_index);
+            }
+        }
+        while let Some(&(time, link_index)) = self.reconnects.front()
+            && time <= Instant::now()
+        {
+            self.reconnects.pop_front();
+            self.reconnect_link(link_index);
+        }
+        Ok(())
+    }
+
+    fn read_link(&mut self, link_index: usize, is_closing: bool) {
+        let link = &mut self.links[link_index];
+        let Some(stream) = &mut link.stream else {
+            return;
+        };
+        let initial_count = link.pipeline.get_unanswered_count();
+        let result = loop {
+            let input = match stream.read(&mut self.receive_buffer) {
+                Ok(0) => break Err("the node closed the connection".to_owned()),
+                Ok(length) => &self.receive_buffer[..length],
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break Ok(()),
+                Err(error) => break Err(error.to_string()),
+            };
+            let (now, statistics) = (Instant::now(), &mut self.statistics.lock());
+            let result = (link.pipeline).handle_input(input, &self.traffic, now, statistics);
+            // A short read has emptied the socket, and more data raises a new event.
+            if result.is_err() || (input.len() < RECEIVE_BUFFER_BYTES && !is_closing) {
+                break result;
+            }
+        };
+        let answered_count = initial_count - link.pipeline.get_unanswered_count();
+        (self.free_slots).extend(std::iter::repeat_n(link_index, answered_count));
+        if let Err(cause) = result {
+            self.disconnect_link(link_index, &cause);
+        }
+    }
+
+    fn flush_link(&mut self, link_index: usize) {
+        let link = &mut self.links[link_index];
+        let output = &mut link.pipeline.output;
+        while let Some(stream) = &mut link.stream
+            && !output.is_empty()
+        {
+            match stream.write(output) {
+                Ok(length) => drop(output.drain(..length)),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) => return self.disconnect_link(link_index, &error.to_string()),
+            }
+        }
+    }
+
+    fn disconnect_link(&mut self, link_index: usize, cause: &str) {
+        let link = &mut self.links[link_index];
+        link.stream = None;
+        let description = format!("{}: {cause}", link.address);
+        self.statistics.lock().errors.record(description);
+        (self.reconnects).push_back((Instant::now() + RECONNECT_DELAY, link_index));
+    }
+
+    fn reconnect_link(&mut self, link_index: usize) {
+        let link = &mut self.links[link_index];
+        link.pipeline.restart();
+        let stream = TcpStream::connect(link.address);
+        match stream.and_then(|stream| register_stream(&self.poll, stream, link_index)) {
+            Ok(stream) => link.stream = Some(stream),
+            Err(error) => self.disconnect_link(link_index, &error.to_string()),
+        }
+    }
+}
+
+fn register_stream(poll: &Poll, mut stream: TcpStream, link_index: usize) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    let interest = Interest::READABLE | Interest::WRITABLE;
+    (poll.registry()).register(&mut stream, Token(link_index), interest)?;
+    Ok(stream)
+}

@@ -1,0 +1,151 @@
+//! An import, and the check that every node shows it entirely or not at all.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use serde::Serialize;
+use waybill_client::{Client, Lsn, Query};
+
+use crate::ledger::{TrackingNumber, put_shipments};
+use crate::{Failures, Topology};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A probe reads this many rows, evenly spaced from the import's first to its last.
+const PROBE_ROW_COUNT: u64 = 9;
+
+/// The result of an import.
+#[derive(Clone, Debug, Serialize)]
+pub struct ImportReport {
+    /// The number of shipments.
+    pub row_count: u64,
+    /// The LSN of the commit.
+    pub lsn: Lsn,
+    /// The time from the start of the import to its acknowledgement.
+    pub duration_s: f64,
+    /// The number of reads that sampled the import's rows.
+    pub probe_count: u64,
+    /// Nodes that showed a part of the import, or showed it at other LSNs than from its commit on.
+    pub wrong_answers: Failures,
+}
+
+/// What the probes of one node have seen.
+#[derive(Default)]
+struct Observations {
+    probe_count: u64,
+    last_absent_lsn: Option<Lsn>,
+    first_present_lsn: Option<Lsn>,
+    first_partial_lsn: Option<Lsn>,
+}
+
+impl Observations {
+    fn record_probe(&mut self, lsn: Lsn, present_count: u64) {
+        self.probe_count += 1;
+        match present_count {
+            0 => self.last_absent_lsn = Some(lsn),
+            PROBE_ROW_COUNT => self.first_present_lsn = self.first_present_lsn.or(Some(lsn)),
+            _ => self.first_partial_lsn = self.first_partial_lsn.or(Some(lsn)),
+        }
+    }
+
+    fn find_violation(&self, commit_lsn: Lsn) -> Option<String> {
+        let (state, lsn) = if let Some(lsn) = self.first_partial_lsn {
+            ("partly visible", lsn)
+        } else if let Some(lsn) = self.first_present_lsn.filter(|&lsn| lsn < commit_lsn) {
+            ("visible", lsn)
+        } else {
+            let lsn = self.last_absent_lsn.filter(|&lsn| lsn >= commit_lsn)?;
+            ("absent", lsn)
+        };
+        Some(format!(
+            "the import with commit LSN {commit_lsn} was {state} at LSN {lsn}"
+        ))
+    }
+}
+
+/// Imports the new shipments that have `indexes`, which must not be empty, while probing every
+/// node. Returns when every node has applied the import.
+pub async fn run_checked_import(topology: &Topology, indexes: Range<u64>) -> Result<ImportReport> {
+    let nodes = topology.get_addresses();
+    let nodes = try_join_all(nodes.map(|address| Client::connect([address]))).await?;
+    let row_count = indexes.end - indexes.start;
+    let get_probe = |position| {
+        let index = indexes.start + (row_count - 1) * position / (PROBE_ROW_COUNT - 1);
+        Query::get("shipments", TrackingNumber::from_index(index).0)
+    };
+    let queries: Vec<_> = (0..PROBE_ROW_COUNT).map(get_probe).collect();
+
+    let commit_lsn = Cell::new(None);
+    let send_import = async {
+        let primary = Client::connect([&topology.primary]).await?;
+        let start = Instant::now();
+        let mut import = primary.begin_import().await?;
+        put_shipments(&mut import, indexes.clone()).await?;
+        let lsn = import.commit().await?;
+        commit_lsn.set(Some(lsn));
+        Ok((lsn, start.elapsed()))
+    };
+    let probes = nodes.iter();
+    let probes = try_join_all(probes.map(|node| probe_node(node, &queries, &commit_lsn)));
+    let ((lsn, duration), observations) = tokio::try_join!(send_import, probes)?;
+
+    let mut wrong_answers = Failures::default();
+    for (address, observations) in topology.get_addresses().zip(&observations) {
+        if let Some(violation) = observations.find_violation(lsn) {
+            wrong_answers.record(format!("{address}: {violation}"));
+        }
+    }
+    Ok(ImportReport {
+        row_count,
+        lsn,
+        duration_s: duration.as_secs_f64(),
+        probe_count: observations.iter().map(|node| node.probe_count).sum(),
+        wrong_answers,
+    })
+}
+
+/// Probes `node` until it has answered at or above `commit_lsn`.
+async fn probe_node(
+    node: &Client,
+    queries: &[Query],
+    commit_lsn: &Cell<Option<Lsn>>,
+) -> waybill_client::Result<Observations> {
+    let mut observations = Observations::default();
+    loop {
+        let reply = node.read(queries).await?;
+        observations.record_probe(reply.lsn, reply.results.iter().flatten().count() as u64);
+        match commit_lsn.get() {
+            Some(lsn) if reply.lsn >= lsn => return Ok(observations),
+            Some(lsn) => node.observe_lsn(lsn),
+            None => tokio::time::sleep(PROBE_INTERVAL).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn import_must_appear_entirely_at_its_commit_lsn() {
+        let cases = [
+            ([(9, 0), (10, PROBE_ROW_COUNT)], None),
+            ([(9, 0), (10, 1)], Some("was partly visible at LSN 10")),
+            ([(8, 0), (9, PROBE_ROW_COUNT)], Some("was visible at LSN 9")),
+            (
+                [(10, 0), (11, PROBE_ROW_COUNT)],
+                Some("was absent at LSN 10"),
+            ),
+        ];
+        for (probes, expected) in cases {
+            let mut observations = Observations::default();
+            for (lsn, present_count) in probes {
+                observations.record_probe(lsn, present_count);
+            }
+            let expected = expected.map(|text| format!("the import with commit LSN 10 {text}"));
+            assert_eq!(observations.find_violation(10), expected);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The shipment ledger load: scan commits on the primary, tracking reads on the followers and
+//! imports, with every answer checked.
+//!
+//! The generator shares a machine with the nodes that it measures, so commits and reads bypass
+//! the client: each thread runs one event loop that allocates nothing per request and checks
+//! replies in the receive buffer. Imports and lag probes use the client, on threads of their own.
+
+mod audit;
+mod background;
+mod commits;
+mod distribution;
+mod event_loop;
+mod import;
+mod lag;
+mod ledger;
+mod load;
+mod options;
+mod pipeline;
+mod reads;
+mod reply;
+mod report;
+mod run;
+mod statistics;
+
+pub use audit::{count_shipments, sum_depot_counters, summarize_events};
+pub use import::{ImportReport, run_checked_import};
+pub use ledger::{SHIPMENT_SIZE_BYTES, prepare_ledger, put_shipments};
+pub use load::{Load, LoadStatistics, Topology};
+pub use options::{BenchOptions, LoadOptions, Mix, Rate};
+pub use report::Verdict;
+pub use run::run_benchmark;
+pub use statistics::{EventSet, Failures, Percentiles, Statistics};

@@ -1,0 +1,242 @@
+//! Starts and stops the threads of a load, and collects their statistics.
+
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+
+use crate::background::BackgroundThread;
+use crate::commits::CommitTraffic;
+use crate::event_loop::{Assignment, EventLoop, Schedule};
+use crate::lag::measure_lag;
+use crate::ledger::EventId;
+use crate::pipeline::Traffic;
+use crate::reads::ReadTraffic;
+use crate::statistics::Failures;
+use crate::{LoadOptions, Rate, Statistics};
+
+/// An open-loop rate that leaves a generator thread idle for most of the time.
+const RATE_PER_THREAD: u32 = 50_000;
+const MAX_DEFAULT_THREAD_COUNT: u32 = 8;
+
+/// The addresses of a cluster's nodes.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The address of the primary.
+    pub primary: String,
+    /// The addresses of the followers.
+    pub followers: Vec<String>,
+}
+
+impl Topology {
+    /// Returns all addresses, the primary's first.
+    pub fn get_addresses(&self) -> impl Iterator<Item = &String> {
+        std::iter::once(&self.primary).chain(&self.followers)
+    }
+
+    fn get_read_addresses(&self) -> &[String] {
+        match &self.followers[..] {
+            [] => std::slice::from_ref(&self.primary),
+            followers => followers,
+        }
+    }
+}
+
+/// The results of a period of a load.
+#[derive(Clone, Debug, Default)]
+pub struct LoadStatistics {
+    /// The scan commits.
+    pub commits: Statistics,
+    /// The tracking reads.
+    pub reads: Statistics,
+    /// The heartbeats, with the followers' lag as their latency.
+    pub lag: Statistics,
+}
+
+impl LoadStatistics {
+    /// Adds the results of a later period.
+    pub fn merge(&mut self, mut other: Self) {
+        self.commits.drain_from(&mut other.commits);
+        self.reads.drain_from(&mut other.reads);
+        self.lag.drain_from(&mut other.lag);
+    }
+
+    /// Returns the lost connections and transient error replies of all kinds of request.
+    pub fn get_errors(&self) -> Failures {
+        self.merge_failures(|statistics| &statistics.errors)
+    }
+
+    /// Returns the wrong answers to all kinds of request.
+    pub fn get_wrong_answers(&self) -> Failures {
+        self.merge_failures(|statistics| &statistics.wrong_answers)
+    }
+
+    fn merge_failures(&self, select: impl Fn(&Statistics) -> &Failures) -> Failures {
+        let mut total = Failures::default();
+        for statistics in [&self.commits, &self.reads, &self.lag] {
+            total.merge(select(statistics).clone());
+        }
+        total
+    }
+}
+
+/// The settings that commits and reads have in common.
+struct TrafficShape<'a> {
+    addresses: &'a [String],
+    rate: Rate,
+    connection_count: u32,
+    depth: u32,
+    thread_count: Option<u32>,
+}
+
+impl TrafficShape<'_> {
+    fn get_thread_count(&self) -> u32 {
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
+        let limit = (core_count as u32 / 2).clamp(1, MAX_DEFAULT_THREAD_COUNT);
+        let thread_count = match self.rate {
+            Rate::PerSecond(0) => 0,
+            Rate::PerSecond(rate) => {
+                (self.thread_count).unwrap_or(rate.div_ceil(RATE_PER_THREAD).min(limit))
+            }
+            Rate::Max => self.thread_count.unwrap_or(limit),
+        };
+        // Every thread has a connection to every node, so an open loop loads them all equally.
+        let node_count = self.addresses.len() as u32;
+        thread_count.min((self.connection_count / node_count).max(1))
+    }
+
+    /// Returns the sockets of each thread.
+    fn open_sockets(&self) -> Result<Vec<Vec<(u32, TcpStream)>>> {
+        let thread_count = self.get_thread_count() as usize;
+        let mut groups: Vec<_> = (0..thread_count).map(|_| Vec::new()).collect();
+        for index in (0..self.connection_count).filter(|_| thread_count > 0) {
+            let node_count = self.addresses.len();
+            let address = &self.addresses[index as usize % node_count];
+            let socket = TcpStream::connect(address)
+                .with_context(|| format!("cannot open connection {index} to {address}"))?;
+            groups[index as usize / node_count % thread_count].push((index, socket));
+        }
+        Ok(groups)
+    }
+}
+
+struct Worker {
+    statistics: Arc<Mutex<Statistics>>,
+    thread: BackgroundThread<()>,
+}
+
+/// Running commits, reads and lag probes. They reconnect and resend when a node fails.
+pub struct Load {
+    is_stopped: Arc<AtomicBool>,
+    commit_workers: Vec<Worker>,
+    read_workers: Vec<Worker>,
+    lag_workers: Vec<Worker>,
+}
+
+impl Load {
+    /// Opens all connections and starts the threads. The ledger must be prepared on every node.
+    pub fn start(topology: &Topology, options: &LoadOptions) -> Result<Self> {
+        let first_event_id = EventId::from_current_time();
+        let commits = CommitTraffic::new(options, first_event_id)?;
+        let reads = ReadTraffic::new(options, first_event_id)?;
+        let commit_shape = TrafficShape {
+            addresses: std::slice::from_ref(&topology.primary),
+            rate: options.commit_rate,
+            connection_count: options.commit_connections,
+            depth: options.commit_depth,
+            thread_count: options.commit_threads,
+        };
+        let read_shape = TrafficShape {
+            addresses: topology.get_read_addresses(),
+            rate: options.read_rate,
+            connection_count: options.read_connections,
+            depth: options.read_depth,
+            thread_count: options.read_threads,
+        };
+        let mut load = Self {
+            is_stopped: Arc::default(),
+            commit_workers: Vec::new(),
+            read_workers: Vec::new(),
+            lag_workers: Vec::new(),
+        };
+        load.commit_workers = load.start_traffic("bench-commit", &commits, &commit_shape)?;
+        load.read_workers = load.start_traffic("bench-read", &reads, &read_shape)?;
+        load.lag_workers = vec![load.start_lag_monitor(topology.clone())?];
+        Ok(load)
+    }
+
+    /// Returns the results since the start or the previous call.
+    pub fn take_statistics(&self) -> LoadStatistics {
+        let drain_workers = |workers: &[Worker]| {
+            let mut total = Statistics::default();
+            for worker in workers {
+                total.drain_from(&mut worker.statistics.lock());
+            }
+            total
+        };
+        LoadStatistics {
+            commits: drain_workers(&self.commit_workers),
+            reads: drain_workers(&self.read_workers),
+            lag: drain_workers(&self.lag_workers),
+        }
+    }
+
+    /// Stops sending, waits for the requests in flight, and returns the remaining results.
+    pub async fn stop(mut self) -> Result<LoadStatistics> {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        let workers = self.commit_workers.iter_mut();
+        for worker in (workers.chain(&mut self.read_workers)).chain(&mut self.lag_workers) {
+            worker.thread.join().await?;
+        }
+        Ok(self.take_statistics())
+    }
+
+    fn start_traffic(
+        &self,
+        name: &str,
+        traffic: &impl Traffic,
+        shape: &TrafficShape,
+    ) -> Result<Vec<Worker>> {
+        let socket_groups = shape.open_sockets()?;
+        let thread_count = socket_groups.len() as f64;
+        let start_worker = |(thread_index, sockets)| {
+            let statistics = Arc::<Mutex<Statistics>>::default();
+            let assignment = Assignment {
+                sockets,
+                depth: shape.depth,
+                statistics: statistics.clone(),
+                is_stopped: self.is_stopped.clone(),
+            };
+            let event_loop = EventLoop::new(traffic.clone(), assignment)?;
+            let schedule = match shape.rate {
+                // The offset keeps slow threads from sending in step.
+                Rate::PerSecond(rate) => Some(Schedule {
+                    start: Instant::now() + Duration::from_secs(1) * thread_index / rate,
+                    interval_nanos: 1e9 * thread_count / f64::from(rate),
+                }),
+                Rate::Max => None,
+            };
+            let thread = BackgroundThread::spawn(name, move || Ok(event_loop.run(schedule)?))?;
+            Ok(Worker { statistics, thread })
+        };
+        (0..).zip(socket_groups).map(start_worker).collect()
+    }
+
+    fn start_lag_monitor(&self, topology: Topology) -> Result<Worker> {
+        let statistics = Arc::<Mutex<Statistics>>::default();
+        let (thread_statistics, is_stopped) = (statistics.clone(), self.is_stopped.clone());
+        let thread = BackgroundThread::spawn_async("bench-lag", async move || {
+            measure_lag(&topology, &thread_statistics, &is_stopped).await
+        })?;
+        Ok(Worker { statistics, thread })
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,113 @@
+//! The command-line options of the load.
+
+use std::str::FromStr;
+
+use clap::{Args, Parser, ValueEnum, value_parser};
+
+/// The pace of one kind of request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rate {
+    /// Open loop: requests are due at fixed intervals, and their latency starts when they are due.
+    PerSecond(u32),
+    /// Closed loop: every reply is followed by a new request.
+    Max,
+}
+
+impl FromStr for Rate {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "max" => Ok(Self::Max),
+            _ => (text.parse().map(Self::PerSecond))
+                .map_err(|_| "expected requests per second, or max".to_owned()),
+        }
+    }
+}
+
+/// The distribution of requests over shipments and depots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Mix {
+    /// Zipf-distributed shipments and depots.
+    Skewed,
+    /// Commits choose shipments uniformly, with one depot per connection; reads stay skewed.
+    Uniform,
+    /// 95% of requests are skewed over the newest shipments, and 5% go to any shipment.
+    Recent,
+}
+
+/// The shape of the commits and reads. The defaults are the ledger load at 40,000 commits/s.
+#[derive(Clone, Debug, Parser)]
+pub struct LoadOptions {
+    /// Commits per second in total; `max` runs a closed loop.
+    #[arg(long, default_value = "40000", value_name = "RATE")]
+    pub commit_rate: Rate,
+    /// Connections to the primary.
+    #[arg(long, default_value_t = 300, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
+    pub commit_connections: u32,
+    /// The most commits in flight per connection.
+    #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..=4096))]
+    pub commit_depth: u32,
+    /// Generator threads for commits [default: by rate and core count].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
+    pub commit_threads: Option<u32>,
+    /// Tracking reads per second in total; `max` runs a closed loop.
+    #[arg(long, default_value = "150000", value_name = "RATE")]
+    pub read_rate: Rate,
+    /// Connections in total to the followers, or to the primary if it has none.
+    #[arg(long, default_value_t = 64, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
+    pub read_connections: u32,
+    /// The most reads in flight per connection.
+    #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..=4096))]
+    pub read_depth: u32,
+    /// Generator threads for reads [default: by rate and core count].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
+    pub read_threads: Option<u32>,
+    /// Shipments that commits and reads address. Missing ones are created first.
+    #[arg(long, default_value_t = 2_000_000, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 31))]
+    pub shipments: u64,
+    /// The distribution of requests over shipments and depots.
+    #[arg(long, default_value = "skewed")]
+    pub mix: Mix,
+    /// The number of shipments that the mix `recent` favours.
+    #[arg(long, default_value_t = 1_000_000, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub recent_shipments: u64,
+    /// The Zipf exponent of the shipments of commits; 0 is uniform.
+    #[arg(long, default_value_t = 0.8, value_name = "EXPONENT")]
+    pub commit_skew: f64,
+    /// The Zipf exponent of the shipments of reads.
+    #[arg(long, default_value_t = 0.99, value_name = "EXPONENT")]
+    pub read_skew: f64,
+    /// The Zipf exponent of the 300 depot counters.
+    #[arg(long, default_value_t = 0.99, value_name = "EXPONENT")]
+    pub depot_skew: f64,
+}
+
+impl Default for LoadOptions {
+    fn default() -> Self {
+        Self::parse_from(["bench"])
+    }
+}
+
+/// The options of `waybill bench`.
+#[derive(Clone, Debug, Args)]
+pub struct BenchOptions {
+    /// The shape of the commits and reads.
+    #[command(flatten)]
+    pub load: LoadOptions,
+    /// Seconds between the starts of imports; 0 disables them. The first starts after 3 s.
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    pub import_interval: u32,
+    /// Shipments of 200 bytes per import.
+    #[arg(long, default_value_t = 1_000_000, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 31))]
+    pub import_rows: u64,
+    /// Measured seconds. The run continues while an import is open.
+    #[arg(long, default_value_t = 60, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
+    pub duration: u32,
+    /// Seconds of load before the measurement.
+    #[arg(long, default_value_t = 3, value_name = "SECONDS")]
+    pub warm_up: u32,
+    /// Print one JSON object per window, per import and for the summary.
+    #[arg(long)]
+    pub json: bool,
+}

@@ -1,0 +1,204 @@
+//! One benchmark: preload, warm-up, measured windows with imports, and the final check.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::{Instant, sleep, sleep_until};
+use waybill_client::Client;
+
+use crate::background::BackgroundThread;
+use crate::ledger::get_unix_micros;
+use crate::report::{PeriodReport, Record, Summary, TABLE_HEADER};
+use crate::{
+    BenchOptions, Failures, ImportReport, Load, LoadStatistics, Topology, Verdict, prepare_ledger,
+    run_checked_import, sum_depot_counters,
+};
+
+const WINDOW_DURATION: Duration = Duration::from_secs(10);
+const FIRST_IMPORT_DELAY: Duration = Duration::from_secs(3);
+
+/// Runs the ledger load on `topology` and prints its report on standard output. No other client
+/// may write to the ledger's tables meanwhile.
+pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Result<Verdict> {
+    let primary = Client::connect([&topology.primary]).await?;
+    let start = Instant::now();
+    let created_count = prepare_ledger(&primary, options.load.shipments).await;
+    let created_count = created_count.context("cannot prepare the ledger")?;
+    if created_count > 0 {
+        let duration = start.elapsed();
+        eprintln!("created {created_count} shipments in {duration:.1?}");
+    }
+    // This also waits until every follower has the shipments.
+    let initial_sums = sum_counters_by_node(topology, &primary).await?;
+    if !options.json {
+        writeln!(std::io::stdout(), "{TABLE_HEADER}")?;
+    }
+
+    let load = Load::start(topology, &options.load)?;
+    sleep(Duration::from_secs(options.warm_up.into())).await;
+    let mut total = load.take_statistics();
+    let initial_cpu_time = get_cpu_time();
+    let measurement = Measurement::new(options).run(topology, load).await?;
+    let duration = measurement.duration;
+    let generator_cores = (get_cpu_time() - initial_cpu_time).div_duration_f64(duration);
+    let figures = PeriodReport::new(&measurement.statistics, duration, duration);
+    total.merge(measurement.statistics);
+
+    let (errors, mut wrong_answers) = (total.get_errors(), total.get_wrong_answers());
+    for import in &measurement.imports {
+        wrong_answers.merge(import.wrong_answers.clone());
+    }
+    let commit_count = total.commits.success_count;
+    let expected_sum = initial_sums[0] + commit_count;
+    wrong_answers.merge(check_counters(topology, &primary, expected_sum).await?);
+
+    let import_durations = measurement.imports.iter().map(|import| import.duration_s);
+    let summary = Summary {
+        verdict: if wrong_answers.count > 0 {
+            Verdict::WrongAnswers
+        } else if errors.count > 0 || measurement.failed_window_count > 0 {
+            Verdict::MissedLimits
+        } else {
+            Verdict::Pass
+        },
+        figures,
+        window_count: measurement.window_count,
+        failed_window_count: measurement.failed_window_count,
+        import_count: measurement.imports.len(),
+        max_import_duration_s: import_durations.reduce(f64::max),
+        acknowledged_commit_count: commit_count,
+        errors,
+        wrong_answers,
+        generator_cores,
+    };
+    print_record(&Record::Summary(&summary), options)?;
+    Ok(summary.verdict)
+}
+
+/// The measured part of a benchmark.
+struct Measurement<'a> {
+    options: &'a BenchOptions,
+    start: Instant,
+    /// The time from `start` to the end of the last window.
+    duration: Duration,
+    statistics: LoadStatistics,
+    window_count: u32,
+    failed_window_count: u32,
+    imports: Vec<ImportReport>,
+}
+
+impl<'a> Measurement<'a> {
+    fn new(options: &'a BenchOptions) -> Self {
+        Self {
+            options,
+            start: Instant::now(),
+            duration: Duration::ZERO,
+            statistics: LoadStatistics::default(),
+            window_count: 0,
+            failed_window_count: 0,
+            imports: Vec::new(),
+        }
+    }
+
+    async fn run(mut self, topology: &Topology, load: Load) -> Result<Self> {
+        let planned_duration = Duration::from_secs(self.options.duration.into());
+        let mut running_import: Option<BackgroundThread<ImportReport>> = None;
+        loop {
+            let mut window_end = self.duration + WINDOW_DURATION;
+            if self.duration < planned_duration {
+                window_end = window_end.min(planned_duration);
+            }
+            let import_start = self.get_next_import_start();
+            let import_start = import_start.filter(|&start| start < planned_duration);
+            tokio::select! {
+                () = sleep_until(self.start + window_end) => {
+                    if window_end >= planned_duration && running_import.is_none() {
+                        self.record_window(load.stop().await?, window_end)?;
+                        return Ok(self);
+                    }
+                    self.record_window(load.take_statistics(), window_end)?;
+                }
+                () = sleep_until(self.start + import_start.unwrap_or_default()),
+                    if import_start.is_some()
+                        && running_import.is_none()
+                        && self.start.elapsed() < planned_duration =>
+                {
+                    running_import = Some(start_import(topology, self.options.import_rows)?);
+                }
+                Some(result) = async { Some(running_import.as_mut()?.join().await) } => {
+                    let report = result.context("an import failed")?;
+                    print_record(&Record::Import(&report), self.options)?;
+                    self.imports.push(report);
+                    running_import = None;
+                }
+            }
+        }
+    }
+
+    fn get_next_import_start(&self) -> Option<Duration> {
+        let interval = Duration::from_secs(self.options.import_interval.into());
+        (!interval.is_zero()).then(|| FIRST_IMPORT_DELAY + interval * self.imports.len() as u32)
+    }
+
+    fn record_window(&mut self, statistics: LoadStatistics, end: Duration) -> Result<()> {
+        let figures = PeriodReport::new(&statistics, end - self.duration, end);
+        let violations = figures.find_violations(&self.options.load);
+        self.duration = end;
+        self.statistics.merge(statistics);
+        self.window_count += 1;
+        self.failed_window_count += u32::from(!violations.is_empty());
+        let record = Record::Window {
+            figures: &figures,
+            violations: &violations,
+        };
+        print_record(&record, self.options)
+    }
+}
+
+fn start_import(topology: &Topology, row_count: u64) -> Result<BackgroundThread<ImportReport>> {
+    // The clock provides indexes that neither the preload nor an earlier import has used.
+    let first_index = get_unix_micros() << 10;
+    let topology = topology.clone();
+    BackgroundThread::spawn_async("bench-import", async move || {
+        run_checked_import(&topology, first_index..first_index + row_count).await
+    })
+}
+
+/// Returns the sum of the depot counters of each node, once it has the primary's current state.
+async fn sum_counters_by_node(topology: &Topology, primary: &Client) -> Result<Vec<u64>> {
+    let mut sums = vec![sum_depot_counters(primary).await?];
+    for address in &topology.followers {
+        let follower = Client::connect([address]).await?;
+        follower.observe_lsn(primary.get_session_lsn());
+        let sum = sum_depot_counters(&follower).await;
+        sums.push(sum.with_context(|| format!("cannot read the counters of {address}"))?);
+    }
+    Ok(sums)
+}
+
+async fn check_counters(topology: &Topology, primary: &Client, expected: u64) -> Result<Failures> {
+    let mut mismatches = Failures::default();
+    let sums = sum_counters_by_node(topology, primary).await?;
+    for (address, sum) in topology.get_addresses().zip(sums) {
+        if sum != expected {
+            mismatches.record(format!(
+                "the depot counters of {address} sum to {sum}, expected {expected}"
+            ));
+        }
+    }
+    Ok(mismatches)
+}
+
+fn print_record(record: &Record, options: &BenchOptions) -> Result<()> {
+    let text = match options.json {
+        true => serde_json::to_string(record)?,
+        false => record.to_string(),
+    };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+fn get_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
+}
