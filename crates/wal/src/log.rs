@@ -65,7 +65,7 @@ impl LogState {
         let segment = self
             .find_segment(lsn)
             .map_or(&self.segments[0], |found| found.0);
-        segment.base_offset + segment.find_location(lsn).offset
+        (segment.base_offset + segment.find_location(lsn).offset).min(self.durable_offset)
     }
 }
 

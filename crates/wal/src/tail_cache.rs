@@ -77,3 +77,28 @@ impl TailCache {
         self.used_bytes -= batch.get_length() + BATCH_OVERHEAD_BYTES;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BatchBuilder, DatabaseId, FrameKind, LogPosition};
+
+    #[test]
+    fn evicts_oldest_batches_to_stay_within_capacity() {
+        let batch_bytes = crate::FRAME_HEADER_BYTES + 100 + BATCH_OVERHEAD_BYTES;
+        let mut cache = TailCache::new(3 * batch_bytes);
+        let mut builder = BatchBuilder::new(LogPosition::origin(DatabaseId(1)));
+        for _ in 0..10 {
+            builder.append(FrameKind::Commit, &[&[0; 100]]);
+            cache.push(builder.take_batch());
+        }
+        let cached_lsns: Vec<_> = (0..=10)
+            .filter_map(|lsn| Some(cache.find_batch(lsn)?.get_last().lsn))
+            .collect();
+        assert_eq!(cached_lsns, [8, 9, 10]);
+
+        builder.append(FrameKind::Commit, &[&vec![0; 3 * batch_bytes]]);
+        cache.push(builder.take_batch());
+        assert_eq!((cache.batches.len(), cache.used_bytes), (0, 0));
+    }
+}

@@ -86,3 +86,64 @@ pub(crate) fn classify_tail(witness: Coverage, remainder: Remainder) -> Verdict 
         (Coverage::Confirmed, Remainder::Unwritten) => Verdict::Clean,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BatchBuilder, FrameKind};
+
+    #[test]
+    fn classifies_every_combination() {
+        use {Coverage::*, Remainder::*, Verdict::*};
+        for (coverage, expected) in [
+            (NotReached, [Halt, Halt, Halt]),
+            (Contradicted, [Halt, Halt, Halt]),
+            (Confirmed, [Clean, Trim, Halt]),
+        ] {
+            let verdicts = [Unwritten, Invalid, UnknownKind].map(|it| classify_tail(coverage, it));
+            assert_eq!(verdicts, expected, "{coverage:?}");
+        }
+    }
+
+    #[test]
+    fn confirms_only_the_exact_witnessed_position() {
+        let build_position = |(lsn, checksum)| LogPosition { lsn, checksum };
+        let witnessed = build_position((5, 50));
+        for (positions, expected) in [
+            (&[(3, 30), (4, 40)][..], Coverage::NotReached),
+            (&[(4, 40), (5, 50)], Coverage::Confirmed),
+            (&[(5, 50), (6, 60)], Coverage::Confirmed),
+            (&[(5, 51), (6, 60)], Coverage::Contradicted),
+            (&[(4, 40), (9, 50)], Coverage::Contradicted),
+        ] {
+            let coverage = (positions.iter().copied().map(build_position))
+                .fold(Coverage::NotReached, |coverage, position| {
+                    coverage.extend(witnessed, position)
+                });
+            assert_eq!(coverage, expected, "{positions:?}");
+        }
+    }
+
+    #[test]
+    fn distinguishes_old_frames_of_recycled_segment_from_torn_write() {
+        let mut builder = BatchBuilder::new(LogPosition {
+            lsn: 9,
+            checksum: 0,
+        });
+        builder.append(FrameKind::Commit, &[b"payload"]);
+        let bytes = [&[7; 5], &builder.take_batch().as_bytes()[..]].concat();
+        for (bytes, last_lsn, is_recycled, expected) in [
+            (&[][..], 9, false, Remainder::Unwritten),
+            (&[0; 100], 9, false, Remainder::Unwritten),
+            (&bytes, 10, false, Remainder::Invalid),
+            (&bytes, 10, true, Remainder::Unwritten),
+            (&bytes, 9, true, Remainder::Invalid),
+        ] {
+            let error = FrameError::InvalidHeader {
+                previous_lsn: last_lsn,
+            };
+            let remainder = Remainder::classify(error, bytes, last_lsn, is_recycled);
+            assert_eq!(remainder, expected, "{last_lsn} {is_recycled}");
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! Compares ways to make a stream of log bytes durable, with plain system calls instead of the log.
+//! `journal/log-io.md` has the results.
+//!
+//! Each node receives bytes at a fixed rate and writes whatever arrived during its last sync. The
+//! latency of a group runs from the arrival of its oldest byte until it could be acknowledged.
+
+use std::fs::File;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::{Parser, ValueEnum};
+use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES};
+
+const MAX_GROUP_BYTES: usize = 4 << 20;
+const ZERO_WRITE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum SyncMode {
+    /// `O_DIRECT` write, then `fdatasync`.
+    Direct,
+    /// `O_DIRECT | O_DSYNC` write.
+    DirectDsync,
+    /// Buffered write, then `fdatasync`.
+    Buffered,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum SpaceMode {
+    /// The file grows with each write.
+    Appended,
+    /// The file has unwritten extents from `fallocate`.
+    Allocated,
+    /// The file was written before.
+    Recycled,
+    /// As `recycled`, while another thread fills a second file with zeros at the same rate.
+    ZeroFilled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum WitnessMode {
+    /// A group is acknowledged after its own sync.
+    None,
+    /// Another thread syncs the witness while the next group is written.
+    Overlapped,
+    /// The writer syncs the witness before it writes the next group.
+    Serial,
+}
+
+#[derive(Debug, Parser)]
+struct Arguments {
+    /// A directory on the disk to measure.
+    directory: PathBuf,
+    #[arg(long, default_value = "direct")]
+    sync: SyncMode,
+    #[arg(long, default_value = "allocated")]
+    space: SpaceMode,
+    #[arg(long, default_value = "overlapped")]
+    witness: WitnessMode,
+    #[arg(long, default_value_t = 5)]
+    node_count: usize,
+    /// The input rate of each node.
+    #[arg(long, default_value_t = 250)]
+    megabytes_per_second: u64,
+    #[arg(long, default_value_t = 1500)]
+    duration_ms: u64,
+}
+
+struct DurableFile {
+    file: File,
+    sync: SyncMode,
+    buffer: AlignedBuffer,
+}
+
+impl DurableFile {
+    fn create(path: &Path, sync: SyncMode, space: SpaceMode, length: u64) -> Result<Self> {
+        let flags = match sync {
+            SyncMode::Direct => libc::O_DIRECT,
+            SyncMode::DirectDsync => libc::O_DIRECT | libc::O_DSYNC,
+            SyncMode::Buffered => 0,
+        };
+        let mut options = File::options();
+        options.write(true).create_new(true).custom_flags(flags);
+        let mut this = Self {
+            file: options.open(path)?,
+            sync,
+            buffer: AlignedBuffer::default(),
+        };
+        this.buffer.get_slice(MAX_GROUP_BYTES).fill(1);
+        if space != SpaceMode::Appended {
+            rustix::fs::fallocate(&this.file, rustix::fs::FallocateFlags::empty(), 0, length)?;
+        }
+        if matches!(space, SpaceMode::Recycled | SpaceMode::ZeroFilled) {
+            for offset in (0..length).step_by(MAX_GROUP_BYTES) {
+                this.write_durably(offset, MAX_GROUP_BYTES)?;
+            }
+        }
+        this.file.sync_all()?;
+        Ok(this)
+    }
+
+    fn write_durably(&mut self, offset: u64, length: usize) -> Result<()> {
+        (self.file).write_all_at(self.buffer.get_slice(length), offset)?;
+        if self.sync != SyncMode::DirectDsync {
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+}
+
+struct Node {
+    segment: DurableFile,
+    witness: DurableFile,
+    next_segment: Option<DurableFile>,
+}
+
+#[derive(Default)]
+struct Samples {
+    write_times: Vec<Duration>,
+    latencies: Vec<Duration>,
+    written_bytes: u64,
+}
+
+impl Node {
+    fn create(arguments: &Arguments, path: &Path) -> Result<Self> {
+        let Arguments { sync, space, .. } = *arguments;
+        // The allowance covers 4 KiB of padding for each of 10,000 groups per second.
+        let length = (arguments.megabytes_per_second + 41) * 1000 * arguments.duration_ms;
+        let create_file = |extension, space, length| {
+            DurableFile::create(&path.with_extension(extension), sync, space, length)
+        };
+        Ok(Self {
+            segment: create_file("segment", space, length)?,
+            witness: create_file("witness", SpaceMode::Recycled, 1)?,
+            next_segment: (space == SpaceMode::ZeroFilled)
+                .then(|| create_file("next", SpaceMode::Allocated, length))
+                .transpose()?,
+        })
+    }
+
+    fn run(&mut self, arguments: &Arguments) -> Result<Samples> {
+        let bytes_per_second = arguments.megabytes_per_second as f64 * 1e6;
+        let get_input_time = |bytes| Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+        let start = Instant::now();
+        let end = start + Duration::from_millis(arguments.duration_ms);
+        let mut samples = Samples::default();
+        let mut slot_index = 0;
+        let mut write_witness = || {
+            slot_index ^= 1;
+            (self.witness).write_durably(slot_index * BLOCK_SIZE_BYTES as u64, BLOCK_SIZE_BYTES)
+        };
+        let (mut serial_witness, mut overlapped_witness) = match arguments.witness {
+            WitnessMode::None => (None, None),
+            WitnessMode::Serial => (Some(&mut write_witness), None),
+            WitnessMode::Overlapped => (None, Some(&mut write_witness)),
+        };
+        let (sender, receiver) = mpsc::channel::<Instant>();
+        thread::scope(|scope| {
+            let zero_filler = scope.spawn(|| {
+                let mut offset = 0;
+                while let Some(file) = &mut self.next_segment
+                    && Instant::now() < end
+                {
+                    file.write_durably(offset, ZERO_WRITE_BYTES)?;
+                    offset += ZERO_WRITE_BYTES as u64;
+                    thread::sleep(get_input_time(offset).saturating_sub(start.elapsed()));
+                }
+                anyhow::Ok(())
+            });
+            let acknowledger = scope.spawn(move || {
+                let mut latencies = Vec::new();
+                while let Ok(first) = receiver.recv() {
+                    let arrivals: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
+                    overlapped_witness
+                        .as_mut()
+                        .map_or(Ok(()), |write| write())?;
+                    latencies.extend(arrivals.iter().map(Instant::elapsed));
+                }
+                anyhow::Ok(latencies)
+            });
+            let mut consumed_bytes = 0;
+            while Instant::now() < end {
+                let arrived_bytes = (start.elapsed().as_secs_f64() * bytes_per_second) as u64;
+                let length = ((arrived_bytes - consumed_bytes) as usize).min(MAX_GROUP_BYTES);
+                let padded_length = length.max(1).next_multiple_of(BLOCK_SIZE_BYTES);
+                let write_start = Instant::now();
+                (self.segment).write_durably(samples.written_bytes, padded_length)?;
+                samples.write_times.push(write_start.elapsed());
+                serial_witness.as_mut().map_or(Ok(()), |write| write())?;
+                sender.send(start + get_input_time(consumed_bytes))?;
+                consumed_bytes += length as u64;
+                samples.written_bytes += padded_length as u64;
+            }
+            drop(sender);
+            zero_filler.join().expect("the thread does not panic")?;
+            samples.latencies = acknowledger.join().expect("the thread does not panic")?;
+            Ok(samples)
+        })
+    }
+}
+
+fn format_percentiles(mut durations: Vec<Duration>) -> String {
+    durations.sort_unstable();
+    let [p50, p99] = [50, 99].map(|percent| durations[durations.len() * percent / 100].as_micros());
+    format!("p50={p50} p99={p99}")
+}
+
+fn main() -> Result<()> {
+    let arguments = &Arguments::parse();
+    let directory = tempfile::tempdir_in(&arguments.directory)?;
+    let mut nodes = (0..arguments.node_count)
+        .map(|index| Node::create(arguments, &directory.path().join(index.to_string())))
+        .collect::<Result<Vec<_>>>()?;
+    let mut total = Samples::default();
+    thread::scope(|scope| {
+        let threads: Vec<_> = (nodes.iter_mut())
+            .map(|node| scope.spawn(|| node.run(arguments)))
+            .collect();
+        for thread in threads {
+            let samples = thread.join().expect("the thread does not panic")?;
+            total.write_times.extend(samples.write_times);
+            total.latencies.extend(samples.latencies);
+            total.written_bytes += samples.written_bytes;
+        }
+        anyhow::Ok(())
+    })?;
+    let node_ms = arguments.node_count as u64 * arguments.duration_ms;
+    println!(
+        "{:?} {:?} witness={:?}: per node {} MB/s, {} groups/s; write us {}; latency us {}",
+        arguments.sync,
+        arguments.space,
+        arguments.witness,
+        total.written_bytes / node_ms / 1000,
+        total.write_times.len() as u64 * 1000 / node_ms,
+        format_percentiles(total.write_times),
+        format_percentiles(total.latencies),
+    );
+    Ok(())
+}

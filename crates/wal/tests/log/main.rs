@@ -1,0 +1,9 @@
+//! Tests of the log through its public interface, mostly on the fault-injecting file system.
+
+mod corruption;
+mod crashes;
+mod cursors;
+mod frames;
+mod harness;
+mod torn_tails;
+mod truncation;
