@@ -1,0 +1,84 @@
+//! A primary and its followers as local processes, each with its own disk and link.
+
+mod disk;
+mod node;
+mod proxy;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+
+use disk::Disk;
+pub use disk::{Image, copy_directory};
+pub use node::{CORRUPTION_STATUS, Frame, Node};
+pub use proxy::{Damage, Direction, Proxy};
+
+pub const PRIMARY: usize = 0;
+
+pub struct ClusterOptions<'a> {
+    pub binary: &'a Path,
+    pub directory: &'a Path,
+    pub seed: u64,
+    pub follower_count: usize,
+    pub use_fuse: bool,
+    /// Further arguments of `waybill serve`.
+    pub arguments: Vec<String>,
+}
+
+pub struct Cluster {
+    /// The primary, then the followers. Whoever injects a fault holds the node's lock until it ends.
+    pub nodes: Vec<Mutex<Node>>,
+    pub addresses: Vec<SocketAddr>,
+}
+
+impl Cluster {
+    /// Creates the disks and a new database, and starts no node.
+    pub fn create(options: &ClusterOptions) -> Result<Self> {
+        // A loopback address of this process's own keeps a stopped node's port from being taken.
+        let ip = Ipv4Addr::from(127 << 24 | 1 << 23 | std::process::id());
+        let listeners = (0..=options.follower_count)
+            .map(|_| TcpListener::bind((ip, 0)))
+            .collect::<Result<Vec<_>, _>>()?;
+        let addresses = listeners
+            .iter()
+            .map(TcpListener::local_addr)
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut nodes = Vec::new();
+        for (index, &address) in addresses.iter().enumerate() {
+            let root = options.directory.join(format!("disk-{index}"));
+            nodes.push(Mutex::new(Node {
+                binary: options.binary.to_owned(),
+                address,
+                disk: Disk::create(
+                    root,
+                    options.seed.rotate_left(8) ^ index as u64,
+                    options.use_fuse,
+                )?,
+                proxy: (index != PRIMARY)
+                    .then(|| Proxy::start(addresses[PRIMARY]))
+                    .transpose()?,
+                arguments: options.arguments.clone(),
+                output_path: options.directory.join(format!("node-{index}.log")),
+                may_exit: false,
+                process: None,
+            }));
+        }
+        nodes[PRIMARY].lock().initialize()?;
+        Ok(Self { nodes, addresses })
+    }
+
+    pub fn start_nodes(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|node| node.lock().start())?;
+        self.nodes
+            .iter()
+            .try_for_each(|node| node.lock().wait_until_serving().map(drop))
+    }
+
+    pub fn can_lose_power(&self) -> bool {
+        self.nodes
+            .iter()
+            .all(|node| node.lock().disk.get_file_system().is_some())
+    }
+}

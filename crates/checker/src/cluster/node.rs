@@ -1,0 +1,239 @@
+//! One `waybill serve` process with its disk.
+
+use std::fs::{self, OpenOptions};
+use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+
+use super::disk::Disk;
+use super::proxy::Proxy;
+use crate::connection::{Info, wait_until};
+use crate::load::RECOVERY_TIMEOUT;
+
+pub const CORRUPTION_STATUS: i32 = 3;
+const PANIC_STATUS: i32 = 101;
+
+/// One line of `waybill wal dump --json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Frame {
+    pub lsn: u64,
+    pub kind: String,
+    pub file: PathBuf,
+    pub offset: u64,
+    pub length: u64,
+}
+
+pub struct Node {
+    pub binary: PathBuf,
+    pub address: SocketAddr,
+    pub disk: Disk,
+    /// The link to the primary, on a follower.
+    pub proxy: Option<Proxy>,
+    /// Further arguments of `waybill serve`.
+    pub arguments: Vec<String>,
+    /// Receives the output of all processes of this node.
+    pub output_path: PathBuf,
+    /// Whether a fault since the last start permits the process to exit with an ordinary error.
+    pub may_exit: bool,
+    pub process: Option<Child>,
+}
+
+impl Node {
+    fn create_command(&self, words: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command
+            .args(words.split(' '))
+            .arg("--data-dir")
+            .arg(self.disk.get_data_directory())
+            .stdin(Stdio::null());
+        command
+    }
+
+    pub fn initialize(&self) -> Result<()> {
+        let output = self
+            .create_command("init")
+            .output()
+            .with_context(|| format!("cannot run {:?}", self.binary))?;
+        ensure!(output.status.success(), "waybill init failed: {output:?}");
+        Ok(())
+    }
+
+    /// Adds a line to the node's output, to place a fault among the node's own messages.
+    pub fn write_note(&self, note: &str) -> Result<fs::File> {
+        let mut output = OpenOptions::new()
+            .create(true)
+            .append(true)
+            .open(&self.output_path)?;
+        output.write_all(format!("checker: {note}\n").as_bytes())?;
+        Ok(output)
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        assert!(
+            self.process.is_none(),
+            "{} is already running",
+            self.address
+        );
+        let output = self.write_note("start")?;
+        let mut command = self.create_command("serve");
+        command
+            .arg(format!("--listen={}", self.address))
+            .args(&self.arguments);
+        command.args(
+            self.proxy
+                .iter()
+                .map(|proxy| format!("--follow={}", proxy.address)),
+        );
+        self.process = Some(command.stdout(output.try_clone()?).stderr(output).spawn()?);
+        self.may_exit = false;
+        Ok(())
+    }
+
+    pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
+        // Once a process is reaped, its id may belong to another one.
+        if let (None, Some(process)) = (self.get_exit_status()?, &self.process) {
+            kill_process(Pid::from_child(process), signal)?;
+        }
+        Ok(())
+    }
+
+    pub fn get_exit_status(&mut self) -> Result<Option<ExitStatus>> {
+        Ok(self
+            .process
+            .as_mut()
+            .map(Child::try_wait)
+            .transpose()?
+            .flatten())
+    }
+
+    pub fn wait_for_exit(&mut self) -> Result<ExitStatus> {
+        wait_until(RECOVERY_TIMEOUT, || Ok(self.get_exit_status()?.is_some()))?;
+        let status = self.get_exit_status()?;
+        let status = status
+            .with_context(|| format!("the process did not exit{}", self.read_last_output()))?;
+        self.process = None;
+        Ok(status)
+    }
+
+    fn check_exit_status(&self, status: ExitStatus) -> Result<()> {
+        let is_ordinary_error = !matches!(
+            status.code(),
+            None | Some(0 | CORRUPTION_STATUS | PANIC_STATUS)
+        );
+        ensure!(
+            self.may_exit && is_ordinary_error,
+            "unexpected {status}{}",
+            self.read_last_output()
+        );
+        Ok(())
+    }
+
+    /// Kills the process. Fails if it had already exited without a reason.
+    pub fn crash(&mut self, loses_power: bool) -> Result<()> {
+        self.send_signal(Signal::KILL)?;
+        self.disk.remount(loses_power)?;
+        match self.wait_for_exit()? {
+            status if status.signal() == Some(Signal::KILL.as_raw()) => Ok(()),
+            status => self.check_exit_status(status),
+        }
+    }
+
+    pub fn shut_down(&mut self) -> Result<()> {
+        self.send_signal(Signal::TERM)?;
+        match self.wait_for_exit()? {
+            // The signal can arrive before the process has installed its handler.
+            status if status.success() || status.signal() == Some(Signal::TERM.as_raw()) => Ok(()),
+            status => self.check_exit_status(status),
+        }
+    }
+
+    /// Returns whether the node serves. Restarts it if it exited for a permitted reason, and fails
+    /// if it exited for any other or has halted.
+    pub fn check_health(&mut self) -> Result<bool> {
+        if self.get_exit_status()?.is_some() {
+            self.crash(false)?;
+            self.start()?;
+        }
+        match Info::fetch(self.address) {
+            Ok(info) if info.get_text("state") == "halted" => {
+                bail!("the node has halted: {info:?}{}", self.read_last_output())
+            }
+            info => Ok(info.is_ok_and(|info| info.get_text("state") == "serving")),
+        }
+    }
+
+    pub fn wait_until_serving(&mut self) -> Result<Info> {
+        let is_serving = wait_until(RECOVERY_TIMEOUT, || self.check_health())?;
+        let info = Info::fetch(self.address);
+        ensure!(
+            is_serving,
+            "not serving after {RECOVERY_TIMEOUT:?}: {info:?}{}",
+            self.read_last_output()
+        );
+        info
+    }
+
+    /// Returns the last lines that were written since the last start, each after a line break.
+    pub fn read_last_output(&self) -> String {
+        let output = fs::read_to_string(&self.output_path).unwrap_or_default();
+        let mut lines: Vec<_> = output
+            .lines()
+            .rev()
+            .take_while(|&line| line != "checker: start")
+            .take(12)
+            .collect();
+        lines.reverse();
+        format!(
+            "; the end of {:?}:\n    {}",
+            self.output_path,
+            lines.join("\n    ")
+        )
+    }
+
+    /// Returns the most memory that the running process has had resident.
+    pub fn get_peak_memory_bytes(&self) -> Result<u64> {
+        let process = self.process.as_ref().context("the node is not running")?;
+        let status = fs::read_to_string(format!("/proc/{}/status", process.id()))?;
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        Ok(kib
+            .context("the process status has no VmHWM")?
+            .trim()
+            .parse::<u64>()?
+            << 10)
+    }
+
+    /// Calls `visit` for each frame in the log of the stopped node.
+    pub fn visit_frames(&self, mut visit: impl FnMut(Frame)) -> Result<()> {
+        let mut process = self
+            .create_command("wal dump --json")
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
+        let result = output.lines().try_for_each(|line| -> Result<()> {
+            visit(serde_json::from_str(&line?)?);
+            Ok(())
+        });
+        let status = process.wait()?;
+        result?;
+        ensure!(status.success(), "waybill wal dump failed with {status}");
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some(process) = &mut self.process
+            && let Err(error) = process.kill().and_then(|()| process.wait())
+        {
+            eprintln!("cannot stop the node at {}: {error}", self.address);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A blocking connection to a node, and the unrecorded requests that steer a test.
+
+use std::collections::HashMap;
+use std::io::{BufReader, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+
+use crate::resp::{Request, Value, format_message, read_value};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const INFO_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    /// `timeout` limits each later read and write.
+    pub fn open(address: SocketAddr, timeout: Duration) -> Result<Self> {
+        let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
+            .with_context(|| format!("cannot connect to {address}"))?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(timeout))?;
+        stream.set_write_timeout(Some(timeout))?;
+        Ok(Self(BufReader::new(stream)))
+    }
+
+    pub fn send_requests(&mut self, requests: &[Bytes]) -> Result<()> {
+        match requests {
+            [request] => self.0.get_mut().write_all(request)?,
+            _ => self.0.get_mut().write_all(&requests.concat())?,
+        }
+        Ok(())
+    }
+
+    pub fn receive_reply(&mut self) -> Result<Bytes> {
+        read_value(&mut self.0)
+    }
+
+    /// Fails on an error reply.
+    pub fn execute_command(&mut self, words: &str) -> Result<Bytes> {
+        self.send_requests(&[Request::new(words).encode()])?;
+        let reply = self
+            .receive_reply()
+            .with_context(|| format!("no reply to {words}"))?;
+        if reply.starts_with(b"-") {
+            bail!("{words} failed: {}", format_message(&reply));
+        }
+        Ok(reply)
+    }
+}
+
+/// The fields of an `INFO` reply.
+#[derive(Debug)]
+pub struct Info(HashMap<String, String>);
+
+impl Info {
+    pub fn fetch(address: SocketAddr) -> Result<Self> {
+        let reply = Connection::open(address, INFO_TIMEOUT)?.execute_command("INFO")?;
+        let text = str::from_utf8(Value::parse(&reply)?.as_bytes()?)?;
+        let fields = text.lines().filter_map(|line| line.split_once(':'));
+        Ok(Self(
+            fields
+                .map(|(name, value)| (name.to_owned(), value.to_owned()))
+                .collect(),
+        ))
+    }
+
+    /// Returns an empty string if the field is absent.
+    pub fn get_text(&self, name: &str) -> &str {
+        self.0.get(name).map_or("", String::as_str)
+    }
+
+    pub fn get_number(&self, name: &str) -> Result<u64> {
+        self.get_text(name)
+            .parse()
+            .with_context(|| format!("INFO has no number {name}: {self:?}"))
+    }
+}
+
+/// Polls until `is_done` holds. Returns `false` after `timeout`.
+pub fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> Result<bool>) -> Result<bool> {
+    let start = Instant::now();
+    while !is_done()? {
+        if start.elapsed() > timeout {
+            return Ok(false);
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(true)
+}

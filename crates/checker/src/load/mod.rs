@@ -1,0 +1,144 @@
+//! Generates the load and records its history. Knows a cluster only by its addresses.
+
+mod audit;
+mod client;
+mod imports;
+mod ledger;
+mod mixed;
+mod random_requests;
+mod schema;
+
+use std::net::SocketAddr;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+
+pub use audit::wait_for_recovery;
+pub use client::{Client, Commit, RECOVERY_TIMEOUT, Recorder, Target};
+pub use imports::{Import, count_manifest_parts};
+pub use ledger::generate_text;
+pub use random_requests::choose_item;
+
+use crate::history::Exchange;
+
+const MIXED_WRITER_COUNT: usize = 6;
+const SMALL_IMPORTER_COUNT: usize = 3;
+const TRACKERS_PER_NODE: usize = 4;
+
+/// The size of the load.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadOptions {
+    pub commit_rate: u64,
+    pub connection_count: u64,
+    pub read_rate: u64,
+    pub shipment_count: u64,
+    /// The size of the largest manifest import.
+    pub import_bytes: u64,
+    /// The pause between manifest imports, or `None` for no such imports.
+    pub import_interval: Option<Duration>,
+}
+
+impl LoadOptions {
+    /// Returns the ledger's load, multiplied by `scale`.
+    pub fn with_scale(scale: f64, read_rate: u64) -> Self {
+        let apply_scale = |count: u64| (count as f64 * scale).ceil().max(1.0) as u64;
+        Self {
+            commit_rate: apply_scale(40_000),
+            connection_count: apply_scale(ledger::DEPOT_COUNT),
+            read_rate: apply_scale(read_rate),
+            shipment_count: apply_scale(200_000),
+            import_bytes: apply_scale(200_000_000),
+            import_interval: Some(Duration::from_secs(5)),
+        }
+    }
+}
+
+/// Runs the load on an empty database for as long as `inject_faults` runs, then until the cluster
+/// has recovered, and then reads all data back. Returns the history even if a step failed.
+pub fn record_history(
+    addresses: Vec<SocketAddr>,
+    seed: u64,
+    options: LoadOptions,
+    inject_faults: impl FnOnce(&Recorder) -> Result<()>,
+) -> (Vec<Exchange>, Result<()>) {
+    let recorder = Recorder::new(addresses, seed);
+    let result = run_load(&recorder, options, inject_faults);
+    (recorder.into_history(), result)
+}
+
+fn run_load(
+    recorder: &Recorder,
+    options: LoadOptions,
+    inject_faults: impl FnOnce(&Recorder) -> Result<()>,
+) -> Result<()> {
+    let shipment_count = options.shipment_count;
+    audit::create_tables(recorder, shipment_count)?;
+    let create_writer = || recorder.create_client(Target::Primary);
+    let (markers, result) = thread::scope(|scope| {
+        for client in (0..options.connection_count).map(|_| create_writer()) {
+            let rate = options.commit_rate as f64 / options.connection_count as f64;
+            scope.spawn(move || ledger::run_depot(client, rate, shipment_count));
+        }
+        for node in 0..recorder.addresses.len() {
+            let create_reader = || recorder.create_client(Target::Node(node));
+            for client in (0..TRACKERS_PER_NODE).map(|_| create_reader()) {
+                let rate = options.read_rate as f64
+                    / (TRACKERS_PER_NODE * recorder.addresses.len()) as f64;
+                scope.spawn(move || ledger::run_tracker(client, rate, shipment_count));
+            }
+            let client = create_reader();
+            scope.spawn(move || mixed::run_reader(client, shipment_count));
+        }
+        for client in (0..SMALL_IMPORTER_COUNT).map(|_| create_writer()) {
+            scope.spawn(move || imports::run_small_importer(client, shipment_count));
+        }
+        let [importer, large_writer, schema_changer, operator] =
+            std::array::from_fn(|_| create_writer());
+        if let Some(interval) = options.import_interval {
+            scope.spawn(move || {
+                imports::run_manifest_importer(
+                    importer,
+                    options.import_bytes,
+                    interval,
+                    shipment_count,
+                )
+            });
+        }
+        let clients: [_; MIXED_WRITER_COUNT] = std::array::from_fn(|_| create_writer());
+        let writers =
+            clients.map(|client| scope.spawn(move || mixed::run_writer(client, shipment_count)));
+        scope.spawn(move || mixed::run_large_writer(large_writer));
+        scope.spawn(move || schema::run_schema_changer(schema_changer));
+        scope.spawn(move || mixed::run_operator(operator, options.commit_rate));
+        scope.spawn(|| {
+            while recorder.sleep_while_running(Duration::from_millis(200)) {
+                recorder.discover_primary();
+            }
+        });
+
+        let (start, first_count) = (recorder.get_elapsed(), recorder.get_commit_count());
+        let result = inject_faults(recorder).and_then(|()| {
+            let duration = recorder.get_elapsed() - start;
+            let rate = (recorder.get_commit_count() - first_count) as f64 / duration.as_secs_f64();
+            let recovery_time = wait_for_recovery(recorder)?;
+            println!("  {rate:.0} commits/s for {duration:.1?}, outages included; then every node was current after {recovery_time:.1?}");
+            Ok(())
+        });
+        if let Err(error) = &result {
+            println!("  stopping the load: {error:#}");
+        }
+        recorder.stop_load();
+        (writers.map(join_thread).concat(), result)
+    });
+    // The marker reads let the checker judge the history of a failed run too.
+    result.and(audit::read_markers(recorder, &markers))?;
+    audit::read_final_state(recorder)
+}
+
+/// Returns the thread's result, or continues its panic.
+pub fn join_thread<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

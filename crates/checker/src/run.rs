@@ -1,0 +1,174 @@
+//! Runs one local cluster under load, checks its history, and keeps the evidence of a failure.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::check::check_history;
+use crate::cluster::{Cluster, ClusterOptions, copy_directory};
+use crate::history::{Exchange, write_history};
+use crate::load::{LoadOptions, Recorder, record_history};
+
+/// Options of every command that generates load.
+#[derive(clap::Args, Clone, Copy)]
+pub struct LoadArguments {
+    /// Determines the requests, the order of each node's faults, and what survives a power loss.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies all rates and sizes. At 1: 40,000 commits/s on 300 connections, 200 MB imports.
+    #[arg(long, default_value_t = 1.0, value_parser = parse_scale)]
+    pub scale: f64,
+    /// Tracking reads per second at scale 1. Each takes about 1.5 KB of memory in the history.
+    #[arg(long, default_value_t = 20_000)]
+    pub read_rate: u64,
+}
+
+fn parse_scale(text: &str) -> Result<f64> {
+    let scale = text.parse()?;
+    ensure!(
+        (0.001..=100.0).contains(&scale),
+        "expected a number from 0.001 to 100"
+    );
+    Ok(scale)
+}
+
+impl LoadArguments {
+    pub fn get_options(&self) -> LoadOptions {
+        LoadOptions::with_scale(self.scale, self.read_rate)
+    }
+}
+
+/// Options of every command that runs a local cluster.
+#[derive(clap::Args, Clone)]
+pub struct RunArguments {
+    /// The `waybill` binary to test.
+    pub binary: PathBuf,
+    #[command(flatten)]
+    pub load: LoadArguments,
+    /// Where to create the working directory, which is kept only after a failure.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    pub directory: PathBuf,
+    /// Uses plain directories instead of in-memory FUSE mounts, and so skips power loss.
+    #[arg(long)]
+    pub no_fuse: bool,
+    /// Further arguments of `waybill serve`.
+    #[arg(last = true)]
+    pub serve_arguments: Vec<String>,
+}
+
+impl RunArguments {
+    /// Calls `run` with a new cluster, whose nodes are not started, and its working directory.
+    /// `default_arguments` are `waybill serve` options as `--name=value`.
+    pub fn with_cluster(
+        &self,
+        follower_count: usize,
+        default_arguments: &[String],
+        run: impl FnOnce(&Cluster, &Path) -> Result<()>,
+    ) -> Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        let directory = tempfile::Builder::new()
+            .prefix(&format!("waybill-checker-{}-", self.load.seed))
+            .tempdir_in(&self.directory)?;
+        let is_overridden = |default: &&String| {
+            self.serve_arguments
+                .iter()
+                .any(|argument| argument.split('=').next() == default.split('=').next())
+        };
+        let arguments: Vec<_> = default_arguments
+            .iter()
+            .filter(|default| !is_overridden(default))
+            .chain(&self.serve_arguments)
+            .cloned()
+            .collect();
+        println!(
+            "seed {}, scale {}, serve arguments {arguments:?}",
+            self.load.seed, self.load.scale
+        );
+        let cluster = Cluster::create(&ClusterOptions {
+            binary: &self.binary,
+            directory: directory.path(),
+            seed: self.load.seed,
+            follower_count,
+            use_fuse: !self.no_fuse,
+            arguments,
+        })?;
+        if !cluster.can_lose_power() {
+            println!(
+                "  plain directories, no FUSE: simulated power loss and I/O errors are skipped"
+            );
+        }
+        let result = run(&cluster, directory.path());
+        if result.is_err() {
+            let directory = directory.keep();
+            if let Err(error) = save_stopped_disks(&cluster, &directory) {
+                println!("  cannot save the disks: {error:#}");
+            }
+            return result.with_context(|| {
+                format!(
+                    "seed {} failed; the evidence is in {directory:?}",
+                    self.load.seed
+                )
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts `cluster`, runs the load during `inject_faults`, and checks the history.
+    pub fn check_under_load(
+        &self,
+        cluster: &Cluster,
+        directory: &Path,
+        load: LoadOptions,
+        inject_faults: impl FnOnce(&Recorder) -> Result<()>,
+    ) -> Result<()> {
+        cluster.start_nodes()?;
+        let (history, result) = record_history(
+            cluster.addresses.clone(),
+            self.load.seed,
+            load,
+            inject_faults,
+        );
+        let health = cluster
+            .nodes
+            .iter()
+            .try_for_each(|node| node.lock().check_health().map(drop));
+        let verdict = print_verdict(&history);
+        if verdict.is_err() {
+            write_history(&directory.join("history"), &history)?;
+        }
+        result.and(health).and(verdict)
+    }
+}
+
+/// Copies the in-memory disks of the nodes that have exited.
+fn save_stopped_disks(cluster: &Cluster, directory: &Path) -> Result<()> {
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        let node = node.lock();
+        if node.process.is_none() && node.disk.get_file_system().is_some() {
+            copy_directory(
+                &node.disk.get_data_directory(),
+                &directory.join(format!("saved-disk-{index}")),
+            )?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks `history`, prints the report, and fails if it has a violation.
+pub fn print_verdict(history: &[Exchange]) -> Result<()> {
+    let start = Instant::now();
+    let report = check_history(history)?;
+    println!(
+        "  checked {} exchanges in {:.1?}: {report}",
+        history.len(),
+        start.elapsed()
+    );
+    ensure!(
+        report.violations.is_empty(),
+        "the history violates {:?}",
+        report.violations.keys()
+    );
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! Power loss at the start, the middle and the commit frame of a 3,000-frame import, under load.
+//!
+//! The history check shows that no node ever had part of an import and that no small commit was
+//! lost. In addition, the followers must drop a broken chain without re-seeding.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use waybill_faultfs::FaultFileSystem;
+
+use super::FOLLOWER_COUNT;
+use crate::cluster::Cluster;
+use crate::connection::Info;
+use crate::faults::crash_nodes;
+use crate::load::{
+    Client, Commit, Import, LoadOptions, Recorder, Target, count_manifest_parts, join_thread,
+    wait_for_recovery,
+};
+use crate::run::RunArguments;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum CrashPoint {
+    FirstPart,
+    MiddlePart,
+    /// The commit frame is written, and its sync has not finished.
+    UnsyncedCommitFrame,
+    /// The commit frame is synced, and the sync of its witness has not finished.
+    UnwitnessedCommitFrame,
+    Acknowledgement,
+}
+
+const CRASH_POINTS: [CrashPoint; 5] = [
+    CrashPoint::FirstPart,
+    CrashPoint::MiddlePart,
+    CrashPoint::UnsyncedCommitFrame,
+    CrashPoint::UnwitnessedCommitFrame,
+    CrashPoint::Acknowledgement,
+];
+
+pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
+    let load = LoadOptions {
+        import_interval: None,
+        ..arguments.load.get_options()
+    };
+    let mut random = SmallRng::seed_from_u64(arguments.load.seed);
+    arguments.with_cluster(FOLLOWER_COUNT, &[], |cluster, directory| {
+        arguments.check_under_load(cluster, directory, load, |recorder| {
+            let reseed_counts = get_reseed_counts(cluster)?;
+            for point in CRASH_POINTS {
+                crash_during_import(cluster, recorder, load, point, &mut random)
+                    .with_context(|| format!("at {point:?}"))?;
+                ensure!(
+                    get_reseed_counts(cluster)? == reseed_counts,
+                    "a follower re-seeded after the crash at {point:?}"
+                );
+            }
+            Ok(())
+        })
+    })
+}
+
+/// Covers the followers that never crash, because a restart may reset the count.
+fn get_reseed_counts(cluster: &Cluster) -> Result<Vec<u64>> {
+    let addresses = cluster.addresses[2..].iter();
+    addresses
+        .map(|&address| Info::fetch(address)?.get_number("reseed_count"))
+        .collect()
+}
+
+/// Cuts the power of the primary and the first follower at `point`, and restarts them.
+fn crash_during_import(
+    cluster: &Cluster,
+    recorder: &Recorder,
+    load: LoadOptions,
+    point: CrashPoint,
+    random: &mut SmallRng,
+) -> Result<()> {
+    let (start, first_count) = (recorder.get_elapsed(), recorder.get_commit_count());
+    thread::sleep(Duration::from_secs(2));
+    let part_count = count_manifest_parts(load.import_bytes);
+    let sent_count = match point {
+        CrashPoint::FirstPart => 1,
+        CrashPoint::MiddlePart => part_count.div_ceil(2),
+        _ => part_count,
+    };
+    let mut client = recorder.create_client(Target::Primary);
+    let mut import = Import::begin(&mut client).context("IMPORT.BEGIN failed")?;
+    for index in 0..sent_count {
+        import
+            .send_manifest_part(&mut client, load.shipment_count)
+            .with_context(|| format!("part {index} failed"))?;
+    }
+    let rate = (recorder.get_commit_count() - first_count) as f64
+        / (recorder.get_elapsed() - start).as_secs_f64();
+    let commit = import.build_commit(&mut client, |_, _| {});
+
+    let (mut primary, mut follower) = (cluster.nodes[0].lock(), cluster.nodes[1].lock());
+    let file_system = primary.disk.get_file_system().cloned();
+    let mut crash = || crash_nodes(&mut [&mut primary, &mut follower], true, random);
+    let was_acknowledged = match point {
+        CrashPoint::FirstPart | CrashPoint::MiddlePart => crash().map(|()| false)?,
+        CrashPoint::UnsyncedCommitFrame => {
+            crash_during_commit(&mut client, &commit, file_system, 0, crash)?
+        }
+        CrashPoint::UnwitnessedCommitFrame => {
+            crash_during_commit(&mut client, &commit, file_system, 1, crash)?
+        }
+        CrashPoint::Acknowledgement => {
+            client
+                .execute_commit(&commit)
+                .context("the import failed without a fault")?;
+            crash().map(|()| true)?
+        }
+    };
+    let crash_time = recorder.get_elapsed();
+    follower.start()?;
+    primary.start()?;
+    primary.wait_until_serving()?;
+    let restart_time = recorder.get_elapsed() - crash_time;
+
+    let lsn = client.execute_commit(&commit);
+    ensure!(
+        lsn.is_none() || sent_count == part_count,
+        "an import survived a restart of the primary"
+    );
+    wait_for_recovery(recorder)?;
+    println!(
+        "  {point:?}: {sent_count} of {part_count} parts at {rate:.0} commits/s; primary serving after {restart_time:.2?}; import {}",
+        match lsn {
+            Some(_) if was_acknowledged => "acknowledged and present",
+            Some(_) => "unacknowledged and present",
+            None => "absent",
+        }
+    );
+    Ok(())
+}
+
+/// Sends `commit`, and calls `crash` once `sync_count` consecutive syncs have finished after its
+/// frame was written. Returns whether it was acknowledged. Without FUSE, the timing is arbitrary.
+fn crash_during_commit(
+    client: &mut Client,
+    commit: &Commit,
+    file_system: Option<FaultFileSystem>,
+    sync_count: u32,
+    crash: impl FnOnce() -> Result<()>,
+) -> Result<bool> {
+    const SYNC_DELAY: Duration = Duration::from_millis(200);
+    // Lets the primary finish staging, without which it does not log the commit frame.
+    thread::sleep(Duration::from_millis(500));
+    // Blocks the log writer, so that the commit frame is in the first group after the release.
+    let hold = file_system
+        .as_ref()
+        .map(|file_system| file_system.hold_syncs("/wal"));
+    thread::scope(|scope| {
+        let sender = scope.spawn(|| client.execute_pipeline(std::slice::from_ref(&commit.request)));
+        if let Some(file_system) = &file_system {
+            thread::sleep(Duration::from_millis(50));
+            file_system.delay_syncs("/wal", SYNC_DELAY);
+            drop(hold);
+            thread::sleep(SYNC_DELAY * sync_count + SYNC_DELAY / 2);
+        }
+        crash()?;
+        Ok(join_thread(sender)[0].starts_with(b":"))
+    })
+}

@@ -1,0 +1,8 @@
+//! The tests that run a local cluster: random faults, and three failures that appear only at load.
+
+pub mod chain_crash;
+pub mod lagging_follower;
+pub mod large_log;
+pub mod random_faults;
+
+const FOLLOWER_COUNT: usize = 4;

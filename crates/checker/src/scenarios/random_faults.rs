@@ -1,0 +1,50 @@
+//! Rounds of random faults, each on a new cluster so that its history fits in memory.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::FOLLOWER_COUNT;
+use crate::faults::{FaultCounts, inject_faults};
+use crate::load::choose_item;
+use crate::run::RunArguments;
+
+/// Runs rounds with consecutive seeds until at least `fault_count` faults took effect.
+pub fn run_scenario(
+    mut arguments: RunArguments,
+    fault_count: u64,
+    round_duration: Duration,
+) -> Result<()> {
+    let mut counts = FaultCounts::new();
+    while counts.values().sum::<u64>() < fault_count {
+        let seed = arguments.load.seed;
+        let mut random = SmallRng::seed_from_u64(seed);
+        // The small values force re-seeds, spills of staged imports, and frequent checkpoints.
+        let serve_arguments = [
+            format!(
+                "--memory-limit={}",
+                choose_item(&mut random, &["128MiB", "256MiB", "1GiB"])
+            ),
+            format!(
+                "--log-retention={}",
+                choose_item(&mut random, &["1MiB", "64MiB", "1GiB"])
+            ),
+        ];
+        arguments.with_cluster(FOLLOWER_COUNT, &serve_arguments, |cluster, directory| {
+            arguments.check_under_load(
+                cluster,
+                directory,
+                arguments.load.get_options(),
+                |recorder| inject_faults(cluster, recorder, seed, round_duration, &mut counts),
+            )
+        })?;
+        println!(
+            "  no violation; {} faults so far: {counts:?}",
+            counts.values().sum::<u64>()
+        );
+        arguments.load.seed = seed.wrapping_add(1);
+    }
+    Ok(())
+}
