@@ -11,12 +11,12 @@ use waybill_vfs::{AlignedBuffer, FileSystem, OpenMode, OsFileSystem};
 const MOUNT_COUNT: usize = 5;
 
 fn measure_crashes() -> io::Result<()> {
-    const CRASH_COUNT: u32 = 100_000;
+    const CRASH_COUNT: u32 = 20_000;
     let mut file_system = FaultFileSystem::with_seed(0);
     for index in 0..8 {
         let file = file_system.open(Path::new(&format!("/{index}")), OpenMode::Create)?;
-        file.allocate(64 << 20)?;
-        file.write_all_at(&[1; 32 << 10], 0)?;
+        file.write_all_at(&vec![0; 1 << 20], 0)?;
+        file.write_all_at(&[1; 128 << 10], 0)?;
     }
     file_system.sync_all();
     let start = Instant::now();

@@ -57,8 +57,14 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub fn get_page_mut(&mut self, page_index: u64) -> &mut Page {
-        self.pages.entry(page_index).or_default()
+    /// Applies `update` to a page and returns its result.
+    pub fn update_page<T>(&mut self, page_index: u64, update: impl FnOnce(&mut Page) -> T) -> T {
+        let page = self.pages.entry(page_index).or_default();
+        let result = update(page);
+        if page.0.is_none() {
+            self.pages.remove(&page_index);
+        }
+        result
     }
 
     /// Sets the length and zeroes all bytes after it.

@@ -296,7 +296,7 @@ impl Disk {
     pub fn copy_files(&self, random: &mut SmallRng) -> Self {
         let disk = Self::new(random);
         self.copy_tree(&self.namespace, disk, |disk, _, data| {
-            (disk.allocate_inode(), data.map(FileData::copy_contents))
+            (disk.allocate_inode(), data.map(|data| data.copy_contents()))
         })
     }
 
@@ -315,18 +315,21 @@ impl Disk {
         &self,
         namespace: &Namespace,
         mut disk: Self,
-        mut copy_inode: impl FnMut(&mut Self, InodeId, Option<&FileData>) -> (InodeId, Option<FileData>),
+        mut copy_inode: impl FnMut(
+            &mut Self,
+            InodeId,
+            Option<&Arc<FileData>>,
+        ) -> (InodeId, Option<Arc<FileData>>),
     ) -> Self {
         let mut directories = vec![(self.root, disk.root)];
         while let Some((source, directory)) = directories.pop() {
             for (link, inode) in namespace.list_entries(source) {
-                let (copy, data) =
-                    copy_inode(&mut disk, inode, self.inodes[&inode].data.as_deref());
+                let (copy, data) = copy_inode(&mut disk, inode, self.inodes[&inode].data.as_ref());
                 if data.is_none() {
                     directories.push((inode, copy));
                 }
                 let name = link.name.clone();
-                disk.insert_inode(copy, Link { directory, name }, data.map(Arc::new));
+                disk.insert_inode(copy, Link { directory, name }, data);
             }
         }
         disk.namespace.sync_all();

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -36,15 +37,17 @@ pub struct FileData {
     changes: VecDeque<Change>,
     /// The number of changes that preceded `changes[0]`.
     synced_change_count: usize,
+    /// Whether `cached` may differ from `durable` even without `changes`.
+    has_discarded_writes: bool,
 }
 
 impl FileData {
-    fn from_durable(durable: Contents) -> Self {
-        Self {
+    fn from_durable(durable: Contents) -> Arc<Self> {
+        Arc::new(Self {
             cached: durable.clone(),
             durable,
             ..Self::default()
-        }
+        })
     }
 
     /// Returns what a reader sees.
@@ -53,7 +56,7 @@ impl FileData {
     }
 
     /// Returns a synced file with the bytes that a reader of this one sees.
-    pub fn copy_contents(&self) -> Self {
+    pub fn copy_contents(&self) -> Arc<Self> {
         Self::from_durable(self.cached.clone())
     }
 
@@ -65,9 +68,10 @@ impl FileData {
         let write_page = |(page_index, page_range): (u64, Range<usize>)| {
             let (head, tail) = bytes.split_at(page_range.len());
             bytes = tail;
-            let page = self.cached.get_page_mut(page_index);
-            page.write_at(head, page_range.start);
-            page.clone()
+            self.cached.update_page(page_index, |page| {
+                page.write_at(head, page_range.start);
+                page.clone()
+            })
         };
         let pages = split_into_pages(range.clone()).map(write_page).collect();
         self.cached.length = self.cached.length.max(range.end);
@@ -101,7 +105,8 @@ impl FileData {
             match kind {
                 ChangeKind::Write { range, pages } => {
                     for ((page_index, _), page) in split_into_pages(range).zip(pages) {
-                        *self.durable.get_page_mut(page_index) = page;
+                        self.durable
+                            .update_page(page_index, |durable| *durable = page);
                     }
                 }
                 ChangeKind::Extend => {}
@@ -117,6 +122,7 @@ impl FileData {
         for change in self.changes.range_mut(..unsynced_count) {
             if matches!(change.kind, ChangeKind::Write { .. }) {
                 change.kind = ChangeKind::Extend;
+                self.has_discarded_writes = true;
             }
         }
     }
@@ -128,7 +134,7 @@ impl FileData {
             (bit_index / page_bits, (bit_index % page_bits) as usize);
         for contents in [&mut self.cached, &mut self.durable] {
             if bit_index / 8 < contents.length {
-                contents.get_page_mut(page_index).flip_bit(page_bit_index);
+                contents.update_page(page_index, |page| page.flip_bit(page_bit_index));
             }
         }
         for change in &mut self.changes {
@@ -143,11 +149,15 @@ impl FileData {
     }
 
     /// Returns the file as it is after a power loss.
-    pub fn simulate_power_loss(&self, survival: Survival, random: &mut SmallRng) -> Self {
-        let mut contents = self.durable.clone();
-        if self.changes.is_empty() {
-            return Self::from_durable(contents);
+    pub fn simulate_power_loss(
+        self: &Arc<Self>,
+        survival: Survival,
+        random: &mut SmallRng,
+    ) -> Arc<Self> {
+        if self.changes.is_empty() && !self.has_discarded_writes {
+            return self.clone();
         }
+        let mut contents = self.durable.clone();
         let sector_probability = survival.choose_probability(random);
         let length_probability = survival.choose_probability(random);
         let is_write = |change: &Change| matches!(change.kind, ChangeKind::Write { .. });
@@ -194,11 +204,10 @@ fn copy_sectors(
     mut survives: impl FnMut() -> bool,
 ) {
     for ((page_index, page_range), page) in split_into_pages(range).zip(pages) {
-        let destination = contents.get_page_mut(page_index);
         let sectors = page.as_bytes()[page_range.clone()].chunks(SECTOR_SIZE_BYTES);
         for (offset, sector) in page_range.step_by(SECTOR_SIZE_BYTES).zip(sectors) {
             if survives() {
-                destination.write_at(sector, offset);
+                contents.update_page(page_index, |page| page.write_at(sector, offset));
             }
         }
     }
