@@ -36,6 +36,12 @@ impl Info {
         self.get("role") == Some("primary")
     }
 
+    /// Returns the advertised addresses of the followers that stream from this node.
+    pub fn get_follower_addresses(&self) -> impl Iterator<Item = &str> {
+        let lines = self.iter().filter(|(name, _)| name.starts_with("follower"));
+        lines.filter_map(|(_, line)| line.split(',').find_map(|item| item.strip_prefix("address=")))
+    }
+
     /// Returns whether the node answers reads.
     pub fn is_serving(&self) -> bool {
         self.get("state") == Some("serving")
