@@ -8,8 +8,8 @@ use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
@@ -67,6 +67,9 @@ struct Arguments {
     megabytes_per_second: u64,
     #[arg(long, default_value_t = 1500)]
     duration_ms: u64,
+    /// The least time between two groups on all nodes but the first, which alone is then reported.
+    #[arg(long, default_value_t = 0)]
+    follower_interval_us: u64,
 }
 
 struct DurableFile {
@@ -141,7 +144,7 @@ impl Node {
         })
     }
 
-    fn run(&mut self, arguments: &Arguments) -> Result<Samples> {
+    fn run(&mut self, arguments: &Arguments, interval: Duration) -> Result<Samples> {
         let bytes_per_second = arguments.megabytes_per_second as f64 * 1e6;
         let get_input_time = |bytes| Duration::from_secs_f64(bytes as f64 / bytes_per_second);
         let start = Instant::now();
@@ -193,6 +196,7 @@ impl Node {
                 sender.send(start + get_input_time(consumed_bytes))?;
                 consumed_bytes += length as u64;
                 samples.written_bytes += padded_length as u64;
+                thread::sleep(interval.saturating_sub(write_start.elapsed()));
             }
             drop(sender);
             zero_filler.join().expect("the thread does not panic")?;
@@ -214,12 +218,19 @@ fn main() -> Result<()> {
     let mut nodes = (0..arguments.node_count)
         .map(|index| Node::create(arguments, &directory.path().join(index.to_string())))
         .collect::<Result<Vec<_>>>()?;
+    let follower_interval = Duration::from_micros(arguments.follower_interval_us);
+    let reported_count = if follower_interval.is_zero() {
+        nodes.len()
+    } else {
+        1
+    };
     let mut total = Samples::default();
     thread::scope(|scope| {
-        let threads: Vec<_> = (nodes.iter_mut())
-            .map(|node| scope.spawn(|| node.run(arguments)))
+        let intervals = iter::once(Duration::ZERO).chain(iter::repeat(follower_interval));
+        let threads: Vec<_> = (nodes.iter_mut().zip(intervals))
+            .map(|(node, interval)| scope.spawn(move || node.run(arguments, interval)))
             .collect();
-        for thread in threads {
+        for thread in threads.into_iter().take(reported_count) {
             let samples = thread.join().expect("the thread does not panic")?;
             total.write_times.extend(samples.write_times);
             total.latencies.extend(samples.latencies);
@@ -227,7 +238,7 @@ fn main() -> Result<()> {
         }
         anyhow::Ok(())
     })?;
-    let node_ms = arguments.node_count as u64 * arguments.duration_ms;
+    let node_ms = reported_count as u64 * arguments.duration_ms;
     println!(
         "{:?} {:?} witness={:?}: per node {} MB/s, {} groups/s; write us {}; latency us {}",
         arguments.sync,
