@@ -39,7 +39,10 @@ impl Info {
     /// Returns the advertised addresses of the followers that stream from this node.
     pub fn get_follower_addresses(&self) -> impl Iterator<Item = &str> {
         let lines = self.iter().filter(|(name, _)| name.starts_with("follower"));
-        lines.filter_map(|(_, line)| line.split(',').find_map(|item| item.strip_prefix("address=")))
+        lines.filter_map(|(_, line)| {
+            line.split(',')
+                .find_map(|item| item.strip_prefix("address="))
+        })
     }
 
     /// Returns whether the node answers reads.
