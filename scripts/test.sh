@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Installs what is missing and runs all tests. Arguments are passed on to `cargo test`.
+set -euo pipefail
+# shellcheck source=scripts/toolchain.sh
+source "$(dirname "$0")/toolchain.sh"
+
+install_toolchain
+cargo test --workspace --locked "$@"

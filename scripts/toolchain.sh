@@ -1,0 +1,65 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. Changes to the repository root and defines the installers.
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
+
+has_command() { command -v "$1" >/dev/null; }
+
+run_as_root() {
+    if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Installs one package. $1 is its name on Debian and Ubuntu, $2 on Fedora, $3 on Arch, $4 on Alpine.
+install_package() {
+    echo "Installing $1." >&2
+    if has_command apt-get; then
+        run_as_root apt-get update -qq
+        run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes "$1"
+    elif has_command dnf; then
+        run_as_root dnf install --assumeyes --quiet "$2"
+    elif has_command pacman; then
+        run_as_root pacman --sync --needed --noconfirm "$3"
+    elif has_command apk; then
+        run_as_root apk add "$4"
+    else
+        echo "error: found no supported package manager; install $1 and run this again" >&2
+        exit 1
+    fi
+}
+
+# Succeeds if the default Rust toolchain has at least version $1.
+has_rust_version() {
+    local version
+    version=$(rustc --version 2>/dev/null | cut -d' ' -f2)
+    [[ -n $version ]] && printf '%s\n' "$1" "$version" | sort -C -V
+}
+
+# Installs a C compiler and Rust if they are missing. An existing default toolchain is not changed.
+install_toolchain() {
+    if [[ $(uname) != Linux ]]; then
+        echo "error: Waybill runs on Linux only" >&2
+        exit 1
+    fi
+    has_command cc || install_package build-essential gcc gcc build-base
+
+    local required_version
+    required_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    has_rust_version "$required_version" && return
+    if ! has_command rustup; then
+        has_command curl || install_package curl curl curl curl
+        echo "Installing rustup in ${CARGO_HOME:-$HOME/.cargo}." >&2
+        curl --proto '=https' --tlsv1.2 --silent --show-error --fail https://sh.rustup.rs |
+            sh -s -- -y --no-modify-path --default-toolchain none
+    fi
+    rustup toolchain install "$required_version" --profile minimal --component clippy,rustfmt
+    export RUSTUP_TOOLCHAIN=$required_version
+    PATH=$(dirname "$(rustup which cargo)"):$PATH
+}
+
+# Builds the release binary and stores its path in $waybill.
+build_waybill() {
+    cargo build --release --locked --package waybill-db
+    # shellcheck disable=SC2034 # Used by the scripts that source this file.
+    waybill=$(realpath "${CARGO_TARGET_DIR:-target}/release/waybill")
+}
