@@ -1,15 +1,18 @@
 //! Bump allocation of records and nodes, which are all freed together.
 
-use std::alloc::{self, Layout};
+use std::alloc::Layout;
 use std::ptr::NonNull;
 
 use parking_lot::{Mutex, MutexGuard};
 
-const CACHE_LINE_BYTES: usize = 64;
+use crate::chunk::{CACHE_LINE_BYTES, Chunk, HUGE_PAGE_BYTES};
+
 const MIN_CHUNK_BYTES: usize = 1024;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Larger allocations get their own chunk, which bounds the unused end of a shared one.
 const MAX_SHARED_ALLOCATION_BYTES: usize = HUGE_PAGE_BYTES / 16;
+/// Each allocation prefetches as much memory as it takes, this far ahead, for later allocations.
+const PREFETCH_DISTANCE_BYTES: usize = 1024;
+const MAX_PREFETCH_LINE_COUNT: usize = 6;
 
 /// Nodes are kept apart from records, so that a descent touches few pages.
 #[derive(Clone, Copy)]
@@ -60,7 +63,16 @@ impl Allocator<'_> {
         }
         cursor.used_bytes = offset + layout.size();
         // SAFETY: `offset` is below the chunk's size, as checked above.
-        unsafe { state.chunks[cursor.chunk_index].start.add(offset) }
+        let start = unsafe { state.chunks[cursor.chunk_index].get_start().add(offset) };
+        let line_count = layout
+            .size()
+            .div_ceil(CACHE_LINE_BYTES)
+            .min(MAX_PREFETCH_LINE_COUNT);
+        prefetch_lines(
+            start.as_ptr().wrapping_add(PREFETCH_DISTANCE_BYTES),
+            line_count,
+        );
+        start
     }
 
     pub(crate) fn get_allocated_bytes(&self) -> usize {
@@ -84,49 +96,10 @@ impl ArenaState {
             };
         }
         let chunk = Chunk::new(chunk_bytes);
-        let start = chunk.start;
+        let start = chunk.get_start();
         self.chunks.push(chunk);
         self.allocated_bytes += chunk_bytes;
         start
-    }
-}
-
-/// An uninitialized heap allocation, aligned to at least a cache line.
-struct Chunk {
-    start: NonNull<u8>,
-    layout: Layout,
-}
-
-// SAFETY: a chunk owns its allocation, which any thread may free.
-unsafe impl Send for Chunk {}
-
-impl Chunk {
-    fn new(size_bytes: usize) -> Self {
-        let is_huge_page = size_bytes == HUGE_PAGE_BYTES;
-        let alignment = if is_huge_page {
-            HUGE_PAGE_BYTES
-        } else {
-            CACHE_LINE_BYTES
-        };
-        let layout = Layout::from_size_align(size_bytes, alignment).expect("size fits in isize");
-        // SAFETY: `Allocator::allocate` rejects a size of zero.
-        let start = NonNull::new(unsafe { alloc::alloc(layout) })
-            .unwrap_or_else(|| alloc::handle_alloc_error(layout));
-        #[cfg(all(target_os = "linux", not(miri)))]
-        if is_huge_page {
-            use rustix::mm::{Advice, madvise};
-            // SAFETY: the range is this allocation, and the advice does not change its contents.
-            // A kernel without transparent huge pages returns an error, which costs only speed.
-            let _ = unsafe { madvise(start.as_ptr().cast(), size_bytes, Advice::LinuxHugepage) };
-        }
-        Self { start, layout }
-    }
-}
-
-impl Drop for Chunk {
-    fn drop(&mut self) {
-        // SAFETY: `start` was allocated with `layout`.
-        unsafe { alloc::dealloc(self.start.as_ptr(), self.layout) }
     }
 }
 

@@ -22,11 +22,26 @@ const CHECKED_PREFIX_MARGIN_BYTES: usize = 4;
 /// The one or two nodes that replace a retired node, each with its first key.
 type Replacements<'a> = ArrayVec<Item<'a>, 2>;
 
+/// The branches above a node, from the root downwards, each with the rank of the child taken.
+type Path<'a> = [(NodeView<'a>, usize)];
+
 /// The records whose keys bound a node's range. `None` is unbounded.
 #[derive(Clone, Copy, Default)]
 struct Fences<'a> {
     lower: Option<Record<'a>>,
     upper: Option<Record<'a>>,
+}
+
+impl<'a> Fences<'a> {
+    fn find(path: &Path<'a>) -> Self {
+        let ancestors = || path.iter().rev();
+        let lower = ancestors().find(|(_, rank)| *rank > 0);
+        let upper = ancestors().find(|(branch, rank)| rank + 1 < branch.get_length());
+        Self {
+            lower: lower.map(|&(branch, rank)| branch.get_record(rank)),
+            upper: upper.map(|&(branch, rank)| branch.get_record(rank + 1)),
+        }
+    }
 }
 
 /// The exclusive right to change a tree.
@@ -84,27 +99,20 @@ impl<'a> Inserter<'a> {
     /// One store, to a permutation or to the root pointer, publishes all the new nodes.
     fn insert_by_rebuilding(&mut self, rank: usize, item: Item<'a>) {
         let mut path = ArrayVec::<_, MAX_LEVEL_COUNT>::new();
-        let mut fences = Fences::default();
         let mut view = self.tree.load_root().expect("the tree has a leaf").load();
         while !view.node.is_leaf() {
             let child_rank = view.find_child_rank(item.record.get_key());
-            path.push((view, child_rank, fences));
-            if child_rank > 0 {
-                fences.lower = Some(view.get_record(child_rank));
-            }
-            if child_rank + 1 < view.get_length() {
-                fences.upper = Some(view.get_record(child_rank + 1));
-            }
+            path.push((view, child_rank));
             view = view.get_child(child_rank).load();
         }
 
-        let mut replacements = self.rebuild_node(view, fences, rank..rank, &[item]);
-        while let Some((parent, child_rank, fences)) = path.pop() {
+        let mut replacements = self.rebuild_node(&path, view, rank..rank, &[item]);
+        while let Some((parent, child_rank)) = path.pop() {
             let ranks = child_rank..child_rank + 1;
             if parent.try_splice(ranks.clone(), &replacements) {
                 return;
             }
-            replacements = self.rebuild_node(parent, fences, ranks, &replacements);
+            replacements = self.rebuild_node(&path, parent, ranks, &replacements);
         }
         match replacements[..] {
             [
@@ -131,8 +139,8 @@ impl<'a> Inserter<'a> {
     /// Retires `view`'s node, and copies it with `new_items` instead of the items at `ranks`.
     fn rebuild_node(
         &mut self,
+        path: &Path<'a>,
         view: NodeView<'a>,
-        fences: Fences<'a>,
         ranks: Range<usize>,
         new_items: &[Item<'a>],
     ) -> Replacements<'a> {
@@ -153,30 +161,29 @@ impl<'a> Inserter<'a> {
         } else {
             items.len() / 2
         };
-        let separator = items.get(split_index).map(|item| item.record);
-        for record in [fences.lower, separator, fences.upper]
-            .into_iter()
-            .flatten()
-        {
-            record.prefetch();
-        }
-        let left_fences = Fences {
-            upper: separator.or(fences.upper),
-            ..fences
-        };
-        let right_fences = Fences {
-            lower: separator,
-            ..fences
+        // A prefix also holds for any part of the range. Finding a longer one costs a cache miss
+        // per fence and record, so that waits until heads fail to distinguish keys.
+        let prefixes = if view.get_prefix().needs_check || view.has_equal_heads() {
+            let Fences { lower, upper } = Fences::find(path);
+            let separator = items.get(split_index).map(|item| item.record);
+            [lower, separator, upper]
+                .into_iter()
+                .flatten()
+                .for_each(Record::prefetch);
+            [(lower, separator.or(upper)), (separator, upper)]
+                .map(|(lower, upper)| choose_prefix(Fences { lower, upper }, &items))
+        } else {
+            [view.get_prefix(); 2]
         };
 
         let mut replacements = Replacements::new();
-        for (indexes, fences) in [
-            (0..split_index, left_fences),
-            (split_index..items.len(), right_fences),
-        ] {
+        for (indexes, prefix) in [0..split_index, split_index..items.len()]
+            .into_iter()
+            .zip(prefixes)
+        {
             let part = &items[indexes.clone()];
             let Some(first) = part.first() else { break };
-            let prefix = choose_prefix(fences, &items);
+            first.record.prefetch();
             // Reusing heads avoids a cache miss per record.
             let can_reuse_heads = prefix.length == view.get_prefix().length;
             if !can_reuse_heads {

@@ -22,6 +22,7 @@
 //! ```
 
 mod arena;
+mod chunk;
 mod filter;
 mod insert;
 mod key;
@@ -35,6 +36,7 @@ use std::fmt;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+pub use crate::chunk::prepare_spare_page;
 use crate::filter::{Filter, KeyHash};
 use crate::node::Tree;
 pub use crate::scan::Scan;
@@ -86,7 +88,7 @@ impl Memtable {
         Scan::new(self.tree.load_root(), start, reverse, at_lsn)
     }
 
-    /// Returns the heap bytes allocated for the entries, the tree and the filter.
+    /// Returns the bytes allocated for the entries, the tree and the filter.
     pub fn get_memory_bytes(&self) -> u64 {
         self.statistics.memory_bytes.load(Ordering::Relaxed) as u64
     }

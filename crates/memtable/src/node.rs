@@ -91,6 +91,15 @@ impl Tree {
         Some(node)
     }
 
+    /// Returns the last leaf if `key` follows its first key. Compares only those two keys.
+    pub(crate) fn find_last_leaf_for(&self, key: &[u8]) -> Option<Node<'_>> {
+        let mut view = self.load_root()?.load();
+        while !view.node.is_leaf() {
+            view = view.get_child(view.get_length() - 1).load();
+        }
+        (key > view.get_record(0).get_key()).then_some(view.node)
+    }
+
     pub(crate) fn store_root(&self, root: Node<'_>) {
         self.root.store(root.0.as_ptr(), Release);
     }
@@ -351,6 +360,10 @@ impl<'a> NodeView<'a> {
                 self.get_record(rank).prefetch();
             }
         }
+    }
+
+    pub(crate) fn has_equal_heads(self) -> bool {
+        (1..self.get_length()).any(|rank| self.get_head(rank - 1) == self.get_head(rank))
     }
 
     /// Returns true if the item with the highest key is also the one written last.

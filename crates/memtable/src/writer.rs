@@ -11,7 +11,7 @@ use crate::node::{Node, Tree};
 use crate::{Entry, Memtable};
 
 /// The number of keys that descend the tree together, and so of cache misses that overlap.
-const GROUP_SIZE: usize = 16;
+const GROUP_SIZE: usize = 32;
 
 /// The only writer of a [`Memtable`]. The memtable stays readable after the writer is dropped.
 #[derive(Default)]
@@ -53,7 +53,13 @@ impl MemtableWriter {
             let hashes: ArrayVec<_, GROUP_SIZE> =
                 group.iter().map(|entry| KeyHash::new(entry.key)).collect();
             hashes.iter().for_each(|&hash| filter.prefetch(hash));
-            let leaves = find_leaves(tree, group);
+            // Ascending keys all go to the last leaf, which is cached and is replaced often.
+            let is_appending = tree.find_last_leaf_for(group[0].key).is_some();
+            let leaves = if is_appending {
+                None
+            } else {
+                find_leaves(tree, group)
+            };
             for (index, entry) in group.iter().enumerate() {
                 assert!(
                     entry.commit_lsn >= self.last_commit_lsn,
@@ -62,7 +68,11 @@ impl MemtableWriter {
                     self.last_commit_lsn
                 );
                 self.last_commit_lsn = entry.commit_lsn;
-                if inserter.insert(entry, leaves.as_ref().map(|leaves| leaves[index])) {
+                let leaf_hint = match &leaves {
+                    Some(leaves) => Some(leaves[index]),
+                    None => tree.find_last_leaf_for(entry.key),
+                };
+                if inserter.insert(entry, leaf_hint) {
                     self.filter_writer.add_key(filter, hashes[index]);
                 }
             }

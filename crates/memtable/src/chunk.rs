@@ -1,0 +1,146 @@
+//! The blocks of memory that make up an arena.
+//!
+//! A large memtable consists of huge pages, which avoid most TLB misses of a descent. They are
+//! mapped directly, because an allocator that writes to a block before returning it makes the
+//! kernel back that block with small pages. They are recycled through a process-wide pool, because
+//! a hypervisor may reclaim freed pages, and faulting one in again then takes milliseconds.
+
+use std::alloc::{self, Layout};
+use std::ptr::{self, NonNull};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use rustix::mm::{self, MapFlags, ProtFlags};
+
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Limits the pool to 1 GiB. Recycled pages are used first, so they never raise the peak.
+const MAX_SPARE_PAGE_COUNT: usize = 512;
+/// About 50 ms of writes at 400,000 commits per second.
+const PREPARED_PAGE_COUNT: usize = 8;
+const SMALL_PAGE_BYTES: usize = 4096;
+
+static SPARE_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
+static IS_POOL_USED: AtomicBool = AtomicBool::new(false);
+
+/// Background step that keeps a few huge pages resident, so that writers take no page faults while
+/// the process grows. Returns true if it prepared one. Inserts work without it, only slower.
+pub fn prepare_spare_page() -> bool {
+    let is_needed =
+        IS_POOL_USED.load(Ordering::Relaxed) && SPARE_PAGES.lock().len() < PREPARED_PAGE_COUNT;
+    if is_needed {
+        let page = HugePage::map();
+        for offset in (0..HUGE_PAGE_BYTES).step_by(SMALL_PAGE_BYTES) {
+            // SAFETY: the offset is within the page, which nothing else refers to.
+            unsafe { page.0.add(offset).write_volatile(0) };
+        }
+        page.recycle();
+    }
+    is_needed
+}
+
+/// An uninitialized allocation, aligned to at least a cache line.
+pub(crate) struct Chunk {
+    start: NonNull<u8>,
+    layout: Layout,
+}
+
+// SAFETY: a chunk owns its allocation, which any thread may free.
+unsafe impl Send for Chunk {}
+
+impl Chunk {
+    pub(crate) fn new(size_bytes: usize) -> Self {
+        assert!(size_bytes > 0);
+        let layout =
+            Layout::from_size_align(size_bytes, CACHE_LINE_BYTES).expect("size fits in isize");
+        let start = if size_bytes == HUGE_PAGE_BYTES {
+            IS_POOL_USED.store(true, Ordering::Relaxed);
+            let spare_page = SPARE_PAGES.lock().pop();
+            spare_page.unwrap_or_else(HugePage::map).0
+        } else {
+            // SAFETY: the size is not zero.
+            NonNull::new(unsafe { alloc::alloc(layout) })
+                .unwrap_or_else(|| alloc::handle_alloc_error(layout))
+        };
+        Self { start, layout }
+    }
+
+    #[inline]
+    pub(crate) fn get_start(&self) -> NonNull<u8> {
+        self.start
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        if self.layout.size() == HUGE_PAGE_BYTES {
+            HugePage(self.start).recycle();
+        } else {
+            // SAFETY: `start` was allocated with `layout`.
+            unsafe { alloc::dealloc(self.start.as_ptr(), self.layout) }
+        }
+    }
+}
+
+/// Owns an aligned mapping of [`HUGE_PAGE_BYTES`] that no arena uses.
+struct HugePage(NonNull<u8>);
+
+// SAFETY: any thread may use or unmap the mapping.
+unsafe impl Send for HugePage {}
+
+impl HugePage {
+    fn map() -> Self {
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses an unused address range.
+        let result = unsafe {
+            mm::mmap_anonymous(
+                ptr::null_mut(),
+                2 * HUGE_PAGE_BYTES,
+                protection,
+                MapFlags::PRIVATE,
+            )
+        };
+        let Some(mapping) = result
+            .ok()
+            .and_then(|mapping| NonNull::new(mapping.cast::<u8>()))
+        else {
+            alloc::handle_alloc_error(Layout::new::<[u8; HUGE_PAGE_BYTES]>());
+        };
+        let offset = mapping.addr().get().wrapping_neg() % HUGE_PAGE_BYTES;
+        // SAFETY: `offset < HUGE_PAGE_BYTES`, so all three ranges are in the new, unused mapping.
+        unsafe {
+            let start = mapping.add(offset);
+            unmap_range(mapping, offset);
+            unmap_range(start.add(HUGE_PAGE_BYTES), HUGE_PAGE_BYTES - offset);
+            // A kernel without transparent huge pages returns an error, which costs only speed.
+            #[cfg(target_os = "linux")]
+            let _ = mm::madvise(
+                start.as_ptr().cast(),
+                HUGE_PAGE_BYTES,
+                mm::Advice::LinuxHugepage,
+            );
+            Self(start)
+        }
+    }
+
+    fn recycle(self) {
+        let mut spare_pages = SPARE_PAGES.lock();
+        if spare_pages.len() < MAX_SPARE_PAGE_COUNT {
+            return spare_pages.push(self);
+        }
+        drop(spare_pages);
+        // SAFETY: `self` owns the mapping and is consumed.
+        unsafe { unmap_range(self.0, HUGE_PAGE_BYTES) }
+    }
+}
+
+/// # Safety
+///
+/// The caller owns the page-aligned range and never accesses it again.
+unsafe fn unmap_range(start: NonNull<u8>, length: usize) {
+    if length > 0 {
+        // SAFETY: guaranteed by the caller. This fails only at the kernel's limit on the number of
+        // mappings, and the range is then leaked.
+        let _ = unsafe { mm::munmap(start.as_ptr().cast(), length) };
+    }
+}
