@@ -1,0 +1,235 @@
+//! The data directory: locking, initialization and the switch to a seed.
+//!
+//! Invariant: the node file is written before any other entry is created, and its [`Contents`]
+//! is the commit point of each multi-step change. After a crash the change is discarded or
+//! repeated.
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+
+use waybill_engine::{DatabaseOptions, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
+use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
+use waybill_wal::DatabaseId;
+
+use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord};
+use crate::{NodeError, NodeId, NodeOptions, Role};
+
+pub(crate) const SEED_STORE_DIRECTORY: &str = "store.seed";
+pub(crate) const SEED_LOG_DIRECTORY: &str = "wal.seed";
+pub(crate) const SPOOL_DIRECTORY: &str = "spool";
+
+/// Each directory of the database, and the directory of a seed that replaces it. They are
+/// siblings so that a rename changes only one directory.
+const DATABASE_DIRECTORIES: [(&str, &str); 2] = [
+    (STORE_DIRECTORY_NAME, SEED_STORE_DIRECTORY),
+    (LOG_DIRECTORY_NAME, SEED_LOG_DIRECTORY),
+];
+
+pub(crate) type DirectoryLock = Box<dyn Any + Send + Sync>;
+
+/// Creates a new database and its primary in `directory`. Refuses an existing node.
+pub fn initialize_node(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    options: &DatabaseOptions,
+) -> Result<DatabaseId, NodeError> {
+    let (database_id, node_id) = (DatabaseId(rand::random()), NodeId(rand::random()));
+    initialize_node_with_ids(file_system, directory, options, database_id, node_id)?;
+    Ok(database_id)
+}
+
+/// As [`initialize_node`], with identifiers that the caller chooses.
+pub fn initialize_node_with_ids(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    options: &DatabaseOptions,
+    database_id: DatabaseId,
+    node_id: NodeId,
+) -> Result<(), NodeError> {
+    create_directory_durably(&**file_system, directory)?;
+    let _lock = lock_directory(&**file_system, directory)?;
+    let is_unused = match NodeRecord::read(&**file_system, directory)? {
+        Some((record, _)) => record.contents == Contents::Empty && record.role == Role::Primary,
+        None => !has_database_directory(&**file_system, directory)?,
+    };
+    if !is_unused {
+        return Err(NodeError::AlreadyInitialized(directory.to_owned()));
+    }
+    let mut record = NodeRecord::new(node_id, Role::Primary);
+    record.write(&**file_system, directory)?;
+    for (name, _) in DATABASE_DIRECTORIES {
+        remove_subdirectory(&**file_system, directory, name)?;
+    }
+    create_database(file_system, directory, database_id, options)?;
+    file_system
+        .sync_directory(directory)
+        .context("sync", directory)?;
+    record.contents = Contents::Database(database_id);
+    Ok(record.write(&**file_system, directory)?)
+}
+
+/// Returns the identifier of the database in `directory`. Changes no file and takes no lock.
+pub fn read_database_id(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+) -> Result<DatabaseId, NodeError> {
+    read_record(&**file_system, directory)?
+        .and_then(|(record, _)| record.get_database_id())
+        .ok_or_else(|| NodeError::NotInitialized(directory.to_owned()))
+}
+
+/// Locks the data directory and returns its record, adjusted to `options`. Changes no file of an
+/// existing node. `new_node_id` is used if the directory is new or a follower's copy.
+pub(crate) fn open_directory(
+    file_system: &dyn FileSystem,
+    options: &NodeOptions,
+    new_node_id: NodeId,
+) -> Result<(DirectoryLock, NodeRecord), NodeError> {
+    let directory = &options.data_directory;
+    let is_follower = options.follow.is_some();
+    if is_follower {
+        create_directory_durably(file_system, directory)?;
+    } else if !file_system.exists(directory).context("access", directory)? {
+        return Err(NodeError::NotInitialized(directory.clone()));
+    }
+    let lock = lock_directory(file_system, directory)?;
+    // A killed process may have renamed the node file without making the rename durable.
+    file_system
+        .sync_directory(directory)
+        .context("sync", directory)?;
+    let (mut record, is_copy) = match read_record(file_system, directory)? {
+        Some(stored) => stored,
+        None if is_follower => {
+            let record = NodeRecord::new(new_node_id, Role::Follower);
+            record.write(file_system, directory)?;
+            (record, false)
+        }
+        None => return Err(NodeError::NotInitialized(directory.clone())),
+    };
+    match (record.role, is_follower) {
+        (Role::Follower, false) => return Err(NodeError::FollowerDirectory(directory.clone())),
+        (Role::Primary, false) if record.contents == Contents::Empty => {
+            return Err(NodeError::NotInitialized(directory.clone()));
+        }
+        (Role::Primary, false) => record.may_be_outdated |= is_copy,
+        // A copy of any node can start a follower, but the original may still use the node id.
+        (_, true) if is_copy => {
+            record = NodeRecord {
+                term: record.term,
+                contents: record.contents,
+                ..NodeRecord::new(new_node_id, Role::Follower)
+            };
+        }
+        (Role::Primary, true) => return Err(NodeError::PrimaryDirectory(directory.clone())),
+        (Role::Follower, true) => {}
+    }
+    if record.upstream_address != options.follow {
+        record.upstream_address.clone_from(&options.follow);
+        record.fallbacks.clear();
+    }
+    Ok((lock, record))
+}
+
+/// Replaces the database directories with those of a complete seed. Repeatable after a crash.
+pub(crate) fn rename_seed_directories(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<(), StorageError> {
+    for (name, seed_name) in DATABASE_DIRECTORIES {
+        let seed_path = directory.join(seed_name);
+        if file_system
+            .exists(&seed_path)
+            .context("access", &seed_path)?
+        {
+            remove_subdirectory(file_system, directory, name)?;
+            file_system
+                .rename(&seed_path, &directory.join(name))
+                .context("rename", &seed_path)?;
+        }
+    }
+    file_system
+        .sync_directory(directory)
+        .context("sync", directory)
+}
+
+/// Removes all files of a seed that was not switched to.
+pub(crate) fn remove_seed_directories(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<(), StorageError> {
+    [SEED_STORE_DIRECTORY, SEED_LOG_DIRECTORY, SPOOL_DIRECTORY]
+        .into_iter()
+        .try_for_each(|name| remove_subdirectory(file_system, directory, name))
+}
+
+/// Durably removes `directory/name` if it exists.
+pub(crate) fn remove_subdirectory(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    name: &str,
+) -> Result<(), StorageError> {
+    let path = directory.join(name);
+    if file_system.exists(&path).context("access", &path)? {
+        file_system
+            .remove_directory(&path)
+            .context("remove", &path)?;
+        file_system
+            .sync_directory(directory)
+            .context("sync", directory)?;
+    }
+    Ok(())
+}
+
+/// As [`NodeRecord::read`], but a database without a node file is corrupt rather than absent.
+fn read_record(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<Option<(NodeRecord, bool)>, StorageError> {
+    let stored = NodeRecord::read(file_system, directory)?;
+    if stored.is_none() && has_database_directory(file_system, directory)? {
+        let path = directory.join(NODE_FILE_NAME);
+        return Err(StorageError::corrupt(&path, 0, "the node file is missing"));
+    }
+    Ok(stored)
+}
+
+fn has_database_directory(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<bool, StorageError> {
+    for (name, _) in DATABASE_DIRECTORIES {
+        let path = directory.join(name);
+        if file_system.exists(&path).context("access", &path)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn lock_directory(file_system: &dyn FileSystem, path: &Path) -> Result<DirectoryLock, NodeError> {
+    match file_system.lock_directory(path) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            Err(NodeError::Locked(path.to_owned()))
+        }
+        result => Ok(result.context("lock", path)?),
+    }
+}
+
+/// Creates `path` with its missing ancestors, and makes the entry of each durable.
+fn create_directory_durably(file_system: &dyn FileSystem, path: &Path) -> Result<(), StorageError> {
+    let parent = match path.parent() {
+        None => return Ok(()),
+        Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
+        Some(parent) => parent,
+    };
+    if !file_system.exists(parent).context("access", parent)? {
+        create_directory_durably(file_system, parent)?;
+    }
+    file_system.create_directory(path).context("create", path)?;
+    match file_system.sync_directory(parent) {
+        // An administrator can provide `path` inside a directory that this user cannot open.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        result => result.context("sync", parent),
+    }
+}

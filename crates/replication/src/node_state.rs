@@ -1,0 +1,382 @@
+//! The state that the sessions of one node share: its directory, its database and its phase.
+//!
+//! Invariants:
+//! - What clients may do is derived from [`Shared`] in one function, and republished on each change.
+//! - The lock on [`Shared`] is never held during disk I/O.
+//! - No file of an existing node changes before recovery has verified its log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use waybill_engine::{Clock, Database, Workers};
+use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_wal::{DatabaseId, Lsn};
+
+use crate::directory::{self, DirectoryLock};
+use crate::lag::LagTracker;
+use crate::node_file::{Contents, NodeRecord};
+use crate::revocable_file_system::RevocableFileSystem;
+use crate::startup_check::StartupCheck;
+use crate::{
+    FollowerStatus, NodeError, NodeId, NodeOptions, NodeStatus, Peer, Role, SeedProgress, State,
+    Unavailable,
+};
+
+/// Who runs the stages of a node's database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StageDriver {
+    /// Threads that the node starts and stops with each database.
+    Threads,
+    /// The caller, through `Database::run_stage` on [`NodeState::get_database`].
+    Caller,
+}
+
+/// The state of one node.
+pub struct NodeState {
+    pub(crate) file_system: SharedFileSystem,
+    pub(crate) options: NodeOptions,
+    clock: Arc<dyn Clock>,
+    stage_driver: StageDriver,
+    opened_at: Duration,
+    record: ArcSwap<NodeRecord>,
+    /// The record in the node file, if this process wrote it. Locked during each write.
+    written_record: Mutex<Option<NodeRecord>>,
+    pub(crate) shared: Mutex<Shared>,
+    access: ArcSwap<Access>,
+    resources: Mutex<Option<DatabaseResources>>,
+    directory_lock: Mutex<Option<DirectoryLock>>,
+}
+
+pub(crate) struct Shared {
+    pub database: Option<Arc<Database>>,
+    pub phase: Phase,
+    /// Why a primary refuses service, or why a follower has stopped streaming.
+    pub halt: Option<Unavailable>,
+    /// The nodes through which frames reach this one, primary first.
+    pub ancestors: Vec<Peer>,
+    pub lag: LagTracker,
+    pub upstream_address: Option<String>,
+    /// Why a follower is not connected.
+    pub connection_error: Option<String>,
+    pub transit_error: Option<String>,
+    pub transit_error_count: u64,
+    pub reseed_count: u64,
+    /// The connected followers, by the id of their [`Sender`](crate::Sender).
+    pub followers: BTreeMap<u64, FollowerStatus>,
+    pub next_sender_id: u64,
+    pub random: StdRng,
+}
+
+pub(crate) enum Phase {
+    Recovering,
+    WaitingForFollowers(StartupCheck),
+    CatchingUp,
+    Reseeding(SeedProgress),
+    Serving,
+}
+
+struct Access {
+    readable: Result<Arc<Database>, Unavailable>,
+    writable: Result<Arc<Database>, Unavailable>,
+}
+
+struct DatabaseResources {
+    file_system: Arc<RevocableFileSystem>,
+    workers: Option<Workers>,
+}
+
+impl NodeState {
+    /// Locks and validates the data directory. Call [`recover`](Self::recover) next. All node and
+    /// epoch ids derive from `random_seed`, which must differ for each start.
+    pub fn open(
+        file_system: SharedFileSystem,
+        options: NodeOptions,
+        clock: Arc<dyn Clock>,
+        stage_driver: StageDriver,
+        random_seed: u64,
+    ) -> Result<Arc<Self>, NodeError> {
+        let mut random = StdRng::seed_from_u64(random_seed);
+        let (directory_lock, record) =
+            directory::open_directory(&*file_system, &options, NodeId(random.random()))?;
+        let shared = Shared {
+            database: None,
+            phase: Phase::Recovering,
+            halt: None,
+            ancestors: record.fallbacks.clone(),
+            lag: LagTracker::default(),
+            upstream_address: None,
+            connection_error: None,
+            transit_error: None,
+            transit_error_count: 0,
+            reseed_count: 0,
+            followers: BTreeMap::new(),
+            next_sender_id: 0,
+            random,
+        };
+        Ok(Arc::new(Self {
+            access: ArcSwap::from_pointee(shared.derive_access(record.role, &options)),
+            file_system,
+            options,
+            opened_at: clock.get_monotonic_time(),
+            clock,
+            stage_driver,
+            record: ArcSwap::from_pointee(record),
+            written_record: Mutex::new(None),
+            shared: Mutex::new(shared),
+            resources: Mutex::new(None),
+            directory_lock: Mutex::new(Some(directory_lock)),
+        }))
+    }
+
+    /// Finishes an interrupted switch to a seed and recovers the database. Then a primary calls
+    /// [`poll_startup_check`](Self::poll_startup_check), and a follower creates a
+    /// [`Follower`](crate::Follower).
+    pub fn recover(&self) -> Result<(), NodeError> {
+        match self.get_record().contents {
+            Contents::Empty => {}
+            Contents::Switching(database_id) => self.switch_to_seed(database_id)?,
+            Contents::Database(database_id) => self.open_database(database_id)?,
+        }
+        directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
+        // This gives the node file a new identity, which no earlier backup of it records.
+        self.try_update_record(|record| {
+            record.may_be_outdated &= !self.options.trust_copied_directory;
+        });
+        let phase = match self.get_role() {
+            Role::Primary => {
+                let now = self.clock.get_monotonic_time();
+                Phase::WaitingForFollowers(self.create_startup_check(self.opened_at, now))
+            }
+            Role::Follower => Phase::CatchingUp,
+        };
+        self.update_shared(|shared| shared.phase = phase);
+        Ok(())
+    }
+
+    /// Stops the database and unlocks the directory. The node serves nothing afterwards.
+    pub fn close(&self) {
+        let reason = Unavailable::Loading("the node is shutting down".to_owned());
+        self.update_shared(|shared| shared.halt = Some(reason));
+        self.close_database();
+        self.directory_lock.lock().take();
+    }
+
+    /// Returns the database if the node serves reads.
+    pub fn get_readable(&self) -> Result<Arc<Database>, Unavailable> {
+        self.access.load().readable.clone()
+    }
+
+    /// Returns the database if the node accepts commits.
+    pub fn get_writable(&self) -> Result<Arc<Database>, Unavailable> {
+        self.access.load().writable.clone()
+    }
+
+    /// Returns the database if it is open, whether or not it may be served. A re-seed replaces it.
+    pub fn get_database(&self) -> Option<Arc<Database>> {
+        self.shared.lock().database.clone()
+    }
+
+    /// Returns the current role.
+    pub fn get_role(&self) -> Role {
+        self.record.load().role
+    }
+
+    /// Returns a time such that the node's state includes all commits acknowledged earlier than
+    /// that before `now`: zero on a primary, [`UNKNOWN_LAG`](crate::UNKNOWN_LAG) without evidence.
+    pub fn get_lag(&self, now: Duration) -> Duration {
+        if self.get_role() == Role::Primary {
+            return Duration::ZERO;
+        }
+        let mut shared = self.shared.lock();
+        let applied_lsn = shared.get_applied_lsn();
+        shared.lag.get_lag(now, applied_lsn)
+    }
+
+    /// Describes the node at `now`.
+    pub fn get_status(&self, now: Duration) -> NodeStatus {
+        let lag = self.get_lag(now);
+        let record = self.get_record();
+        let shared = self.shared.lock();
+        let corruption = shared
+            .database
+            .as_deref()
+            .and_then(Database::get_corruption);
+        let background_error = shared
+            .database
+            .as_deref()
+            .and_then(Database::get_background_error);
+        let last_error = (shared.halt.as_ref().map(ToString::to_string))
+            .or(corruption.map(|error| error.to_string()))
+            .or_else(|| shared.connection_error.clone())
+            .or(background_error.map(|error| error.to_string()))
+            .or_else(|| shared.transit_error.clone());
+        NodeStatus {
+            role: record.role,
+            state: match shared.phase {
+                _ if shared.halt.is_some() => State::Halted,
+                Phase::Recovering => State::Recovering,
+                Phase::WaitingForFollowers(_) => State::WaitingForFollowers,
+                Phase::CatchingUp => State::CatchingUp,
+                Phase::Reseeding(_) => State::Reseeding,
+                Phase::Serving => State::Serving,
+            },
+            node_id: record.node_id,
+            database_id: record.get_database_id(),
+            term: record.term,
+            lag,
+            primary_address: shared.get_primary_address(&self.options),
+            upstream_address: shared.upstream_address.clone(),
+            reseed_count: shared.reseed_count,
+            transit_error_count: shared.transit_error_count,
+            last_error,
+            progress: shared.describe_progress(),
+            seed: match shared.phase {
+                Phase::Reseeding(progress) => Some(progress),
+                _ => None,
+            },
+            followers: shared.followers.values().cloned().collect(),
+        }
+    }
+
+    pub(crate) fn get_record(&self) -> Arc<NodeRecord> {
+        self.record.load_full()
+    }
+
+    pub(crate) fn get_peer(&self) -> Peer {
+        Peer {
+            node_id: self.record.load().node_id,
+            address: self.options.advertise_address.clone(),
+        }
+    }
+
+    /// Durably changes the node file, unless it already holds the result.
+    pub(crate) fn update_record(
+        &self,
+        change: impl FnOnce(&mut NodeRecord),
+    ) -> Result<(), StorageError> {
+        let mut written_record = self.written_record.lock();
+        let mut record = NodeRecord::clone(&self.record.load());
+        change(&mut record);
+        if written_record.as_ref() != Some(&record) {
+            // After a failure, the file may hold either record.
+            *written_record = None;
+            record.write(&*self.file_system, &self.options.data_directory)?;
+            self.record.store(Arc::new(record.clone()));
+            *written_record = Some(record);
+        }
+        Ok(())
+    }
+
+    /// As `update_record`, for a change that must not stop a node whose disk is full.
+    pub(crate) fn try_update_record(&self, change: impl FnOnce(&mut NodeRecord)) {
+        if let Err(error) = self.update_record(change) {
+            tracing::warn!(%error, "cannot update the node file");
+        }
+    }
+
+    /// Makes a change that can affect what clients may do.
+    pub(crate) fn update_shared<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
+        let mut shared = self.shared.lock();
+        let result = change(&mut shared);
+        self.access.store(Arc::new(
+            shared.derive_access(self.get_role(), &self.options),
+        ));
+        result
+    }
+
+    /// Replaces the database with the complete, durable seed beside it.
+    pub(crate) fn switch_to_seed(&self, database_id: DatabaseId) -> Result<(), StorageError> {
+        self.update_record(|record| record.contents = Contents::Switching(database_id))?;
+        self.close_database();
+        directory::rename_seed_directories(&*self.file_system, &self.options.data_directory)?;
+        self.update_record(|record| record.contents = Contents::Database(database_id))?;
+        self.open_database(database_id)
+    }
+
+    fn open_database(&self, database_id: DatabaseId) -> Result<(), StorageError> {
+        let file_system = Arc::new(RevocableFileSystem::new(self.file_system.clone()));
+        let database = Database::open(
+            &(file_system.clone() as SharedFileSystem),
+            &self.options.data_directory,
+            database_id,
+            self.options.database.clone(),
+            self.clock.clone(),
+        )?;
+        let workers = (self.stage_driver == StageDriver::Threads).then(|| database.start_threads());
+        *self.resources.lock() = Some(DatabaseResources {
+            file_system,
+            workers,
+        });
+        self.update_shared(|shared| shared.database = Some(database));
+        Ok(())
+    }
+
+    fn close_database(&self) {
+        // Dropped last and without the lock, as it may free the whole memory budget.
+        let _database = self.update_shared(|shared| shared.database.take());
+        let resources = self.resources.lock().take();
+        if let Some(resources) = resources {
+            if let Some(workers) = resources.workers {
+                workers.stop();
+            }
+            resources.file_system.revoke();
+        }
+    }
+}
+
+impl Shared {
+    pub fn get_applied_lsn(&self) -> Lsn {
+        self.database
+            .as_deref()
+            .map_or(0, Database::get_applied_lsn)
+    }
+
+    fn derive_access(&self, role: Role, options: &NodeOptions) -> Access {
+        let is_serving = matches!(self.phase, Phase::Serving);
+        // The state of a halted follower is still that of the primary at some LSN.
+        let may_read = match role {
+            Role::Primary => is_serving && self.halt.is_none(),
+            Role::Follower => is_serving || options.allow_stale_reads,
+        };
+        let readable = self.database.clone().filter(|_| may_read).ok_or_else(|| {
+            let loading = Unavailable::Loading(self.describe_progress().unwrap_or_default());
+            self.halt.clone().unwrap_or(loading)
+        });
+        let writable = match role {
+            Role::Primary => readable.clone(),
+            Role::Follower => Err(Unavailable::ReadOnly {
+                primary_address: self.get_primary_address(options),
+            }),
+        };
+        Access { readable, writable }
+    }
+
+    /// A follower that has never been connected knows only its configured upstream.
+    fn get_primary_address(&self, options: &NodeOptions) -> String {
+        (self.ancestors.first().map(|primary| &primary.address))
+            .or(options.follow.as_ref())
+            .unwrap_or(&options.advertise_address)
+            .clone()
+    }
+
+    fn describe_progress(&self) -> Option<String> {
+        Some(match &self.phase {
+            Phase::Serving => return None,
+            Phase::Recovering => "recovering from the checkpoint and the log".to_owned(),
+            Phase::WaitingForFollowers(check) => check.describe_wait(),
+            Phase::CatchingUp => match &self.upstream_address {
+                Some(address) => format!("catching up with {address}"),
+                None => "waiting for an upstream to catch up with".to_owned(),
+            },
+            Phase::Reseeding(progress) => format!(
+                "re-seeding: copied {} of {} checkpoint bytes",
+                progress.copied_bytes, progress.total_bytes
+            ),
+        })
+    }
+}

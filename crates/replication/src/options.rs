@@ -1,0 +1,62 @@
+//! The configuration of a node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use waybill_engine::DatabaseOptions;
+
+/// The configuration of a node.
+#[derive(Clone, Default)]
+pub struct NodeOptions {
+    /// The directory that holds all files of the node.
+    pub data_directory: PathBuf,
+    /// The `HOST:PORT` at which other nodes and clients reach this node.
+    pub advertise_address: String,
+    /// The `HOST:PORT` of the upstream. `None` runs the primary.
+    pub follow: Option<String>,
+    /// Lets a follower serve reads before it has caught up.
+    pub allow_stale_reads: bool,
+    /// Lets a primary whose directory may be outdated start although a follower is unreachable.
+    pub trust_copied_directory: bool,
+    /// The configuration of the database.
+    pub database: DatabaseOptions,
+    /// Intervals and timeouts.
+    pub timings: ReplicationTimings,
+}
+
+/// The intervals and timeouts of replication. Safety depends on none of them, except that
+/// `startup_wait` bounds which followers can expose a block-level rollback before the first commit.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicationTimings {
+    /// The minimum time between two sends to a follower that has no backlog.
+    pub send_interval: Duration,
+    /// The maximum time between two heartbeats, and between two reports of a follower.
+    pub heartbeat_interval: Duration,
+    /// The time between two connection attempts of a follower.
+    pub reconnect_interval: Duration,
+    /// How long the configured upstream must be unavailable before its ancestors are tried.
+    pub fallback_delay: Duration,
+    /// The time between two probes of the configured upstream while an ancestor replaces it.
+    pub probe_interval: Duration,
+    /// The silence after which a follower closes the connection to its upstream.
+    pub upstream_timeout: Duration,
+    /// The time without progress after which an upstream closes the connection to a follower.
+    pub follower_timeout: Duration,
+    /// How long a starting primary waits for the positions of its followers.
+    pub startup_wait: Duration,
+}
+
+impl Default for ReplicationTimings {
+    fn default() -> Self {
+        Self {
+            send_interval: Duration::from_micros(500),
+            heartbeat_interval: Duration::from_millis(50),
+            reconnect_interval: Duration::from_millis(50),
+            fallback_delay: Duration::from_millis(200),
+            probe_interval: Duration::from_secs(2),
+            upstream_timeout: Duration::from_secs(2),
+            follower_timeout: Duration::from_secs(10),
+            startup_wait: Duration::from_millis(500),
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The messages of the replication protocol.
+//!
+//! ```text
+//! follower                          upstream
+//!   Hello                    ->
+//!                            <-     Accept, then SeedOffer if the follower needs a seed; or Close
+//!   SeedRequest              ->
+//!                            <-     Ancestors, Heartbeat, Frames, FileChunk ...
+//!   Report ..., SeedVerified ->
+//! ```
+//!
+//! Only the handshake and `SeedRequest` take a round trip. TCP provides the flow control.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use waybill_wal::{DatabaseId, LogPosition, Lsn};
+
+use crate::Peer;
+
+/// Microseconds on one node's monotonic clock. Negative for a time before that clock's origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timestamp(pub i64);
+
+impl From<Duration> for Timestamp {
+    fn from(time: Duration) -> Self {
+        Self(time.as_micros().try_into().unwrap_or(i64::MAX))
+    }
+}
+
+/// A message. Bulk data travels beside it as an attachment, which is never copied or re-encoded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// The first message of a follower.
+    Hello(Hello),
+    /// The upstream accepts the follower.
+    Accept {
+        /// The term of the upstream.
+        term: u64,
+        /// Whether a `SeedOffer` follows. Otherwise the frames after the follower's position do.
+        requires_seed: bool,
+    },
+    /// The last message of either side.
+    Close(CloseReason),
+    /// The nodes through which frames reach the follower: primary first, upstream last.
+    Ancestors(Vec<Peer>),
+    /// Sent with all frames, and periodically without them.
+    Heartbeat(Heartbeat),
+    /// The attachment holds the next frames, exactly as stored. They carry their own checksums.
+    Frames,
+    /// The follower's progress.
+    Report(Report),
+    /// The attachment holds the manifest of a pinned checkpoint.
+    SeedOffer(SeedOffer),
+    /// Requests the files of the offered checkpoint.
+    SeedRequest {
+        /// For each file, in manifest order, the number of bytes that the follower already holds.
+        file_offsets: Vec<u64>,
+    },
+    /// The attachment holds the next bytes of a checkpoint file.
+    FileChunk {
+        /// The index of the file in the manifest.
+        file_index: usize,
+        /// The offset of the attachment in the file.
+        offset: u64,
+        /// The XXH3-64 of the attachment.
+        checksum: u64,
+    },
+    /// The follower has verified all files, so the upstream can release the checkpoint.
+    SeedVerified,
+}
+
+/// Introduces a follower.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The follower.
+    pub follower: Peer,
+    /// The follower's clock.
+    pub sent_at: Timestamp,
+    /// What the follower has stored, or `None` if it has no database.
+    pub history: Option<History>,
+    /// What the follower asks for.
+    pub purpose: Purpose,
+}
+
+/// What a follower asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The log stream.
+    Stream,
+    /// As `Stream`; an interrupted seed has already spooled these frames.
+    ContinueSeed(SpoolRange),
+    /// Only the answer: `Accept` if the follower could resume here without a seed.
+    Probe,
+}
+
+/// The frames in the spool of a seed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpoolRange {
+    /// The position before the first frame.
+    pub start: LogPosition,
+    /// The position of the last frame.
+    pub end: LogPosition,
+}
+
+/// Identifies the contents of a node's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The database.
+    pub database_id: DatabaseId,
+    /// The highest term that the node has seen.
+    pub term: u64,
+    /// The last durable frame.
+    pub position: LogPosition,
+    /// The epoch of that frame. An epoch has one predecessor, so it implies all earlier epochs.
+    pub epoch: Option<EpochIdentity>,
+}
+
+/// Identifies one run of a primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochIdentity {
+    /// The random identifier of the epoch.
+    pub id: u64,
+    /// The term of the epoch.
+    pub term: u64,
+}
+
+/// States that the primary had no durable frame after `lsn` at `time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The primary's durable LSN at `time` or later.
+    pub lsn: Lsn,
+    /// A time on the clock of the node that holds or receives the mark.
+    pub time: Timestamp,
+}
+
+/// Tells a follower how far behind it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The durable LSN of the upstream.
+    pub durable_lsn: Lsn,
+    /// The upstream's newest knowledge of the primary.
+    pub mark: Option<Mark>,
+}
+
+/// The progress of a follower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The follower's clock.
+    pub sent_at: Timestamp,
+    /// The last frame that the follower's witness covers.
+    pub durable_lsn: Lsn,
+    /// The last frame that the follower has replayed.
+    pub applied_lsn: Lsn,
+}
+
+/// Describes a pinned checkpoint and the frames that stream alongside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeedOffer {
+    /// The database.
+    pub database_id: DatabaseId,
+    /// The new log starts after this position, which precedes all chains open at the checkpoint.
+    pub replay_after: LogPosition,
+    /// The new log must reach this position before the database is opened.
+    pub checkpoint_position: LogPosition,
+    /// The stream continues after this position: `replay_after`, or the end of a reusable spool.
+    pub stream_after: LogPosition,
+    /// Whether the upstream's log no longer starts at LSN 1.
+    pub is_log_truncated: bool,
+}
+
+/// Why a connection ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CloseReason {
+    /// A later connection may succeed.
+    #[error("{0}")]
+    Transient(String),
+    /// The follower holds another database.
+    #[error("foreign database: the follower holds {follower_id}, the upstream holds {upstream_id}")]
+    Foreign {
+        /// The database of the follower.
+        follower_id: DatabaseId,
+        /// The database of the upstream.
+        upstream_id: DatabaseId,
+    },
+    /// The follower's last frame is not part of the upstream's history.
+    #[error("forked history: the follower's frame at LSN {lsn} is not in the upstream's history")]
+    Forked {
+        /// The last LSN of the follower.
+        lsn: Lsn,
+    },
+    /// The follower holds frames after the last one of the primary.
+    #[error(
+        "the follower is ahead: it holds LSN {follower_lsn}, the primary ends at LSN {primary_lsn}"
+    )]
+    Ahead {
+        /// The last LSN of the follower.
+        follower_lsn: Lsn,
+        /// The durable LSN of the primary.
+        primary_lsn: Lsn,
+    },
+    /// The follower has seen a later term than the upstream.
+    #[error(
+        "stale term: the follower has seen term {follower_term}, the upstream only {upstream_term}"
+    )]
+    StaleTerm {
+        /// The term of the follower.
+        follower_term: u64,
+        /// The term of the upstream.
+        upstream_term: u64,
+    },
+    /// Stored data that the upstream had to send failed verification.
+    #[error("stored data of the upstream is damaged: {0}")]
+    StoredDamage(String),
+    /// A checkpoint file arrived intact but failed the follower's verification.
+    #[error("checkpoint file {name} of the upstream is damaged: {reason}")]
+    DamagedSeedFile {
+        /// The name of the file.
+        name: String,
+        /// The failed check.
+        reason: String,
+    },
+    /// The follower returns to its configured upstream.
+    #[error("the follower returns to its configured upstream")]
+    Moved,
+}

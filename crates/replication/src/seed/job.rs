@@ -1,0 +1,113 @@
+//! The slow disk work of a seed, which runs beside the connection.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use waybill_store::{Checkpoint, install_checkpoint, verify_checkpoint_file};
+use waybill_vfs::{IoContext, StorageError};
+use waybill_wal::{DatabaseId, create_log, open_log};
+
+use super::SeedFailure;
+use super::paced_file::{PacedFile, WriteBack};
+use super::spool::Spool;
+use crate::NodeState;
+use crate::directory::{SEED_LOG_DIRECTORY, SEED_STORE_DIRECTORY};
+use crate::protocol::SeedOffer;
+
+/// Blocking work for any thread. Jobs may run concurrently and finish in any order.
+pub struct SeedJob {
+    pub(super) node: Arc<NodeState>,
+    pub(super) task: Task,
+}
+
+pub(super) enum Task {
+    WriteBack(WriteBack),
+    VerifyFile {
+        name: String,
+        file: PacedFile,
+        checkpoint: Arc<Checkpoint>,
+    },
+    Seal {
+        offer: SeedOffer,
+        checkpoint: Arc<Checkpoint>,
+        spool: Arc<Mutex<Spool>>,
+    },
+    Switch(DatabaseId),
+}
+
+/// The result of a [`SeedJob`], for [`Follower::finish_job`](crate::Follower::finish_job).
+pub struct SeedJobResult(pub(super) Result<(), SeedFailure>);
+
+impl SeedJob {
+    /// Does the work.
+    pub fn run(self) -> SeedJobResult {
+        let node = &self.node;
+        SeedJobResult(match self.task {
+            Task::WriteBack(write_back) => write_back.run().map_err(SeedFailure::Local),
+            Task::VerifyFile {
+                name,
+                file,
+                checkpoint,
+            } => verify_file(node, name, &file, &checkpoint),
+            Task::Seal {
+                offer,
+                checkpoint,
+                spool,
+            } => seal_seed(node, &offer, &checkpoint, &spool).map_err(SeedFailure::Local),
+            Task::Switch(database_id) => {
+                node.switch_to_seed(database_id).map_err(SeedFailure::Fatal)
+            }
+        })
+    }
+}
+
+fn verify_file(
+    node: &NodeState,
+    name: String,
+    file: &PacedFile,
+    checkpoint: &Checkpoint,
+) -> Result<(), SeedFailure> {
+    file.file.sync_data().context("sync", &file.path)?;
+    let directory = node.options.data_directory.join(SEED_STORE_DIRECTORY);
+    match verify_checkpoint_file(&node.file_system, &directory, checkpoint, &name) {
+        Err(error) if error.is_corruption() => Err(SeedFailure::DamagedFile { name, error }),
+        result => Ok(result?),
+    }
+}
+
+/// Makes the seed a complete, durable database: a log through the checkpoint, and the manifest.
+fn seal_seed(
+    node: &NodeState,
+    offer: &SeedOffer,
+    checkpoint: &Checkpoint,
+    spool: &Mutex<Spool>,
+) -> Result<(), StorageError> {
+    let (file_system, directory) = (&node.file_system, &node.options.data_directory);
+    let (log_directory, log_options) = (
+        directory.join(SEED_LOG_DIRECTORY),
+        &node.options.database.log,
+    );
+    let (database_id, start) = (offer.database_id, offer.replay_after);
+    create_log(file_system, &log_directory, database_id, start, log_options)?;
+    let mut log = open_log(file_system, &log_directory, database_id, start, log_options)?;
+    while spool.lock().get_range().start.lsn < offer.checkpoint_position.lsn {
+        let batch = spool
+            .lock()
+            .pop_batch()?
+            .expect("the spool reaches the checkpoint");
+        // A spool that was started for an earlier checkpoint begins before `start`.
+        let (_, batch) = batch.split_after(start.lsn);
+        if !batch.is_empty() {
+            let group = log.writer.write_group(&[batch])?;
+            log.witness.record(&[group])?;
+        }
+    }
+    install_checkpoint(
+        file_system,
+        &directory.join(SEED_STORE_DIRECTORY),
+        checkpoint,
+    )?;
+    file_system
+        .sync_directory(directory)
+        .context("sync", directory)
+}

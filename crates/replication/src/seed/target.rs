@@ -1,0 +1,316 @@
+//! The follower's side of a seed. It outlives connections, but not the process.
+//!
+//! Invariants:
+//! - The follower's old database is untouched until the seed is complete, verified and durable.
+//! - A stage ends, and a new offer is adopted, only while no job is running.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use waybill_store::{Checkpoint, CheckpointFile};
+use waybill_vfs::{IoContext, StorageError};
+use waybill_wal::FrameBatch;
+
+use super::job::{SeedJob, SeedJobResult, Task};
+use super::paced_file::PacedFile;
+use super::spool::Spool;
+use crate::directory::{
+    SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_seed_directories, remove_subdirectory,
+};
+use crate::protocol::{SeedOffer, SpoolRange};
+use crate::{NodeState, SeedProgress};
+
+/// Receiving pauses at this number of unfinished jobs, which bounds the dirty pages.
+const MAX_UNFINISHED_JOBS: usize = 4;
+/// How much the spool may grow after the switch before receiving waits for the database.
+const SPOOL_SLACK_BYTES: u64 = 64 << 20;
+
+/// Why a seed cannot finish.
+pub(crate) enum SeedFailure {
+    /// The follower's disk failed or is full. The seed can be discarded and started again.
+    Local(StorageError),
+    /// A file arrived intact and failed verification, so the upstream's copy is damaged.
+    DamagedFile { name: String, error: StorageError },
+    /// The switch failed. Only a restart can finish it.
+    Fatal(StorageError),
+}
+
+impl From<StorageError> for SeedFailure {
+    fn from(error: StorageError) -> Self {
+        Self::Local(error)
+    }
+}
+
+pub(crate) struct Seed {
+    node: Arc<NodeState>,
+    offer: SeedOffer,
+    checkpoint: Arc<Checkpoint>,
+    files: Vec<SeedFile>,
+    progress: SeedProgress,
+    spool: Arc<Mutex<Spool>>,
+    stage: Stage,
+    queued_tasks: VecDeque<Task>,
+    running_job_count: usize,
+    has_failed: bool,
+}
+
+struct SeedFile {
+    listing: CheckpointFile,
+    received_bytes: u64,
+    /// Present while the file is partly received.
+    writer: Option<PacedFile>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Copying,
+    Sealing,
+    Switching,
+    Draining { max_spool_bytes: u64 },
+}
+
+impl Seed {
+    /// Starts a seed. It takes over the files and frames of `previous` that the offer also needs.
+    pub fn start(
+        node: Arc<NodeState>,
+        offer: SeedOffer,
+        checkpoint: Checkpoint,
+        previous: Option<Self>,
+    ) -> Result<Self, StorageError> {
+        let (file_system, directory) = (&node.file_system, &node.options.data_directory);
+        let (mut old_files, old_spool) = match previous {
+            Some(previous) if previous.offer.database_id == offer.database_id => {
+                let files = previous
+                    .files
+                    .into_iter()
+                    .filter(|file| file.received_bytes > 0);
+                (
+                    files
+                        .map(|file| (file.listing.name.clone(), file))
+                        .collect(),
+                    Some(previous.spool),
+                )
+            }
+            _ => {
+                remove_seed_directories(&**file_system, directory)?;
+                (BTreeMap::new(), None)
+            }
+        };
+        let mut files = Vec::new();
+        for listing in checkpoint.get_files() {
+            files.push(match old_files.entry(listing.name.clone()) {
+                Entry::Occupied(old) if old.get().listing == listing => old.remove(),
+                _ => SeedFile {
+                    listing,
+                    received_bytes: 0,
+                    writer: None,
+                },
+            });
+        }
+        let store_directory = directory.join(SEED_STORE_DIRECTORY);
+        file_system
+            .create_directory(&store_directory)
+            .context("create", &store_directory)?;
+        for name in old_files.keys() {
+            let path = store_directory.join(name);
+            file_system.remove_file(&path).context("remove", &path)?;
+        }
+
+        let reusable_spool = old_spool.filter(|spool| {
+            let range = spool.lock().get_range();
+            range.end == offer.stream_after && range.start.lsn <= offer.replay_after.lsn
+        });
+        let spool = match reusable_spool {
+            Some(spool) => spool,
+            None => {
+                remove_subdirectory(&**file_system, directory, SPOOL_DIRECTORY)?;
+                let path = directory.join(SPOOL_DIRECTORY);
+                Arc::new(Mutex::new(Spool::create(
+                    file_system.clone(),
+                    path,
+                    offer.replay_after,
+                )?))
+            }
+        };
+        let progress = SeedProgress {
+            copied_bytes: files.iter().map(|file| file.received_bytes).sum(),
+            total_bytes: files.iter().map(|file| file.listing.length).sum(),
+        };
+        Ok(Self {
+            node,
+            offer,
+            checkpoint: Arc::new(checkpoint),
+            files,
+            progress,
+            spool,
+            stage: Stage::Copying,
+            queued_tasks: VecDeque::new(),
+            running_job_count: 0,
+            has_failed: false,
+        })
+    }
+
+    pub fn get_offer(&self) -> &SeedOffer {
+        &self.offer
+    }
+
+    pub fn get_file_offsets(&self) -> Vec<u64> {
+        self.files.iter().map(|file| file.received_bytes).collect()
+    }
+
+    pub fn get_progress(&self) -> SeedProgress {
+        self.progress
+    }
+
+    pub fn get_spool_range(&self) -> SpoolRange {
+        self.spool.lock().get_range()
+    }
+
+    /// Returns whether the seed still needs the upstream's checkpoint.
+    pub fn is_copying(&self) -> bool {
+        self.stage == Stage::Copying
+    }
+
+    /// Returns whether the new database is open.
+    pub fn is_draining(&self) -> bool {
+        matches!(self.stage, Stage::Draining { .. })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queued_tasks.is_empty() && self.running_job_count == 0
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// Ends all work. The caller discards the seed once it is idle.
+    pub fn set_failed(&mut self) {
+        self.has_failed = true;
+        self.queued_tasks.clear();
+    }
+
+    pub fn can_receive(&self) -> bool {
+        let has_spool_capacity = match self.stage {
+            Stage::Draining { max_spool_bytes } => {
+                self.spool.lock().get_unread_bytes() <= max_spool_bytes
+            }
+            _ => true,
+        };
+        has_spool_capacity && self.queued_tasks.len() + self.running_job_count < MAX_UNFINISHED_JOBS
+    }
+
+    pub fn push_frames(&mut self, batch: &FrameBatch) -> Result<(), StorageError> {
+        let write_back = self.spool.lock().push_batch(batch)?;
+        // Frames that are about to be drained need not reach the device, and a steady supply of
+        // jobs would keep the copying stage from ending.
+        if self.is_copying() && !self.has_all_inputs() {
+            self.queued_tasks.extend(write_back.map(Task::WriteBack));
+        }
+        Ok(())
+    }
+
+    /// Returns whether these are the next `length` bytes of a file.
+    pub fn is_next_chunk(&self, file_index: usize, offset: u64, length: usize) -> bool {
+        self.files.get(file_index).is_some_and(|file| {
+            offset == file.received_bytes
+                && (1..=file.listing.length - offset).contains(&(length as u64))
+        })
+    }
+
+    /// Appends a chunk for which [`is_next_chunk`](Self::is_next_chunk) holds.
+    pub fn write_chunk(&mut self, file_index: usize, bytes: &[u8]) -> Result<(), StorageError> {
+        let file = &mut self.files[file_index];
+        let mut writer = match file.writer.take() {
+            Some(writer) => writer,
+            None => {
+                let directory = self.node.options.data_directory.join(SEED_STORE_DIRECTORY);
+                PacedFile::create(&*self.node.file_system, directory.join(&file.listing.name))?
+            }
+        };
+        writer.append(bytes)?;
+        file.received_bytes = writer.length;
+        self.progress.copied_bytes += bytes.len() as u64;
+        if file.received_bytes < file.listing.length {
+            self.queued_tasks
+                .extend(writer.take_write_back().map(Task::WriteBack));
+            file.writer = Some(writer);
+        } else {
+            let (name, checkpoint) = (file.listing.name.clone(), self.checkpoint.clone());
+            self.queued_tasks.push_back(Task::VerifyFile {
+                name,
+                file: writer,
+                checkpoint,
+            });
+        }
+        Ok(())
+    }
+
+    /// Moves to the next stage if the current one is complete, and returns a job to start.
+    pub fn take_job(&mut self) -> Option<SeedJob> {
+        if self.is_idle() && !self.has_failed {
+            self.advance_stage();
+        }
+        let task = self.queued_tasks.pop_front()?;
+        self.running_job_count += 1;
+        Some(SeedJob {
+            node: self.node.clone(),
+            task,
+        })
+    }
+
+    pub fn finish_job(&mut self, result: SeedJobResult) -> Result<(), SeedFailure> {
+        self.running_job_count -= 1;
+        result.0
+    }
+
+    /// Appends spooled frames to the new database while it has capacity. Returns whether the seed
+    /// is complete.
+    pub fn drain_spool(&mut self) -> Result<bool, StorageError> {
+        let Some(database) = self.node.get_database().filter(|_| self.is_draining()) else {
+            return Ok(false);
+        };
+        let mut spool = self.spool.lock();
+        // The bound lets the caller receive frames and send reports between calls.
+        for _ in 0..16 {
+            if !database.has_append_capacity() {
+                break;
+            }
+            match spool.pop_batch()? {
+                Some(batch) => database.append_frames(batch),
+                None => break,
+            }
+        }
+        Ok(spool.get_unread_bytes() == 0)
+    }
+
+    fn advance_stage(&mut self) {
+        match self.stage {
+            Stage::Copying if self.has_all_inputs() => {
+                self.stage = Stage::Sealing;
+                self.queued_tasks.push_back(Task::Seal {
+                    offer: self.offer,
+                    checkpoint: self.checkpoint.clone(),
+                    spool: self.spool.clone(),
+                });
+            }
+            Stage::Sealing => {
+                self.stage = Stage::Switching;
+                self.queued_tasks
+                    .push_back(Task::Switch(self.offer.database_id));
+            }
+            Stage::Switching => {
+                let max_spool_bytes = self.spool.lock().get_unread_bytes() + SPOOL_SLACK_BYTES;
+                self.stage = Stage::Draining { max_spool_bytes };
+            }
+            Stage::Copying | Stage::Draining { .. } => {}
+        }
+    }
+
+    fn has_all_inputs(&self) -> bool {
+        self.progress.copied_bytes == self.progress.total_bytes
+            && self.get_spool_range().end.lsn >= self.offer.checkpoint_position.lsn
+    }
+}

@@ -1,0 +1,162 @@
+//! What a node reports about itself and its followers.
+
+use std::time::Duration;
+
+use waybill_wal::{DatabaseId, Lsn};
+
+use crate::{NodeId, Peer, Role};
+
+/// Where a node is in its life cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Replays its own log.
+    Recovering,
+    /// A starting primary waits for the positions of its followers.
+    WaitingForFollowers,
+    /// A follower has not been close to its upstream since it started or re-seeded.
+    CatchingUp,
+    /// A follower copies a checkpoint or switches to it.
+    Reseeding,
+    /// Serves requests.
+    Serving,
+    /// A primary refuses service, or a follower has stopped streaming.
+    Halted,
+}
+
+/// What an upstream is doing for one follower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamState {
+    /// Sends frames.
+    Streaming,
+    /// Sends a checkpoint alongside the frames.
+    Seeding,
+    /// The follower has stopped reading or reporting.
+    Stalled,
+}
+
+/// A connected follower, as its upstream sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FollowerStatus {
+    /// The follower.
+    pub peer: Peer,
+    /// What the upstream is doing for it.
+    pub state: StreamState,
+    /// The last frame queued for sending.
+    pub sent_lsn: Lsn,
+    /// The durable LSN in the follower's last report.
+    pub durable_lsn: Lsn,
+    /// The applied LSN in the follower's last report.
+    pub applied_lsn: Lsn,
+    /// The time since the follower last both read and reported.
+    pub idle_time: Duration,
+}
+
+/// The progress of a checkpoint copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SeedProgress {
+    /// The bytes of checkpoint files received.
+    pub copied_bytes: u64,
+    /// The size of all checkpoint files.
+    pub total_bytes: u64,
+}
+
+/// A description of a node at one moment.
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    /// The role of the node.
+    pub role: Role,
+    /// Where the node is in its life cycle.
+    pub state: State,
+    /// The identifier of the node.
+    pub node_id: NodeId,
+    /// The database, or `None` before a follower's first seed has finished.
+    pub database_id: Option<DatabaseId>,
+    /// The highest term that the node has seen.
+    pub term: u64,
+    /// See [`NodeState::get_lag`](crate::NodeState::get_lag).
+    pub lag: Duration,
+    /// The address of the primary.
+    pub primary_address: String,
+    /// The upstream from which a follower is streaming, if it is connected.
+    pub upstream_address: Option<String>,
+    /// The seeds, since the process started, that were needed because the log was truncated.
+    pub reseed_count: u64,
+    /// The messages that failed a checksum after transit, since the process started.
+    pub transit_error_count: u64,
+    /// The most severe current error, or else the last damage in transit.
+    pub last_error: Option<String>,
+    /// What the node is waiting for, if it is not serving.
+    pub progress: Option<String>,
+    /// The progress of the current seed.
+    pub seed: Option<SeedProgress>,
+    /// The connected followers.
+    pub followers: Vec<FollowerStatus>,
+}
+
+impl NodeStatus {
+    /// Returns the names and values of the node's `INFO` lines. No value has a control character.
+    pub fn get_info_fields(&self) -> Vec<(String, String)> {
+        let role = match self.role {
+            Role::Primary => "primary",
+            Role::Follower => "follower",
+        };
+        let state = match self.state {
+            State::Recovering => "recovering",
+            State::WaitingForFollowers => "waiting_for_followers",
+            State::CatchingUp => "catching_up",
+            State::Reseeding => "reseeding",
+            State::Serving => "serving",
+            State::Halted => "halted",
+        };
+        let fields = [
+            ("role", role.to_owned()),
+            ("state", state.to_owned()),
+            ("node_id", self.node_id.to_string()),
+            (
+                "database_id",
+                self.database_id
+                    .map(|id| id.to_string())
+                    .unwrap_or_default(),
+            ),
+            ("term", self.term.to_string()),
+            ("lag_ms", self.lag.as_millis().to_string()),
+            ("primary_address", self.primary_address.clone()),
+            (
+                "upstream_address",
+                self.upstream_address.clone().unwrap_or_default(),
+            ),
+            ("reseed_count", self.reseed_count.to_string()),
+            ("transit_error_count", self.transit_error_count.to_string()),
+            ("last_error", self.last_error.clone().unwrap_or_default()),
+            ("progress", self.progress.clone().unwrap_or_default()),
+            ("follower_count", self.followers.len().to_string()),
+        ];
+        let follower_fields = (self.followers.iter().enumerate())
+            .map(|(index, follower)| (format!("follower{index}"), follower.format_info_value()));
+        (fields
+            .into_iter()
+            .map(|(name, value)| (name.to_owned(), value)))
+        .chain(follower_fields)
+        .map(|(name, value)| (name, value.replace(char::is_control, " ")))
+        .collect()
+    }
+}
+
+impl FollowerStatus {
+    fn format_info_value(&self) -> String {
+        let state = match self.state {
+            StreamState::Streaming => "streaming",
+            StreamState::Seeding => "seeding",
+            StreamState::Stalled => "stalled",
+        };
+        format!(
+            "address={},node_id={},state={state},sent_lsn={},durable_lsn={},applied_lsn={},idle_ms={}",
+            self.peer.address,
+            self.peer.node_id,
+            self.sent_lsn,
+            self.durable_lsn,
+            self.applied_lsn,
+            self.idle_time.as_millis(),
+        )
+    }
+}

@@ -1,0 +1,98 @@
+//! Moves the bytes of a [`Channel`] over a connection.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Buf;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::protocol::Channel;
+
+/// The RESP command that turns a client connection into a replication connection.
+const REPLICATE_COMMAND: &[u8] = b"*1\r\n$9\r\nREPLICATE\r\n";
+const MAX_REPLY_BYTES: usize = 512;
+const MAX_SLICES_PER_WRITE: usize = 64;
+/// How long the last message of a connection may take to reach the peer.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A connection between two nodes.
+pub trait PeerStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> PeerStream for T {}
+
+/// Opens a replication connection to the node at `address`. All outgoing connections start here.
+pub(crate) async fn connect_to_peer(address: &str) -> io::Result<Box<dyn PeerStream>> {
+    let mut stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    stream.write_all(REPLICATE_COMMAND).await?;
+    // The upstream sends nothing after this line until it has received `Hello`.
+    let mut reply = Vec::with_capacity(MAX_REPLY_BYTES);
+    while !reply.ends_with(b"\r\n") && reply.len() < MAX_REPLY_BYTES {
+        if stream.read_buf(&mut reply).await? == 0 {
+            return Err(create_closed_error());
+        }
+    }
+    if reply != b"+OK\r\n" {
+        let reply = reply.trim_ascii_end().escape_ascii();
+        return Err(io::Error::other(format!(
+            "the reply to REPLICATE is \"{reply}\""
+        )));
+    }
+    Ok(Box::new(stream))
+}
+
+/// Returns once some output has been sent or, if `can_receive`, some input has been received.
+/// Cancellation loses no bytes.
+pub(crate) async fn transfer_bytes(
+    stream: &mut dyn PeerStream,
+    channel: &mut Channel,
+    can_receive: bool,
+) -> io::Result<()> {
+    poll_fn(|context| {
+        let mut slices = [IoSlice::new(&[]); MAX_SLICES_PER_WRITE];
+        let slice_count = channel.output.chunks_vectored(&mut slices);
+        let written = match slice_count {
+            // A stream with its own buffer may still hold earlier output.
+            0 => match Pin::new(&mut *stream).poll_flush(context) {
+                Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
+                _ => Poll::Pending,
+            },
+            _ => Pin::new(&mut *stream).poll_write_vectored(context, &slices[..slice_count]),
+        };
+        let written = written.map_ok(|length| channel.output.advance(length));
+        if !can_receive {
+            return written;
+        }
+        // Input takes precedence over a write error, as it may hold the peer's reason for closing.
+        let mut buffer = channel.input.get_receive_buffer();
+        match pin!(stream.read_buf(&mut buffer)).poll(context) {
+            Poll::Ready(Ok(0)) => Poll::Ready(Err(create_closed_error())),
+            Poll::Ready(result) => Poll::Ready(result.map(drop)),
+            Poll::Pending => written,
+        }
+    })
+    .await
+}
+
+/// Sends the remaining output and closes the connection.
+pub(crate) async fn close_connection(mut stream: Box<dyn PeerStream>, mut channel: Channel) {
+    let close = async {
+        stream.write_all_buf(&mut channel.output).await?;
+        stream.shutdown().await?;
+        // Closing with unread input would reset the connection and discard the last message.
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    // A peer that misses the last message learns the same from its next connection.
+    let _ = tokio::time::timeout(CLOSE_TIMEOUT, close).await;
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::UnexpectedEof,
+        "the peer closed the connection",
+    )
+}
