@@ -104,6 +104,11 @@ impl Database {
         self.background.checkpoint.borrow().lsn
     }
 
+    /// Returns the number of imports that are being staged.
+    pub fn get_open_import_count(&self) -> usize {
+        self.pipeline.staged_imports.load().len()
+    }
+
     /// Returns the counters of the store.
     pub fn get_store_statistics(&self) -> StoreStatistics {
         self.store.get_statistics()
@@ -307,7 +312,7 @@ impl Database {
     }
 
     /// Queues a write. Writes take effect in the order of these calls, except as
-    /// [`CommitBatch::has_import`] notes. Commits must be prefetched. The caller bounds the memory
+    /// [`CommitBatch::add_commit`] notes. Commits must be prefetched. The caller bounds the memory
     /// of its outstanding requests.
     pub fn submit(&self, request: WriteRequest) -> PendingOutcomes {
         let (submission, outcomes) = Submission::new(request);

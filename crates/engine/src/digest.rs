@@ -2,15 +2,16 @@
 
 use std::ops::ControlFlow;
 
-use waybill_store::{IoMode, ReadError};
+use waybill_store::IoMode;
+use waybill_vfs::StorageError;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::View;
+use crate::{View, into_storage_error};
 use crate::format::{append_bytes, append_varint};
 
 /// Hashes the definition of every table, and the key, version and value of every row. It reads all
 /// data, so its result depends on what is stored and not on what was applied.
-pub fn compute_digest(view: &View) -> Result<u128, ReadError> {
+pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
     const BUFFER_BYTES: usize = 64 << 10;
     let (mut hasher, mut buffer) = (Xxh3::new(), Vec::new());
     for table in view.get_schema().list_tables() {
@@ -34,7 +35,7 @@ pub fn compute_digest(view: &View) -> Result<u128, ReadError> {
                 }
                 ControlFlow::Continue(())
             },
-        )?;
+        ).map_err(into_storage_error)?;
         // No row has version 0, so this ends the table unambiguously.
         append_varint(&mut buffer, 0);
     }

@@ -54,7 +54,7 @@ pub(crate) struct Pipeline {
     completions: Mutex<VecDeque<Completion>>,
 
     pub prefetch_pins: PrefetchPins,
-    staged_imports: ArcSwap<StagedImports>,
+    pub staged_imports: ArcSwap<StagedImports>,
     commit_id_expiry_lsn: AtomicU64,
     unapplied_bytes: AtomicU64,
     /// Whether the sequencer has work that the next apply step may unblock.

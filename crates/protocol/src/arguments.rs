@@ -143,7 +143,13 @@ impl<'a> Iterator for Arguments<'a> {
         let &(start, end) = self.ranges.split_off_first()?;
         Some(&self.request[start as usize..end as usize])
     }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.ranges.len(), Some(self.ranges.len()))
+    }
 }
+
+impl ExactSizeIterator for Arguments<'_> {}
 
 /// A copy of [`Arguments`] that can move to another thread.
 #[derive(Debug)]

@@ -14,5 +14,5 @@ pub use command::{Column, ColumnType, Command, Hello, TableDefinition};
 pub use error::{Error, ErrorCode, Quoted};
 pub use operation::{Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};
-pub use reply::{ProtocolVersion, ReplyWriter};
+pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_request};

@@ -1,5 +1,7 @@
 //! Encodes replies in RESP2 or RESP3.
 
+use std::ops::Range;
+
 use crate::Error;
 
 /// The protocol version of a connection, selected by `HELLO`.
@@ -11,6 +13,11 @@ pub enum ProtocolVersion {
     /// Maps and null have their own types.
     Resp3 = 3,
 }
+
+/// The position of the length of an array that has not ended.
+#[derive(Debug)]
+#[must_use]
+pub struct UnsizedArray(Range<usize>);
 
 /// Appends replies to a buffer.
 #[derive(Debug)]
@@ -79,12 +86,25 @@ impl<'a> ReplyWriter<'a> {
         self.write_header(b'*', length);
     }
 
-    /// Makes an array of the `length` elements written since `offset`.
-    pub fn insert_array_header(&mut self, offset: usize, length: usize) {
-        let end = self.output.len();
-        self.begin_array(length);
-        let header_length = self.output.len() - end;
-        self.output[offset..].rotate_right(header_length);
+    /// Starts an array whose length is not known yet. Its elements are not moved afterwards if
+    /// the length has as many digits as `expected_length`.
+    #[inline]
+    pub fn begin_unsized_array(&mut self, expected_length: usize) -> UnsizedArray {
+        let start = self.output.len() + 1;
+        self.begin_array(expected_length);
+        UnsizedArray(start..self.output.len() - 2)
+    }
+
+    /// Sets the length of an array. Arrays that began after it must have ended.
+    #[inline]
+    pub fn end_unsized_array(&mut self, array: UnsizedArray, length: usize) {
+        let mut buffer = itoa::Buffer::new();
+        let digits = buffer.format(length).as_bytes();
+        if digits.len() == array.0.len() {
+            self.output[array.0].copy_from_slice(digits);
+        } else {
+            self.output.splice(array.0, digits.iter().copied());
+        }
     }
 
     /// Starts a map; the caller writes `pair_count` keys and values alternately.
@@ -128,12 +148,12 @@ mod tests {
             let mut output = Vec::new();
             let mut writer = ReplyWriter::new(&mut output, version);
             writer.write_status("OK");
-            let offset = writer.get_offset();
+            let array = writer.begin_unsized_array(100);
             writer.begin_map(1);
             writer.write_bytes(b"a");
             writer.write_decimal(-5);
             writer.write_null();
-            writer.insert_array_header(offset, 2);
+            writer.end_unsized_array(array, 2);
             assert_eq!(str::from_utf8(&output).unwrap(), expected);
         }
     }

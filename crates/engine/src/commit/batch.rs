@@ -147,25 +147,20 @@ impl BoundAction {
 
 impl CommitBatch {
     /// Returns the number of commits.
-    pub fn get_commit_count(&self) -> usize {
+    pub(super) fn get_commit_count(&self) -> usize {
         self.commits.len()
     }
 
     /// Returns the memory that the commits occupy.
-    pub fn get_size_bytes(&self) -> usize {
+    pub(super) fn get_size_bytes(&self) -> usize {
         self.arena.len()
             + size_of_val(&*self.commits)
             + size_of_val(&*self.operations)
             + size_of_val(&*self.rows)
     }
 
-    /// Returns whether the batch publishes an import. It may then wait for the import to be
-    /// staged, while later batches overtake it.
-    pub fn has_import(&self) -> bool {
-        self.list_imports().next().is_some()
-    }
-
-    /// Adds a `COMMIT`.
+    /// Adds a `COMMIT`. One that publishes an import waits until the import is staged, and later
+    /// batches can overtake it.
     pub fn add_commit(&mut self, catalog: &Catalog, id: Option<&[u8]>, operations: Arguments<'_>) {
         if self.commits.is_empty() {
             self.arena.reserve(1024);

@@ -88,7 +88,7 @@ impl ImportPart {
     }
 
     /// Returns the memory that the part occupies.
-    pub fn get_size_bytes(&self) -> usize {
+    pub(super) fn get_size_bytes(&self) -> usize {
         self.records.capacity()
     }
 }

@@ -83,6 +83,15 @@ impl Submission {
 }
 
 impl WriteRequest {
+    /// Returns the memory that the request occupies.
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Commits(batch) => batch.get_size_bytes(),
+            Self::AddImportPart(part) => part.get_size_bytes(),
+            Self::BeginImport | Self::AbortImport(_) => 0,
+        }
+    }
+
     fn get_outcome_count(&self) -> usize {
         match self {
             Self::Commits(batch) => batch.get_commit_count(),

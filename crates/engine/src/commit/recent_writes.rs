@@ -10,12 +10,12 @@ use arc_swap::ArcSwap;
 use hashbrown::HashTable;
 use rangemap::RangeMap;
 use waybill_protocol::Error;
-use waybill_store::{IoMode, ReadError, StagedView, TableId};
+use waybill_store::{IoMode, StagedView, TableId};
 use waybill_wal::Lsn;
 
 use super::Span;
 use super::batch::RowSlot;
-use crate::convert_storage_error;
+use crate::{convert_storage_error, into_storage_error};
 
 /// The pin that prefetches hold. The sequencer replaces it and waits for the old one's release.
 pub(crate) type PrefetchPins = ArcSwap<()>;
@@ -122,8 +122,7 @@ pub fn find_imported_row(
 ) -> Result<Option<RowImage<'static>>, Error> {
     match import.get(table, key, IoMode::Blocking) {
         Ok(row) => Ok(row.map(|(version, value)| value.map(|value| (version, value.into())))),
-        Err(ReadError::Storage(error)) => Err(convert_storage_error(&error)),
-        Err(ReadError::WouldBlock) => unreachable!("the read is blocking"),
+        Err(error) => Err(convert_storage_error(&into_storage_error(error))),
     }
 }
 

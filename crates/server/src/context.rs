@@ -1,0 +1,73 @@
+//! The state that all connections share.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Semaphore;
+use waybill_engine::Database;
+use waybill_protocol::{Error, ErrorCode};
+use waybill_replication::{Node, Unavailable};
+
+use crate::ServeOptions;
+use crate::budget::MemoryBudget;
+use crate::snapshots::Snapshots;
+
+pub struct ServerContext {
+    pub node: Arc<Node>,
+    pub options: ServeOptions,
+    pub budget: Arc<MemoryBudget>,
+    pub snapshots: Snapshots,
+    /// Limits the digests that run at once, as each reads the whole database.
+    pub digest_permits: Arc<Semaphore>,
+    pub connection_count: AtomicUsize,
+    pub last_connection_id: AtomicU64,
+    pub start_time: Instant,
+}
+
+impl ServerContext {
+    pub fn new(node: Arc<Node>, options: ServeOptions, budget_bytes: u64) -> Self {
+        Self {
+            node,
+            options,
+            budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
+            snapshots: Snapshots::default(),
+            digest_permits: Arc::new(Semaphore::new(2)),
+            connection_count: AtomicUsize::new(0),
+            last_connection_id: AtomicU64::new(0),
+            start_time: Instant::now(),
+        }
+    }
+
+    pub fn get_readable(&self) -> Result<Arc<Database>, Error> {
+        self.node.get_readable().map_err(convert_unavailable)
+    }
+
+    pub fn get_writable(&self) -> Result<Arc<Database>, Error> {
+        self.node.get_writable().map_err(convert_unavailable)
+    }
+
+    /// Closes idle snapshots, and the oldest one while snapshots keep too much memory alive.
+    pub async fn expire_snapshots(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let is_memory_low = || {
+                let database = self.node.get_database();
+                database.is_some_and(|database| database.get_store_statistics().memtable_bytes > self.options.memory_limit / 2)
+            };
+            self.snapshots.expire(self.options.snapshot_timeout, is_memory_low);
+        }
+    }
+}
+
+fn convert_unavailable(cause: Unavailable) -> Error {
+    match cause {
+        Unavailable::Loading(reason) => Error::new(ErrorCode::Loading, reason),
+        Unavailable::ReadOnly { primary_address } => {
+            Error::new(ErrorCode::ReadOnly, format_args!("this node is a follower; primary={primary_address}"))
+        }
+        Unavailable::Corrupt(reason) => Error::new(ErrorCode::Corrupt, reason),
+        Unavailable::Refused(reason) => Error::new(ErrorCode::Diverged, reason),
+    }
+}

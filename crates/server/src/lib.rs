@@ -1,0 +1,99 @@
+//! The server process: one port for clients and replication.
+//!
+//! Each connection stays on one I/O thread, which parses its requests, prefetches its commits and
+//! answers its reads from memory. Whatever would wait for the disk moves to a blocking thread, so a
+//! cold read delays no other connection.
+
+mod budget;
+mod connection;
+mod context;
+mod info;
+mod listener;
+mod options;
+mod read;
+mod reply_queue;
+mod session;
+mod snapshots;
+mod transport;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use waybill_replication::{Node, NodeError};
+use waybill_vfs::OsFileSystem;
+
+use context::ServerContext;
+pub use options::ServeOptions;
+
+/// How long the I/O threads get to send their last replies before the process exits.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(50);
+
+/// Why the server could not start, or stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// The node could not start or continue.
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    /// The address is invalid or in use.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The value of `--listen`.
+        address: String,
+        /// The error of the operating system.
+        cause: io::Error,
+    },
+    /// A thread or a signal handler could not be created.
+    #[error("cannot start the server: {0}")]
+    Runtime(#[from] io::Error),
+}
+
+impl ServerError {
+    /// Returns whether stored data failed verification.
+    pub fn is_corruption(&self) -> bool {
+        matches!(self, Self::Node(error) if error.is_corruption())
+    }
+}
+
+/// Runs a node until SIGINT or SIGTERM, or until it fails.
+pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
+    raise_open_file_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (listener, mut interrupt, mut terminate) = runtime.block_on(async {
+        let listener = listener::bind(&options.listen).await;
+        let listener = listener.map_err(|cause| ServerError::Listen { address: options.listen.clone(), cause })?;
+        Ok::<(TcpListener, _, _), ServerError>((listener, signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+    })?;
+    let address = listener.local_addr()?;
+    let node_options = options.get_node_options(address);
+    let budget_bytes = node_options.database.get_connection_budget_bytes();
+    let node = Node::start(Arc::new(OsFileSystem), node_options)?;
+    let context = Arc::new(ServerContext::new(node.clone(), options, budget_bytes));
+    println!("listening on {address}");
+    tracing::info!(%address, version = env!("CARGO_PKG_VERSION"), "server started");
+
+    let result = runtime.block_on(async {
+        tokio::select! {
+            error = listener::accept_connections(listener, &context) => Err(error.into()),
+            never = context.expire_snapshots() => match never {},
+            error = node.wait_for_failure() => Err(error.into()),
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    });
+    tracing::info!("server stopping");
+    node.shutdown();
+    std::thread::sleep(REPLY_GRACE_PERIOD);
+    result
+}
+
+/// The usual soft limit of 1,024 is below the number of connections and files of a busy node.
+fn raise_open_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,64 @@
+//! Accepts connections and distributes them over the I/O threads.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::{Builder, Handle};
+
+use crate::connection::serve_connection;
+use crate::context::ServerContext;
+
+/// Lets thousands of clients reconnect at once after a restart.
+const LISTEN_BACKLOG: u32 = 4096;
+/// The disk reads that the connections of one I/O thread can have in progress.
+const BLOCKING_THREAD_COUNT: usize = 32;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub async fn bind(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_keepalive(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Returns only if the I/O threads cannot be started.
+pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerContext>) -> io::Error {
+    let thread_count = context.options.get_io_thread_count();
+    let threads = match (0..thread_count).map(|_| start_io_thread()).collect::<io::Result<Vec<Handle>>>() {
+        Ok(threads) => threads,
+        Err(error) => return error,
+    };
+    for thread in threads.iter().cycle() {
+        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
+            Ok(stream) => {
+                let context = context.clone();
+                thread.spawn(async move {
+                    if let Err(error) = async { serve_connection(TcpStream::from_std(stream)?, &context).await }.await {
+                        tracing::debug!(%error, "connection failed");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+    unreachable!("there is at least one I/O thread")
+}
+
+fn start_io_thread() -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREAD_COUNT)
+        .thread_name("disk-read")
+        .build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
+}

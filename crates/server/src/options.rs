@@ -1,0 +1,107 @@
+//! The settings of `waybill serve`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use waybill_engine::DatabaseOptions;
+use waybill_replication::NodeOptions;
+
+const MIN_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+
+/// Runs the primary, or a follower with `--follow`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServeOptions {
+    /// Directory that holds all files of the node
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Address for clients and replication
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    pub listen: String,
+    /// Address at which others reach this node [default: the listen address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Run as a follower of this primary or follower
+    #[arg(long, value_name = "HOST:PORT")]
+    pub follow: Option<String>,
+    /// Let a restarted follower serve reads before it has caught up
+    #[arg(long, requires = "follow")]
+    pub allow_stale_reads: bool,
+    /// Start a primary from a copied directory although a known follower is unreachable
+    #[arg(long, conflicts_with = "follow")]
+    pub trust_copied_directory: bool,
+    /// Memory of the process, without the page cache
+    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_memory_limit)]
+    pub memory_limit: u64,
+    /// Log kept for followers, beyond what recovery needs
+    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_size)]
+    pub log_retention: u64,
+    /// Maximum log between two checkpoints
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
+    pub checkpoint_interval: u64,
+    /// Refuse writes while the disk has less free space than this
+    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
+    pub disk_reserve: u64,
+    /// Primary uptime for which a commit id is remembered
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    pub commit_id_retention: Duration,
+    /// Abort an import after this long without a part
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    pub import_timeout: Duration,
+    /// Abort an import once the log has grown by this much since it began
+    #[arg(long, value_name = "SIZE", default_value = "32GiB", value_parser = parse_size)]
+    pub import_log_limit: u64,
+    /// Close a snapshot after this long without a read
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    pub snapshot_timeout: Duration,
+    /// Pause between two verifications of all stored files
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    pub scrub_interval: Duration,
+    /// Maximum number of client connections
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
+    pub max_connections: usize,
+    /// Threads that serve connections [default: the number of cores, at most 8]
+    #[arg(long, value_name = "COUNT")]
+    pub io_threads: Option<NonZeroUsize>,
+}
+
+impl ServeOptions {
+    pub(crate) fn get_node_options(&self, bound_address: SocketAddr) -> NodeOptions {
+        NodeOptions {
+            data_directory: self.data_dir.clone(),
+            advertise_address: self.advertise.clone().unwrap_or_else(|| bound_address.to_string()),
+            follow: self.follow.clone(),
+            allow_stale_reads: self.allow_stale_reads,
+            trust_copied_directory: self.trust_copied_directory,
+            database: DatabaseOptions {
+                memory_limit_bytes: self.memory_limit,
+                log_retention_bytes: self.log_retention,
+                checkpoint_interval_bytes: self.checkpoint_interval,
+                disk_reserve_bytes: self.disk_reserve,
+                commit_id_retention: self.commit_id_retention,
+                import_timeout: self.import_timeout,
+                import_log_limit_bytes: self.import_log_limit,
+                scrub_interval: self.scrub_interval,
+                ..DatabaseOptions::default()
+            },
+            ..NodeOptions::default()
+        }
+    }
+
+    pub(crate) fn get_io_thread_count(&self) -> usize {
+        let get_default = || std::thread::available_parallelism().map_or(1, usize::from).min(8);
+        self.io_threads.map_or_else(get_default, usize::from)
+    }
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    parse_size::parse_size(text).map_err(|error| format!("{error}; expected a size such as 512MiB"))
+}
+
+fn parse_memory_limit(text: &str) -> Result<u64, String> {
+    match parse_size(text)? {
+        ..MIN_MEMORY_LIMIT_BYTES => Err(format!("the minimum is {}MiB", MIN_MEMORY_LIMIT_BYTES >> 20)),
+        size_bytes => Ok(size_bytes),
+    }
+}

@@ -1,0 +1,146 @@
+//! Executes the queries of a `READ` against one view, and encodes rows straight into the reply.
+
+use std::ops::ControlFlow;
+
+use waybill_engine::{Table, Value, View, convert_storage_error, decode_row};
+use waybill_protocol::limits::MAX_REPLY_BYTES;
+use waybill_protocol::{Arguments, Error, ErrorCode, ProtocolVersion, Query, ReplyWriter};
+use waybill_store::{IoMode, ReadError};
+
+use crate::budget::Reservation;
+
+/// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.
+const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
+const MAX_INLINE_ARGUMENT_COUNT: usize = 3000;
+
+/// Why a read stopped before its end.
+enum Interruption {
+    /// The read needs the disk, or would occupy the I/O thread for too long.
+    WouldBlock,
+    Failed(Error),
+}
+
+impl From<Error> for Interruption {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<ReadError> for Interruption {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::WouldBlock => Self::WouldBlock,
+            ReadError::Storage(error) => Self::Failed(convert_storage_error(&error)),
+        }
+    }
+}
+
+/// Writes the reply without waiting for the disk. Returns `false`, with nothing written, if the
+/// read must be repeated with [`write_read_reply`].
+pub fn try_write_read_reply(view: &View, queries: Arguments<'_>, writer: &mut ReplyWriter<'_>) -> bool {
+    let end_offset = writer.get_offset() + MAX_INLINE_REPLY_BYTES;
+    let check_length = |offset| if offset <= end_offset { Ok(()) } else { Err(Interruption::WouldBlock) };
+    queries.len() <= MAX_INLINE_ARGUMENT_COUNT && write_reply(view, queries, IoMode::CacheOnly, writer, check_length)
+}
+
+/// Returns the encoded reply, whose memory `reservation` accounts for. Blocks on the disk.
+pub fn write_read_reply(view: &View, queries: Arguments<'_>, version: ProtocolVersion, reservation: &mut Reservation) -> Vec<u8> {
+    let check_length = |length| {
+        reservation.resize(length);
+        if length > MAX_REPLY_BYTES {
+            let message = format_args!("the reply exceeds the limit of {MAX_REPLY_BYTES} bytes; use a lower LIMIT and page with AFTER");
+            return Err(Error::invalid(message).into());
+        }
+        if length > MAX_INLINE_REPLY_BYTES && reservation.is_exceeded_by_others() {
+            return Err(Error::new(ErrorCode::TryAgain, "the node has no memory for another large reply").into());
+        }
+        Ok(())
+    };
+    let mut output = Vec::new();
+    assert!(write_reply(view, queries, IoMode::Blocking, &mut ReplyWriter::new(&mut output, version), check_length));
+    if output.len() < output.capacity() / 2 {
+        output.shrink_to_fit();
+    }
+    reservation.resize(output.len());
+    output
+}
+
+/// Writes the results or an error, and returns `true`; or writes nothing, and returns `false`.
+/// `check_length` is called with the writer's offset after each row.
+fn write_reply(
+    view: &View,
+    queries: Arguments<'_>,
+    io_mode: IoMode,
+    writer: &mut ReplyWriter<'_>,
+    check_length: impl FnMut(usize) -> Result<(), Interruption>,
+) -> bool {
+    let start_offset = writer.get_offset();
+    let Err(interruption) = write_results(view, queries, io_mode, writer, check_length) else {
+        return true;
+    };
+    writer.truncate(start_offset);
+    if let Interruption::Failed(error) = &interruption {
+        writer.write_error(error);
+    }
+    matches!(interruption, Interruption::Failed(_))
+}
+
+fn write_results(
+    view: &View,
+    mut queries: Arguments<'_>,
+    io_mode: IoMode,
+    writer: &mut ReplyWriter<'_>,
+    mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
+) -> Result<(), Interruption> {
+    if queries.is_empty() {
+        return Err(Error::invalid("READ needs at least one GET or SCAN").into());
+    }
+    writer.begin_array(2);
+    writer.write_integer(view.get_lsn());
+    let (results, mut result_count) = (writer.begin_unsized_array(1), 0);
+    while !queries.is_empty() {
+        match queries.take_query()? {
+            Query::Get { table, key } => {
+                let table = view.get_schema().find_table(table)?;
+                match view.get(table.id, key, io_mode)? {
+                    Some(row) => write_row(writer, table, key, row.get_version(), row.get_value()),
+                    None => writer.write_null(),
+                }
+                check_length(writer.get_offset())?;
+            }
+            Query::Scan { table, range, is_reverse, limit } => {
+                let table = view.get_schema().find_table(table)?;
+                let (rows, mut row_count, mut result) = (writer.begin_unsized_array(limit as usize), 0, Ok(()));
+                if limit > 0 && !range.is_empty() {
+                    view.scan(table.id, &range.lower, range.upper.as_deref(), is_reverse, io_mode, |key, version, value| {
+                        write_row(writer, table, key, version, value);
+                        row_count += 1;
+                        result = check_length(writer.get_offset());
+                        if result.is_ok() && row_count < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                    })?;
+                }
+                result?;
+                writer.end_unsized_array(rows, row_count as usize);
+            }
+        }
+        result_count += 1;
+    }
+    writer.end_unsized_array(results, result_count);
+    Ok(())
+}
+
+#[inline]
+fn write_row(writer: &mut ReplyWriter<'_>, table: &Table, key: &[u8], version: u64, row: &[u8]) {
+    writer.begin_array(3);
+    writer.write_bytes(key);
+    writer.write_integer(version);
+    let columns = decode_row(row);
+    writer.begin_map(columns.clone().count());
+    for (index, value) in columns {
+        writer.write_bytes(table.definition.columns[index].name.as_bytes());
+        match value {
+            Value::Integer(integer) => writer.write_decimal(integer),
+            Value::Bytes(bytes) => writer.write_bytes(bytes),
+        }
+    }
+}

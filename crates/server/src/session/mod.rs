@@ -1,0 +1,174 @@
+//! Executes the commands of one connection.
+//!
+//! Ordering: replies keep request order, writes take effect in request order, and a read sees the
+//! connection's earlier writes. Consecutive commits travel as one batch and do not wait for each
+//! other.
+
+mod reads;
+mod writes;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use waybill_engine::{CommitBatch, Database, WriteRequest};
+use waybill_protocol::{Arguments, Command, Error, Hello, ReplyWriter};
+
+use crate::context::ServerContext;
+use crate::info::{format_info, write_command_docs};
+use crate::transport::Transport;
+
+/// What happens to the connection after a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disposition {
+    Continue,
+    Close,
+    /// The peer is a follower, and the stream carries the replication protocol from now on.
+    Replicate,
+}
+
+/// Why a command produced no reply of its own.
+enum Failure {
+    /// The client receives this error.
+    Request(Error),
+    Connection(io::Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Request(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Connection(error)
+    }
+}
+
+pub struct Session<'a> {
+    context: &'a Arc<ServerContext>,
+    pub transport: Transport,
+    /// Commits that are parsed but not submitted. No later reply may be queued before they are.
+    commits: Option<(Arc<Database>, CommitBatch)>,
+    /// The database that this turn reads from.
+    readable: Option<Arc<Database>>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(context: &'a Arc<ServerContext>, transport: Transport) -> Self {
+        Self { context, transport, commits: None, readable: None }
+    }
+
+    /// Executes a request and queues exactly one reply.
+    pub async fn execute(&mut self, request: Arguments<'_>) -> io::Result<Disposition> {
+        if !self.transport.has_capacity() {
+            self.end_turn().await?;
+            self.transport.wait_until(Transport::has_capacity).await?;
+        }
+        let result = match Command::parse(request) {
+            Ok(Command::Commit { id, operations }) => self.commit(id, operations).await.map(|()| Disposition::Continue),
+            Ok(Command::Read { options, queries }) => self.read(options, queries).await.map(|()| Disposition::Continue),
+            // Boxed to keep the future of the frequent commands small.
+            Ok(command) => Box::pin(self.execute_other_command(command)).await,
+            Err(error) => Err(error.into()),
+        };
+        match result {
+            Ok(disposition) => Ok(disposition),
+            Err(Failure::Request(error)) => self.reject(&error).await.map(|()| Disposition::Continue),
+            Err(Failure::Connection(error)) => Err(error),
+        }
+    }
+
+    /// Queues an error reply.
+    pub async fn reject(&mut self, error: &Error) -> io::Result<()> {
+        self.submit_commits().await?;
+        self.get_writer().write_error(error);
+        Ok(())
+    }
+
+    /// Must be called before the connection waits for input or yields.
+    pub async fn end_turn(&mut self) -> io::Result<()> {
+        self.readable = None;
+        self.submit_commits().await
+    }
+
+    fn get_writer(&mut self) -> ReplyWriter<'_> {
+        debug_assert!(self.commits.is_none(), "earlier commits must be submitted first");
+        self.transport.replies.get_writer()
+    }
+
+    async fn execute_other_command(&mut self, command: Command<'_>) -> Result<Disposition, Failure> {
+        self.submit_commits().await?;
+        match command {
+            Command::Commit { id, operations } => self.commit(id, operations).await?,
+            Command::Read { options, queries } => self.read(options, queries).await?,
+            Command::ResolveCommit { id } => self.get_commit_batch()?.1.add_resolve(id),
+            Command::CreateTable(definition) => self.commit_alone(|_, batch| batch.add_create_table(definition)).await?,
+            Command::AddColumn { table, column } => self.commit_alone(|_, batch| batch.add_column(table, column)).await?,
+            Command::DropTable { id, table } => self.commit_alone(|_, batch| batch.add_drop_table(id, table)).await?,
+            Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
+            Command::AddImportPart { import_id, part_index, operations } => {
+                self.add_import_part(import_id, part_index, operations).await?;
+            }
+            Command::AbortImport { import_id } => self.submit(WriteRequest::AbortImport(import_id))?,
+            Command::ListTables => self.list_tables().await?,
+            Command::OpenSnapshot(options) => self.open_snapshot(options).await?,
+            Command::CloseSnapshot { snapshot_id } => {
+                self.context.snapshots.close(snapshot_id)?;
+                self.get_writer().write_status("OK");
+            }
+            Command::Digest { at_lsn } => self.compute_digest(at_lsn).await?,
+            Command::Checkpoint => self.take_checkpoint().await?,
+            Command::Info => {
+                self.wait_for_writes().await?;
+                let info = format_info(self.context);
+                self.get_writer().write_bytes(info.as_bytes());
+            }
+            Command::Hello(hello) => self.negotiate(hello).await?,
+            Command::Authenticate { .. } => return Err(reject_credentials().into()),
+            Command::Ping(None) => self.get_writer().write_status("PONG"),
+            Command::Ping(Some(message)) | Command::Echo(message) => self.get_writer().write_bytes(message),
+            Command::DescribeCommands => write_command_docs(&mut self.get_writer()),
+            Command::SetClientAttribute => self.get_writer().write_status("OK"),
+            Command::Quit => {
+                self.get_writer().write_status("OK");
+                return Ok(Disposition::Close);
+            }
+            Command::Replicate => {
+                self.get_writer().write_status("OK");
+                return Ok(Disposition::Replicate);
+            }
+        }
+        Ok(Disposition::Continue)
+    }
+
+    async fn negotiate(&mut self, hello: Hello<'_>) -> Result<(), Failure> {
+        if hello.credentials.is_some() {
+            return Err(reject_credentials().into());
+        }
+        self.wait_for_writes().await?;
+        let version = hello.version.unwrap_or(self.transport.replies.version);
+        self.transport.replies.version = version;
+        // Stock clients know only these two roles.
+        let role = if self.context.node.get_writable().is_ok() { "master" } else { "replica" };
+        let connection_id = self.context.last_connection_id.fetch_add(1, Relaxed) + 1;
+        let mut writer = self.get_writer();
+        writer.begin_map(7);
+        for (name, value) in [("server", "waybill"), ("version", env!("CARGO_PKG_VERSION")), ("mode", "standalone"), ("role", role)] {
+            writer.write_bytes(name.as_bytes());
+            writer.write_bytes(value.as_bytes());
+        }
+        for (name, value) in [("proto", version as u64), ("id", connection_id)] {
+            writer.write_bytes(name.as_bytes());
+            writer.write_integer(value);
+        }
+        writer.write_bytes(b"modules");
+        writer.begin_array(0);
+        Ok(())
+    }
+}
+
+fn reject_credentials() -> Error {
+    Error::invalid("AUTH was sent, but this node has no password configured")
+}

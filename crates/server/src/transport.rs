@@ -1,0 +1,137 @@
+//! The socket of a connection. Whatever the connection waits for, its replies keep flowing.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::time::{Instant, Interval, interval_at, timeout};
+use waybill_replication::PeerStream;
+
+use crate::budget::{MemoryBudget, Reservation};
+use crate::reply_queue::ReplyQueue;
+
+/// No further request is executed while a connection has this many bytes of unsent replies. It is
+/// large because some clients send a whole pipeline before they read any reply.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+const MAX_PENDING_WRITE_COUNT: usize = 1024;
+const MAX_PENDING_WRITE_BYTES: usize = 4 << 20;
+const MAX_PENDING_READ_COUNT: usize = 32;
+/// A client that accepts no reply bytes for this long is disconnected.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout for a stalled client while the memory budget is exceeded.
+const OVERLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Transport {
+    stream: Box<dyn PeerStream>,
+    pub replies: ReplyQueue,
+    reservation: Reservation,
+    input_capacity: usize,
+    /// While the socket is full: since when, and the timer that checks the timeouts.
+    stall: Option<(Instant, Interval)>,
+}
+
+impl Transport {
+    pub fn new(stream: Box<dyn PeerStream>, budget: Arc<MemoryBudget>) -> Self {
+        Self { stream, replies: ReplyQueue::default(), reservation: Reservation::new(budget), input_capacity: 0, stall: None }
+    }
+
+    pub fn into_stream(self) -> Box<dyn PeerStream> {
+        self.stream
+    }
+
+    /// Returns whether the limits allow executing another request.
+    #[inline]
+    pub fn has_capacity(&self) -> bool {
+        let replies = &self.replies;
+        if self.reservation.get_budget().is_exceeded() {
+            return replies.is_empty();
+        }
+        replies.get_backlog_bytes() < MAX_BACKLOG_BYTES
+            && replies.get_write_count() < MAX_PENDING_WRITE_COUNT
+            && replies.get_write_bytes() < MAX_PENDING_WRITE_BYTES
+            && replies.get_read_count() < MAX_PENDING_READ_COUNT
+    }
+
+    /// Appends received bytes to `input`, which must have spare capacity. Returns `false` at the
+    /// end of the stream.
+    pub async fn receive(&mut self, input: &mut BytesMut) -> io::Result<bool> {
+        self.input_capacity = input.capacity();
+        poll_fn(|context| {
+            self.send_replies(context)?;
+            pin!(self.stream.read_buf(input)).poll(context).map_ok(|length| length > 0)
+        })
+        .await
+    }
+
+    /// As [`Self::receive`], for a connection that others are waiting for.
+    pub async fn receive_with_timeout(&mut self, input: &mut BytesMut) -> io::Result<bool> {
+        timeout(OVERLOAD_STALL_TIMEOUT, self.receive(input)).await?
+    }
+
+    /// Waits for `future`.
+    pub async fn wait_for<T>(&mut self, future: impl Future<Output = T>) -> io::Result<T> {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            self.send_replies(context)?;
+            future.as_mut().poll(context).map(Ok)
+        })
+        .await
+    }
+
+    /// Waits until `condition` holds. It must hold at the latest once all replies are sent.
+    pub async fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> io::Result<()> {
+        if condition(self) {
+            return Ok(());
+        }
+        poll_fn(|context| {
+            self.send_replies(context)?;
+            if condition(self) { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Waits until all replies are sent.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.wait_until(|transport| transport.replies.is_empty()).await?;
+        poll_fn(|context| Pin::new(&mut self.stream).poll_flush(context)).await
+    }
+
+    /// Sends as much as is ready, and registers for whatever blocks the rest.
+    fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        self.replies.collect_replies(context);
+        while !self.replies.get_unsent_bytes().is_empty() {
+            let Poll::Ready(length) = Pin::new(&mut self.stream).poll_write(context, self.replies.get_unsent_bytes())? else {
+                self.check_stall(context)?;
+                break;
+            };
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.replies.mark_sent(length);
+            self.stall = None;
+        }
+        self.reservation.resize(self.input_capacity + self.replies.get_backlog_bytes() + self.replies.get_write_bytes());
+        Ok(())
+    }
+
+    #[cold]
+    fn check_stall(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let (start_time, timer) = self.stall.get_or_insert_with(|| {
+            let now = Instant::now();
+            (now, interval_at(now + OVERLOAD_STALL_TIMEOUT, OVERLOAD_STALL_TIMEOUT))
+        });
+        while timer.poll_tick(context).is_ready() {
+            if self.reservation.get_budget().is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT {
+                let backlog_bytes = self.replies.get_backlog_bytes();
+                tracing::warn!(backlog_bytes, "disconnecting a client that does not read its replies");
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+        Ok(())
+    }
+}
