@@ -13,6 +13,9 @@ use crate::{Database, Stage};
 
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
+/// The node counts as idle after this long with less than `IDLE_LOG_BYTES` of new log.
+const IDLE_DELAY: Duration = Duration::from_secs(5);
+const IDLE_LOG_BYTES: u64 = 4 << 20;
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
 
 /// The newest durable checkpoint.
@@ -38,6 +41,8 @@ pub(crate) struct Background {
     pub corruption: Mutex<Option<StorageError>>,
     pub last_error: Mutex<Option<StorageError>>,
     is_disk_low: AtomicBool,
+    /// The time and the written log bytes when the log last grew by `IDLE_LOG_BYTES`.
+    last_activity: Mutex<(Duration, u64)>,
     scrub: Mutex<Scrub>,
 }
 
@@ -54,6 +59,7 @@ impl Background {
             corruption: Mutex::default(),
             last_error: Mutex::default(),
             is_disk_low: AtomicBool::new(false),
+            last_activity: Mutex::new((now, 0)),
             scrub: Mutex::new(scrub),
         }
     }
@@ -89,11 +95,24 @@ impl Database {
     }
 
     pub(crate) fn run_compaction(&self) -> Result<bool, StorageError> {
+        self.store.set_idle(self.is_idle());
         let has_worked = self.store.run_compaction()?;
         if has_worked {
             self.signals.apply.notify();
         }
         Ok(has_worked)
+    }
+
+    fn is_idle(&self) -> bool {
+        let mut last_activity = self.background.last_activity.lock();
+        let (now, written_bytes) = (
+            self.clock.get_monotonic_time(),
+            self.log.get_written_bytes(),
+        );
+        if written_bytes >= last_activity.1 + IDLE_LOG_BYTES {
+            *last_activity = (now, written_bytes);
+        }
+        now >= last_activity.0 + IDLE_DELAY
     }
 
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {

@@ -2,11 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use waybill_store::IoMode;
+use waybill_store::{IoMode, ReadError};
 use waybill_vfs::StorageError;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{View, into_storage_error};
+use crate::View;
 use crate::format::{append_bytes, append_varint};
 
 /// Hashes the definition of every table, and the key, version and value of every row. It reads all
@@ -35,7 +35,8 @@ pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
                 }
                 ControlFlow::Continue(())
             },
-        ).map_err(into_storage_error)?;
+        )
+        .map_err(ReadError::into_storage_error)?;
         // No row has version 0, so this ends the table unambiguously.
         append_varint(&mut buffer, 0);
     }

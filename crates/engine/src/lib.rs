@@ -39,7 +39,6 @@ pub use stage::Stage;
 pub use workers::Workers;
 
 use waybill_protocol::{Error, ErrorCode};
-use waybill_store::into_storage_error;
 use waybill_vfs::StorageError;
 
 /// The state of the database at one commit LSN.

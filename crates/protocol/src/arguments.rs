@@ -29,13 +29,21 @@ impl Keyword<'_> {
 
     #[cold]
     pub(crate) fn reject(&self, expected: &str) -> Error {
-        Error::invalid(format_args!("expected {expected}, got {}", Quoted(self.original)))
+        Error::invalid(format_args!(
+            "expected {expected}, got {}",
+            Quoted(self.original)
+        ))
     }
 }
 
 impl<'a> Arguments<'a> {
     pub(crate) fn new(request: &'a [u8], ranges: &'a [(u32, u32)]) -> Self {
         Self { request, ranges }
+    }
+
+    /// Returns the number of remaining arguments.
+    pub fn len(&self) -> usize {
+        self.ranges.len()
     }
 
     /// Returns whether all arguments are consumed.
@@ -55,7 +63,8 @@ impl<'a> Arguments<'a> {
 
     #[inline]
     pub(crate) fn take_bytes(&mut self, parameter: &str) -> Result<&'a [u8], Error> {
-        self.next().ok_or_else(|| Error::invalid(format_args!("missing argument: {parameter}")))
+        self.next()
+            .ok_or_else(|| Error::invalid(format_args!("missing argument: {parameter}")))
     }
 
     #[inline]
@@ -71,7 +80,10 @@ impl<'a> Arguments<'a> {
     /// Consumes the next argument if it is `keyword`.
     #[inline]
     pub(crate) fn take_if_keyword(&mut self, keyword: &str) -> bool {
-        let is_match = self.clone().next().is_some_and(|argument| argument.eq_ignore_ascii_case(keyword.as_bytes()));
+        let is_match = self
+            .clone()
+            .next()
+            .is_some_and(|argument| argument.eq_ignore_ascii_case(keyword.as_bytes()));
         is_match && self.next().is_some()
     }
 
@@ -93,7 +105,11 @@ impl<'a> Arguments<'a> {
         str::from_utf8(bytes)
             .ok()
             .filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()))
-            .filter(|name| !name.chars().any(|character| character.is_whitespace() || character.is_control()))
+            .filter(|name| {
+                !name
+                    .chars()
+                    .any(|character| character.is_whitespace() || character.is_control())
+            })
             .map(str::to_owned)
             .ok_or_else(|| {
                 Error::invalid(format_args!(
@@ -107,10 +123,16 @@ impl<'a> Arguments<'a> {
     #[inline]
     pub(crate) fn take_number<T: FromStr>(&mut self, parameter: &str) -> Result<T, Error> {
         let bytes = self.take_bytes(parameter)?;
-        str::from_utf8(bytes).ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-            let range = std::any::type_name::<T>();
-            Error::invalid(format_args!("{parameter} must be an integer ({range}), got {}", Quoted(bytes)))
-        })
+        str::from_utf8(bytes)
+            .ok()
+            .and_then(|text| text.parse().ok())
+            .ok_or_else(|| {
+                let range = std::any::type_name::<T>();
+                Error::invalid(format_args!(
+                    "{parameter} must be an integer ({range}), got {}",
+                    Quoted(bytes)
+                ))
+            })
     }
 
     /// Takes a pair count followed by that many column names and values.
@@ -129,7 +151,10 @@ impl<'a> Arguments<'a> {
 
     pub(crate) fn expect_end(&mut self) -> Result<(), Error> {
         match self.next() {
-            Some(argument) => Err(Error::invalid(format_args!("unexpected argument {}", Quoted(argument)))),
+            Some(argument) => Err(Error::invalid(format_args!(
+                "unexpected argument {}",
+                Quoted(argument)
+            ))),
             None => Ok(()),
         }
     }
@@ -143,13 +168,7 @@ impl<'a> Iterator for Arguments<'a> {
         let &(start, end) = self.ranges.split_off_first()?;
         Some(&self.request[start as usize..end as usize])
     }
-
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.ranges.len(), Some(self.ranges.len()))
-    }
 }
-
-impl ExactSizeIterator for Arguments<'_> {}
 
 /// A copy of [`Arguments`] that can move to another thread.
 #[derive(Debug)]
@@ -168,6 +187,9 @@ impl OwnedArguments {
 impl From<&Arguments<'_>> for OwnedArguments {
     fn from(arguments: &Arguments<'_>) -> Self {
         let length = arguments.ranges.last().map_or(0, |range| range.1 as usize);
-        Self { request: arguments.request[..length].to_vec(), ranges: arguments.ranges.to_vec() }
+        Self {
+            request: arguments.request[..length].to_vec(),
+            ranges: arguments.ranges.to_vec(),
+        }
     }
 }

@@ -61,25 +61,55 @@ pub struct Hello<'a> {
 /// Operations and queries stay unparsed, so that they are parsed without an intermediate list and
 /// so that deduplication precedes their validation.
 #[derive(Debug)]
-#[expect(missing_docs, reason = "the variants and fields mirror the command reference")]
+#[expect(
+    missing_docs,
+    reason = "the variants and fields mirror the command reference"
+)]
 pub enum Command<'a> {
-    Commit { id: Option<&'a [u8]>, operations: Arguments<'a> },
-    ResolveCommit { id: &'a [u8] },
+    Commit {
+        id: Option<&'a [u8]>,
+        operations: Arguments<'a>,
+    },
+    ResolveCommit {
+        id: &'a [u8],
+    },
     CreateTable(TableDefinition),
-    AddColumn { table: &'a [u8], column: Column },
-    DropTable { id: Option<&'a [u8]>, table: &'a [u8] },
+    AddColumn {
+        table: &'a [u8],
+        column: Column,
+    },
+    DropTable {
+        id: Option<&'a [u8]>,
+        table: &'a [u8],
+    },
     ListTables,
     BeginImport,
-    AddImportPart { import_id: u64, part_index: u32, operations: Arguments<'a> },
-    AbortImport { import_id: u64 },
-    Read { options: ReadOptions, queries: Arguments<'a> },
+    AddImportPart {
+        import_id: u64,
+        part_index: u32,
+        operations: Arguments<'a>,
+    },
+    AbortImport {
+        import_id: u64,
+    },
+    Read {
+        options: ReadOptions,
+        queries: Arguments<'a>,
+    },
     OpenSnapshot(ReadOptions),
-    CloseSnapshot { snapshot_id: u64 },
-    Digest { at_lsn: Option<u64> },
+    CloseSnapshot {
+        snapshot_id: u64,
+    },
+    Digest {
+        at_lsn: Option<u64>,
+    },
     Checkpoint,
     Info,
     Hello(Hello<'a>),
-    Authenticate { user: Option<&'a [u8]>, password: &'a [u8] },
+    Authenticate {
+        user: Option<&'a [u8]>,
+        password: &'a [u8],
+    },
     Ping(Option<&'a [u8]>),
     Echo(&'a [u8]),
     Quit,
@@ -95,11 +125,17 @@ impl<'a> Command<'a> {
         let command = match name.as_bytes() {
             b"COMMIT" => {
                 let id = arguments.take_commit_id()?;
-                return Ok(Self::Commit { id, operations: arguments });
+                return Ok(Self::Commit {
+                    id,
+                    operations: arguments,
+                });
             }
             b"READ" => {
                 let options = arguments.take_read_options()?;
-                return Ok(Self::Read { options, queries: arguments });
+                return Ok(Self::Read {
+                    options,
+                    queries: arguments,
+                });
             }
             b"IMPORT.PART" => {
                 return Ok(Self::AddImportPart {
@@ -110,7 +146,11 @@ impl<'a> Command<'a> {
             }
             b"COMMIT.RESOLVE" => match arguments.take_commit_id()? {
                 Some(id) => Self::ResolveCommit { id },
-                None => return Err(Error::invalid("commits with the id \"-\" cannot be resolved")),
+                None => {
+                    return Err(Error::invalid(
+                        "commits with the id \"-\" cannot be resolved",
+                    ));
+                }
             },
             b"TABLE.CREATE" => Self::CreateTable(arguments.take_table_definition()?),
             b"TABLE.ADDCOLUMN" => Self::AddColumn {
@@ -123,11 +163,18 @@ impl<'a> Command<'a> {
             },
             b"TABLE.LIST" => Self::ListTables,
             b"IMPORT.BEGIN" => Self::BeginImport,
-            b"IMPORT.ABORT" => Self::AbortImport { import_id: arguments.take_number("import_id")? },
+            b"IMPORT.ABORT" => Self::AbortImport {
+                import_id: arguments.take_number("import_id")?,
+            },
             b"SNAPSHOT.OPEN" => Self::OpenSnapshot(arguments.take_read_options()?),
-            b"SNAPSHOT.CLOSE" => Self::CloseSnapshot { snapshot_id: arguments.take_number("snapshot_id")? },
+            b"SNAPSHOT.CLOSE" => Self::CloseSnapshot {
+                snapshot_id: arguments.take_number("snapshot_id")?,
+            },
             b"DB.DIGEST" => Self::Digest {
-                at_lsn: arguments.take_if_keyword("AT").then(|| arguments.take_number("AT")).transpose()?,
+                at_lsn: arguments
+                    .take_if_keyword("AT")
+                    .then(|| arguments.take_number("AT"))
+                    .transpose()?,
             },
             b"DB.CHECKPOINT" => Self::Checkpoint,
             // Stock clients pass section names and subcommands, which all get the same reply.
@@ -142,14 +189,25 @@ impl<'a> Command<'a> {
             }
             b"HELLO" => Self::Hello(arguments.take_hello()?),
             b"AUTH" => match (arguments.take_bytes("password")?, arguments.next()) {
-                (user, Some(password)) => Self::Authenticate { user: Some(user), password },
-                (password, None) => Self::Authenticate { user: None, password },
+                (user, Some(password)) => Self::Authenticate {
+                    user: Some(user),
+                    password,
+                },
+                (password, None) => Self::Authenticate {
+                    user: None,
+                    password,
+                },
             },
             b"PING" => Self::Ping(arguments.next()),
             b"ECHO" => Self::Echo(arguments.take_bytes("message")?),
             b"QUIT" => Self::Quit,
             b"REPLICATE" => Self::Replicate,
-            _ => return Err(Error::invalid(format_args!("unknown command {}", Quoted(name.original)))),
+            _ => {
+                return Err(Error::invalid(format_args!(
+                    "unknown command {}",
+                    Quoted(name.original)
+                )));
+            }
         };
         arguments.expect_end()?;
         Ok(command)
@@ -175,7 +233,11 @@ impl<'a> Arguments<'a> {
             b"INT" => ColumnType::Integer,
             b"TEXT" => ColumnType::Text,
             b"BYTES" => ColumnType::Bytes,
-            _ => return Err(keyword.reject(&format!("INT, TEXT or BYTES as the type of column {name}"))),
+            _ => {
+                return Err(
+                    keyword.reject(&format!("INT, TEXT or BYTES as the type of column {name}"))
+                );
+            }
         };
         Ok(Column { name, column_type })
     }
@@ -197,14 +259,23 @@ impl<'a> Arguments<'a> {
             }
             let column = self.take_column()?;
             if columns.iter().any(|other| other.name == column.name) {
-                return Err(Error::invalid(format_args!("column {} is defined twice", column.name)));
+                return Err(Error::invalid(format_args!(
+                    "column {} is defined twice",
+                    column.name
+                )));
             }
             if columns.len() == MAX_COLUMN_COUNT {
-                return Err(Error::invalid(format_args!("a table has at most {MAX_COLUMN_COUNT} columns")));
+                return Err(Error::invalid(format_args!(
+                    "a table has at most {MAX_COLUMN_COUNT} columns"
+                )));
             }
             columns.push(column);
         }
-        Ok(TableDefinition { name, columns, key_prefix_length })
+        Ok(TableDefinition {
+            name,
+            columns,
+            key_prefix_length,
+        })
     }
 
     fn take_hello(&mut self) -> Result<Hello<'a>, Error> {
@@ -212,7 +283,12 @@ impl<'a> Arguments<'a> {
             None => None,
             Some(b"2") => Some(ProtocolVersion::Resp2),
             Some(b"3") => Some(ProtocolVersion::Resp3),
-            Some(_) => return Err(Error::new(ErrorCode::NoProtocol, "the protocol version must be 2 or 3")),
+            Some(_) => {
+                return Err(Error::new(
+                    ErrorCode::NoProtocol,
+                    "the protocol version must be 2 or 3",
+                ));
+            }
         };
         let mut credentials = None;
         loop {
@@ -221,7 +297,10 @@ impl<'a> Arguments<'a> {
             } else if self.take_if_keyword("SETNAME") {
                 self.take_bytes("client name")?;
             } else {
-                return Ok(Hello { version, credentials });
+                return Ok(Hello {
+                    version,
+                    credentials,
+                });
             }
         }
     }

@@ -56,7 +56,10 @@ impl Error {
     /// Creates an error.
     #[cold]
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code, message: message.to_string().into() }
+        Self {
+            code,
+            message: message.to_string().into(),
+        }
     }
 
     /// Creates an `ERR` error.
@@ -68,7 +71,10 @@ impl Error {
     /// Prefixes the message with the index of the operation that failed.
     #[cold]
     pub fn at_operation(self, index: usize) -> Self {
-        Self::new(self.code, format_args!("operation={index}: {}", self.message))
+        Self::new(
+            self.code,
+            format_args!("operation={index}: {}", self.message),
+        )
     }
 
     /// Prefixes the message with the index, table and key of the operation that failed.
@@ -89,7 +95,11 @@ impl fmt::Display for Quoted<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const EXCERPT_BYTES: usize = 64;
         if self.0.len() > crate::limits::MAX_KEY_BYTES {
-            write!(formatter, "\"{}\"...", self.0[..EXCERPT_BYTES].escape_ascii())
+            write!(
+                formatter,
+                "\"{}\"...",
+                self.0[..EXCERPT_BYTES].escape_ascii()
+            )
         } else {
             write!(formatter, "\"{}\"", self.0.escape_ascii())
         }

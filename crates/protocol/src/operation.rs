@@ -90,34 +90,55 @@ impl<'a> Arguments<'a> {
         if !self.take_if_keyword("IMPORT") {
             return Ok(None);
         }
-        Ok(Some((self.take_number("import_id")?, self.take_number("part_count")?)))
+        Ok(Some((
+            self.take_number("import_id")?,
+            self.take_number("part_count")?,
+        )))
     }
 
     /// Takes one operation. Errors name `index` as its index in the request.
     #[inline]
     pub fn take_operation(&mut self, index: usize) -> Result<Operation<'a>, Error> {
-        let keyword = self.take_keyword("operation").map_err(|error| error.at_operation(index))?;
+        let keyword = self
+            .take_keyword("operation")
+            .map_err(|error| error.at_operation(index))?;
         let take_action: fn(&mut Self) -> Result<RowAction<'a>, Error> = match keyword.as_bytes() {
             b"PUT" => |rest| rest.take_pairs().map(RowAction::Put),
             b"INSERT" => |rest| rest.take_pairs().map(RowAction::Insert),
             b"UPDATE" => |rest| rest.take_pairs().map(RowAction::Update),
-            b"INCR" => |rest| Ok(RowAction::Increment(rest.take_bytes("column")?, rest.take_number("delta")?)),
+            b"INCR" => |rest| {
+                Ok(RowAction::Increment(
+                    rest.take_bytes("column")?,
+                    rest.take_number("delta")?,
+                ))
+            },
             b"DELETE" => |_| Ok(RowAction::Delete),
             b"DELETERANGE" => |rest| rest.take_key("before").map(RowAction::DeleteRange),
             b"CHECK" => |rest| rest.take_expected_version().map(RowAction::Check),
             b"REQUIRE" => |rest| rest.take_condition().map(RowAction::Require),
-            b"IF" => |rest| Ok(RowAction::If(rest.take_condition()?, rest.take_number("operation count")?)),
+            b"IF" => |rest| {
+                Ok(RowAction::If(
+                    rest.take_condition()?,
+                    rest.take_number("operation count")?,
+                ))
+            },
             b"IMPORT" => {
-                let error = Error::invalid("IMPORT is allowed only as the first operation of a COMMIT");
+                let error =
+                    Error::invalid("IMPORT is allowed only as the first operation of a COMMIT");
                 return Err(error.at_operation(index));
             }
             _ => {
-                let expected = "PUT, INSERT, UPDATE, INCR, DELETE, DELETERANGE, CHECK, REQUIRE or IF";
+                let expected =
+                    "PUT, INSERT, UPDATE, INCR, DELETE, DELETERANGE, CHECK, REQUIRE or IF";
                 return Err(keyword.reject(expected).at_operation(index));
             }
         };
-        let table = self.take_bytes("table").map_err(|error| error.at_operation(index))?;
-        let key = self.take_key("key").map_err(|error| error.at_operation(index))?;
+        let table = self
+            .take_bytes("table")
+            .map_err(|error| error.at_operation(index))?;
+        let key = self
+            .take_key("key")
+            .map_err(|error| error.at_operation(index))?;
         let action = take_action(self).map_err(|error| error.at_row(index, table, key))?;
         Ok(Operation { table, key, action })
     }
@@ -141,6 +162,10 @@ impl<'a> Arguments<'a> {
             b"GE" => Comparison::GreaterOrEqual,
             _ => return Err(keyword.reject("EQ, NE, LT, LE, GT or GE")),
         };
-        Ok(Condition { column, comparison, value: self.take_bytes("value")? })
+        Ok(Condition {
+            column,
+            comparison,
+            value: self.take_bytes("value")?,
+        })
     }
 }

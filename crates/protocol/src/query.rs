@@ -55,7 +55,9 @@ pub struct KeyRange<'a> {
 impl<'a> KeyRange<'a> {
     /// Returns whether no key is in the range.
     pub fn is_empty(&self) -> bool {
-        self.upper.as_ref().is_some_and(|upper| *upper <= self.lower)
+        self.upper
+            .as_ref()
+            .is_some_and(|upper| *upper <= self.lower)
     }
 
     fn restrict_lower(&mut self, lower: Cow<'a, [u8]>) {
@@ -107,7 +109,10 @@ impl<'a> Arguments<'a> {
     pub fn take_query(&mut self) -> Result<Query<'a>, Error> {
         let keyword = self.take_keyword("query")?;
         match keyword.as_bytes() {
-            b"GET" => Ok(Query::Get { table: self.take_bytes("table")?, key: self.take_key("key")? }),
+            b"GET" => Ok(Query::Get {
+                table: self.take_bytes("table")?,
+                key: self.take_key("key")?,
+            }),
             b"SCAN" => self.take_scan(),
             _ => Err(keyword.reject("GET or SCAN")),
         }
@@ -126,7 +131,12 @@ impl<'a> Arguments<'a> {
                 b"REV" => is_reverse = true,
                 b"LIMIT" => {
                     let limit = self.take_number("LIMIT")?;
-                    return Ok(Query::Scan { table, range, is_reverse, limit });
+                    return Ok(Query::Scan {
+                        table,
+                        range,
+                        is_reverse,
+                        limit,
+                    });
                 }
                 _ => return Err(keyword.reject("PREFIX, FROM, AFTER, BEFORE, REV or LIMIT")),
             }

@@ -49,7 +49,10 @@ impl<'a> ReplyWriter<'a> {
 
     /// Writes an error. Line breaks in its message become spaces.
     pub fn write_error(&mut self, error: &Error) {
-        self.write_line(b'-', error.to_string().replace(['\r', '\n'], " ").as_bytes());
+        self.write_line(
+            b'-',
+            error.to_string().replace(['\r', '\n'], " ").as_bytes(),
+        );
     }
 
     /// Writes an integer.
@@ -121,8 +124,12 @@ impl<'a> ReplyWriter<'a> {
     fn write_header(&mut self, marker: u8, length: usize) {
         let digit = |divisor: usize| b'0' + (length / divisor % 10) as u8;
         match length {
-            0..10 => self.output.extend_from_slice(&[marker, digit(1), b'\r', b'\n']),
-            10..100 => self.output.extend_from_slice(&[marker, digit(10), digit(1), b'\r', b'\n']),
+            0..10 => self
+                .output
+                .extend_from_slice(&[marker, digit(1), b'\r', b'\n']),
+            10..100 => self
+                .output
+                .extend_from_slice(&[marker, digit(10), digit(1), b'\r', b'\n']),
             _ => self.write_line(marker, itoa::Buffer::new().format(length).as_bytes()),
         }
     }
@@ -142,8 +149,14 @@ mod tests {
     #[test]
     fn encodes_maps_and_null_per_version() {
         for (version, expected) in [
-            (ProtocolVersion::Resp2, "+OK\r\n*2\r\n*2\r\n$1\r\na\r\n$2\r\n-5\r\n$-1\r\n"),
-            (ProtocolVersion::Resp3, "+OK\r\n*2\r\n%1\r\n$1\r\na\r\n$2\r\n-5\r\n_\r\n"),
+            (
+                ProtocolVersion::Resp2,
+                "+OK\r\n*2\r\n*2\r\n$1\r\na\r\n$2\r\n-5\r\n$-1\r\n",
+            ),
+            (
+                ProtocolVersion::Resp3,
+                "+OK\r\n*2\r\n%1\r\n$1\r\na\r\n$2\r\n-5\r\n_\r\n",
+            ),
         ] {
             let mut output = Vec::new();
             let mut writer = ReplyWriter::new(&mut output, version);
@@ -161,7 +174,8 @@ mod tests {
     #[test]
     fn error_message_cannot_inject_reply() {
         let mut output = Vec::new();
-        ReplyWriter::new(&mut output, ProtocolVersion::Resp2).write_error(&Error::invalid("a\r\n+OK"));
+        ReplyWriter::new(&mut output, ProtocolVersion::Resp2)
+            .write_error(&Error::invalid("a\r\n+OK"));
         assert_eq!(output, b"-ERR a  +OK\r\n");
     }
 }

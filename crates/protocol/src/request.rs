@@ -105,7 +105,11 @@ impl RequestParser {
         let ignored_length = self.offset.min(input.len());
         self.offset -= ignored_length;
         self.is_discarding = self.offset > 0 || self.remaining_count > 0;
-        Ok(if ignored_length > 0 { Parsed::Ignored(ignored_length) } else { Parsed::Incomplete })
+        Ok(if ignored_length > 0 {
+            Parsed::Ignored(ignored_length)
+        } else {
+            Parsed::Incomplete
+        })
     }
 }
 
@@ -168,7 +172,10 @@ mod tests {
     use super::*;
 
     /// Feeds `stream` in chunks. A refused request appears as `None`.
-    fn parse_stream(stream: &[u8], chunk_size: usize) -> Result<Vec<Option<Vec<Vec<u8>>>>, FramingError> {
+    fn parse_stream(
+        stream: &[u8],
+        chunk_size: usize,
+    ) -> Result<Vec<Option<Vec<Vec<u8>>>>, FramingError> {
         let (mut parser, mut input, mut requests) = (RequestParser::default(), vec![], vec![]);
         for chunk in stream.chunks(chunk_size) {
             input.extend_from_slice(chunk);
@@ -191,7 +198,10 @@ mod tests {
     #[test]
     fn skips_oversized_request_and_parses_next() {
         let value = vec![b'*'; MAX_REQUEST_BYTES];
-        let stream = [encode_request(&[b"ECHO", &value[..], &value, b"x"]), encode_request(&["PING"])];
+        let stream = [
+            encode_request(&[b"ECHO", &value[..], &value, b"x"]),
+            encode_request(&["PING"]),
+        ];
         let requests = parse_stream(&stream.concat(), 100_003).unwrap();
         assert_eq!(requests, [None, Some(vec![b"PING".to_vec()])]);
     }
@@ -203,7 +213,13 @@ mod tests {
 
     #[test]
     fn rejects_http_and_invalid_lengths() {
-        for stream in ["POST / HTTP/1.1\r\n", "*-1\r\n", "*1\r\n$\r\n", "*1\r\n$1\r\nab\r\n", "*1234567890123\r\n"] {
+        for stream in [
+            "POST / HTTP/1.1\r\n",
+            "*-1\r\n",
+            "*1\r\n$\r\n",
+            "*1\r\n$1\r\nab\r\n",
+            "*1234567890123\r\n",
+        ] {
             assert!(parse_stream(stream.as_bytes(), 1).is_err(), "{stream:?}");
         }
     }

@@ -22,7 +22,11 @@ pub struct MemoryBudget {
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: AtomicUsize::new(0), large_request_permits: Arc::new(Semaphore::new(2)) }
+        Self {
+            limit_bytes,
+            used_bytes: AtomicUsize::new(0),
+            large_request_permits: Arc::new(Semaphore::new(2)),
+        }
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -42,7 +46,10 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn new(budget: Arc<MemoryBudget>) -> Self {
-        Self { budget, size_bytes: 0 }
+        Self {
+            budget,
+            size_bytes: 0,
+        }
     }
 
     pub fn get_budget(&self) -> &Arc<MemoryBudget> {
@@ -54,7 +61,9 @@ impl Reservation {
         let size_bytes = size_bytes / GRANULARITY_BYTES * GRANULARITY_BYTES;
         if size_bytes != self.size_bytes {
             // The wrapping difference also subtracts.
-            self.budget.used_bytes.fetch_add(size_bytes.wrapping_sub(self.size_bytes), Relaxed);
+            self.budget
+                .used_bytes
+                .fetch_add(size_bytes.wrapping_sub(self.size_bytes), Relaxed);
             self.size_bytes = size_bytes;
         }
     }

@@ -21,12 +21,18 @@ const TURN_BYTES: usize = 64 << 10;
 
 /// Serves a client until it disconnects, or hands the stream over to replication.
 pub async fn serve_connection(stream: TcpStream, context: &Arc<ServerContext>) -> io::Result<()> {
-    let mut session = Session::new(context, Transport::new(Box::new(stream), context.budget.clone()));
+    let mut session = Session::new(
+        context,
+        Transport::new(Box::new(stream), context.budget.clone()),
+    );
     let limit = context.options.max_connections;
     let result = if context.connection_count.fetch_add(1, Relaxed) < limit {
         run_requests(&mut session, context).await
     } else {
-        let error = Error::new(ErrorCode::TryAgain, format_args!("the limit of {limit} connections is reached"));
+        let error = Error::new(
+            ErrorCode::TryAgain,
+            format_args!("the limit of {limit} connections is reached"),
+        );
         session.reject(&error).await.map(|()| Disposition::Close)
     };
     let result = async {
@@ -42,7 +48,10 @@ pub async fn serve_connection(stream: TcpStream, context: &Arc<ServerContext>) -
     Ok(())
 }
 
-async fn run_requests(session: &mut Session<'_>, context: &ServerContext) -> io::Result<Disposition> {
+async fn run_requests(
+    session: &mut Session<'_>,
+    context: &ServerContext,
+) -> io::Result<Disposition> {
     let (mut parser, mut input) = (RequestParser::default(), BytesMut::new());
     let mut large_request_permit: Option<OwnedSemaphorePermit> = None;
     // The capacity of the allocation, of which `input.capacity()` omits the consumed part.
@@ -57,7 +66,12 @@ async fn run_requests(session: &mut Session<'_>, context: &ServerContext) -> io:
                 }
                 input.advance(length);
                 large_request_permit = None;
-                turn_bytes += length + session.transport.replies.get_backlog_bytes().saturating_sub(backlog_bytes);
+                turn_bytes += length
+                    + session
+                        .transport
+                        .replies
+                        .get_backlog_bytes()
+                        .saturating_sub(backlog_bytes);
                 if turn_bytes >= TURN_BYTES {
                     turn_bytes = 0;
                     session.end_turn().await?;
@@ -79,7 +93,10 @@ async fn run_requests(session: &mut Session<'_>, context: &ServerContext) -> io:
                         (input, allocated_bytes) = (BytesMut::new(), 0);
                     }
                 }
-                if input.len() >= GRANULARITY_BYTES && large_request_permit.is_none() && context.budget.is_exceeded() {
+                if input.len() >= GRANULARITY_BYTES
+                    && large_request_permit.is_none()
+                    && context.budget.is_exceeded()
+                {
                     let permit = context.budget.large_request_permits.clone().acquire_owned();
                     large_request_permit = session.transport.wait_for(permit).await?.ok();
                 }

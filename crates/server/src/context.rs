@@ -54,9 +54,12 @@ impl ServerContext {
             tokio::time::sleep(Duration::from_millis(500)).await;
             let is_memory_low = || {
                 let database = self.node.get_database();
-                database.is_some_and(|database| database.get_store_statistics().memtable_bytes > self.options.memory_limit / 2)
+                database.is_some_and(|database| {
+                    database.get_store_statistics().memtable_bytes > self.options.memory_limit / 2
+                })
             };
-            self.snapshots.expire(self.options.snapshot_timeout, is_memory_low);
+            self.snapshots
+                .expire(self.options.snapshot_timeout, is_memory_low);
         }
     }
 }
@@ -64,9 +67,10 @@ impl ServerContext {
 fn convert_unavailable(cause: Unavailable) -> Error {
     match cause {
         Unavailable::Loading(reason) => Error::new(ErrorCode::Loading, reason),
-        Unavailable::ReadOnly { primary_address } => {
-            Error::new(ErrorCode::ReadOnly, format_args!("this node is a follower; primary={primary_address}"))
-        }
+        Unavailable::ReadOnly { primary_address } => Error::new(
+            ErrorCode::ReadOnly,
+            format_args!("this node is a follower; primary={primary_address}"),
+        ),
         Unavailable::Corrupt(reason) => Error::new(ErrorCode::Corrupt, reason),
         Unavailable::Refused(reason) => Error::new(ErrorCode::Diverged, reason),
     }

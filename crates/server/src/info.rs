@@ -9,27 +9,54 @@ use crate::context::ServerContext;
 
 /// The name and summary of each command.
 const COMMANDS: [(&str, &str); 22] = [
-    ("table.create", "table column type ... [KEYPREFIX n]: creates a table"),
-    ("table.addcolumn", "table column type: adds a nullable column"),
+    (
+        "table.create",
+        "table column type ... [KEYPREFIX n]: creates a table",
+    ),
+    (
+        "table.addcolumn",
+        "table column type: adds a nullable column",
+    ),
     ("table.drop", "id table: drops a table"),
     ("table.list", "lists the tables and their columns"),
-    ("commit", "id operation ...: applies the operations atomically and returns the commit LSN"),
-    ("commit.resolve", "id: returns the LSN of a commit, or makes sure that it never commits"),
+    (
+        "commit",
+        "id operation ...: applies the operations atomically and returns the commit LSN",
+    ),
+    (
+        "commit.resolve",
+        "id: returns the LSN of a commit, or makes sure that it never commits",
+    ),
     ("import.begin", "opens an import and returns its id"),
-    ("import.part", "import_id part_index operation ...: adds rows to an import"),
+    (
+        "import.part",
+        "import_id part_index operation ...: adds rows to an import",
+    ),
     ("import.abort", "import_id: discards an import"),
-    ("read", "[MINLSN lsn [TIMEOUT ms]] [MAXLAG ms] [SNAPSHOT id] query ...: reads at one LSN"),
-    ("snapshot.open", "[MINLSN lsn]: pins the current state for later reads"),
+    (
+        "read",
+        "[MINLSN lsn [TIMEOUT ms]] [MAXLAG ms] [SNAPSHOT id] query ...: reads at one LSN",
+    ),
+    (
+        "snapshot.open",
+        "[MINLSN lsn]: pins the current state for later reads",
+    ),
     ("snapshot.close", "snapshot_id: releases a snapshot"),
     ("db.digest", "[AT lsn]: hashes all stored data"),
     ("db.checkpoint", "writes a checkpoint and returns its LSN"),
     ("info", "describes the node"),
-    ("hello", "[2|3] [AUTH user password]: selects the protocol version"),
+    (
+        "hello",
+        "[2|3] [AUTH user password]: selects the protocol version",
+    ),
     ("auth", "[user] password: authenticates the connection"),
     ("ping", "[message]: checks the connection"),
     ("echo", "message: returns the message"),
     ("quit", "closes the connection"),
-    ("client", "SETNAME name | SETINFO attribute value: accepted for compatibility"),
+    (
+        "client",
+        "SETNAME name | SETINFO attribute value: accepted for compatibility",
+    ),
     ("command", "DOCS: lists the commands"),
 ];
 
@@ -51,32 +78,71 @@ pub fn format_info(context: &ServerContext) -> String {
     let server_fields = [
         ("process_id", u64::from(std::process::id())),
         ("uptime_s", context.start_time.elapsed().as_secs()),
-        ("connection_count", context.connection_count.load(Relaxed) as u64),
-        ("connection_buffer_bytes", context.budget.get_used_bytes() as u64),
+        (
+            "connection_count",
+            context.connection_count.load(Relaxed) as u64,
+        ),
+        (
+            "connection_buffer_bytes",
+            context.budget.get_used_bytes() as u64,
+        ),
         ("snapshot_count", context.snapshots.get_count() as u64),
     ];
     let database_fields = list_database_fields(context.node.get_database().as_deref());
-    fields.extend(database_fields.into_iter().chain(server_fields).map(|(name, value)| (name.to_owned(), value.to_string())));
-    fields.iter().map(|(name, value)| format!("{name}:{value}\r\n")).collect()
+    fields.extend(
+        database_fields
+            .into_iter()
+            .chain(server_fields)
+            .map(|(name, value)| (name.to_owned(), value.to_string())),
+    );
+    fields
+        .iter()
+        .map(|(name, value)| format!("{name}:{value}\r\n"))
+        .collect()
 }
 
 /// All values are 0 while the database is not open.
 fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 12] {
     let get = |get_value: fn(&Database) -> u64| database.map_or(0, get_value);
-    let store = database.map(Database::get_store_statistics).unwrap_or_default();
+    let store = database
+        .map(Database::get_store_statistics)
+        .unwrap_or_default();
     [
         // Read in this order so that the applied LSN is never above the durable one.
         ("checkpoint_lsn", get(Database::get_checkpoint_lsn)),
         ("applied_lsn", get(Database::get_applied_lsn)),
-        ("durable_lsn", get(|database| database.get_log().get_durable_position().lsn)),
-        ("first_retained_lsn", get(|database| database.get_log().get_start_position().lsn + 1)),
-        ("open_import_count", get(|database| database.get_open_import_count() as u64)),
-        ("log_retained_bytes", get(|database| database.get_log().get_retained_bytes())),
-        ("log_written_bytes", get(|database| database.get_log().get_written_bytes())),
+        (
+            "durable_lsn",
+            get(|database| database.get_log().get_durable_position().lsn),
+        ),
+        (
+            "first_retained_lsn",
+            get(|database| database.get_log().get_start_position().lsn + 1),
+        ),
+        (
+            "open_import_count",
+            get(|database| database.get_open_import_count() as u64),
+        ),
+        (
+            "log_retained_bytes",
+            get(|database| database.get_log().get_retained_bytes()),
+        ),
+        (
+            "log_written_bytes",
+            get(|database| database.get_log().get_written_bytes()),
+        ),
         ("store_memtable_bytes", store.memtable_bytes),
         ("store_file_bytes", store.file_bytes),
         ("store_flushed_bytes", store.flushed_bytes),
         ("store_compacted_bytes", store.compacted_bytes),
-        ("store_max_run_count", store.tables.iter().map(|table| table.run_count as u64).max().unwrap_or(0)),
+        (
+            "store_max_run_count",
+            store
+                .tables
+                .iter()
+                .map(|table| table.run_count as u64)
+                .max()
+                .unwrap_or(0),
+        ),
     ]
 }

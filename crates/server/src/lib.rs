@@ -60,11 +60,20 @@ impl ServerError {
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
 pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
     raise_open_file_limit();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let (listener, mut interrupt, mut terminate) = runtime.block_on(async {
         let listener = listener::bind(&options.listen).await;
-        let listener = listener.map_err(|cause| ServerError::Listen { address: options.listen.clone(), cause })?;
-        Ok::<(TcpListener, _, _), ServerError>((listener, signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+        let listener = listener.map_err(|cause| ServerError::Listen {
+            address: options.listen.clone(),
+            cause,
+        })?;
+        Ok::<(TcpListener, _, _), ServerError>((
+            listener,
+            signal(SignalKind::interrupt())?,
+            signal(SignalKind::terminate())?,
+        ))
     })?;
     let address = listener.local_addr()?;
     let node_options = options.get_node_options(address);
@@ -93,7 +102,13 @@ pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
 fn raise_open_file_limit() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

@@ -17,8 +17,15 @@ const BLOCKING_THREAD_COUNT: usize = 32;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub async fn bind(address: &str) -> io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let address = lookup_host(address)
+        .await?
+        .next()
+        .ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.set_keepalive(true)?;
     socket.set_nodelay(true)?;
@@ -29,16 +36,26 @@ pub async fn bind(address: &str) -> io::Result<TcpListener> {
 /// Returns only if the I/O threads cannot be started.
 pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerContext>) -> io::Error {
     let thread_count = context.options.get_io_thread_count();
-    let threads = match (0..thread_count).map(|_| start_io_thread()).collect::<io::Result<Vec<Handle>>>() {
+    let threads = match (0..thread_count)
+        .map(|_| start_io_thread())
+        .collect::<io::Result<Vec<Handle>>>()
+    {
         Ok(threads) => threads,
         Err(error) => return error,
     };
     for thread in threads.iter().cycle() {
-        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
+        match listener
+            .accept()
+            .await
+            .and_then(|(stream, _)| stream.into_std())
+        {
             Ok(stream) => {
                 let context = context.clone();
                 thread.spawn(async move {
-                    if let Err(error) = async { serve_connection(TcpStream::from_std(stream)?, &context).await }.await {
+                    if let Err(error) =
+                        async { serve_connection(TcpStream::from_std(stream)?, &context).await }
+                            .await
+                    {
                         tracing::debug!(%error, "connection failed");
                     }
                 });
@@ -59,6 +76,8 @@ fn start_io_thread() -> io::Result<Handle> {
         .thread_name("disk-read")
         .build()?;
     let handle = runtime.handle().clone();
-    std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    std::thread::Builder::new()
+        .name("io".into())
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
     Ok(handle)
 }

@@ -70,7 +70,10 @@ impl ServeOptions {
     pub(crate) fn get_node_options(&self, bound_address: SocketAddr) -> NodeOptions {
         NodeOptions {
             data_directory: self.data_dir.clone(),
-            advertise_address: self.advertise.clone().unwrap_or_else(|| bound_address.to_string()),
+            advertise_address: self
+                .advertise
+                .clone()
+                .unwrap_or_else(|| bound_address.to_string()),
             follow: self.follow.clone(),
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
@@ -90,7 +93,11 @@ impl ServeOptions {
     }
 
     pub(crate) fn get_io_thread_count(&self) -> usize {
-        let get_default = || std::thread::available_parallelism().map_or(1, usize::from).min(8);
+        let get_default = || {
+            std::thread::available_parallelism()
+                .map_or(1, usize::from)
+                .min(8)
+        };
         self.io_threads.map_or_else(get_default, usize::from)
     }
 }
@@ -101,7 +108,10 @@ fn parse_size(text: &str) -> Result<u64, String> {
 
 fn parse_memory_limit(text: &str) -> Result<u64, String> {
     match parse_size(text)? {
-        ..MIN_MEMORY_LIMIT_BYTES => Err(format!("the minimum is {}MiB", MIN_MEMORY_LIMIT_BYTES >> 20)),
+        ..MIN_MEMORY_LIMIT_BYTES => Err(format!(
+            "the minimum is {}MiB",
+            MIN_MEMORY_LIMIT_BYTES >> 20
+        )),
         size_bytes => Ok(size_bytes),
     }
 }

@@ -37,27 +37,55 @@ impl From<ReadError> for Interruption {
 
 /// Writes the reply without waiting for the disk. Returns `false`, with nothing written, if the
 /// read must be repeated with [`write_read_reply`].
-pub fn try_write_read_reply(view: &View, queries: Arguments<'_>, writer: &mut ReplyWriter<'_>) -> bool {
+pub fn try_write_read_reply(
+    view: &View,
+    queries: Arguments<'_>,
+    writer: &mut ReplyWriter<'_>,
+) -> bool {
     let end_offset = writer.get_offset() + MAX_INLINE_REPLY_BYTES;
-    let check_length = |offset| if offset <= end_offset { Ok(()) } else { Err(Interruption::WouldBlock) };
-    queries.len() <= MAX_INLINE_ARGUMENT_COUNT && write_reply(view, queries, IoMode::CacheOnly, writer, check_length)
+    let check_length = |offset| {
+        if offset <= end_offset {
+            Ok(())
+        } else {
+            Err(Interruption::WouldBlock)
+        }
+    };
+    queries.len() <= MAX_INLINE_ARGUMENT_COUNT
+        && write_reply(view, queries, IoMode::CacheOnly, writer, check_length)
 }
 
 /// Returns the encoded reply, whose memory `reservation` accounts for. Blocks on the disk.
-pub fn write_read_reply(view: &View, queries: Arguments<'_>, version: ProtocolVersion, reservation: &mut Reservation) -> Vec<u8> {
+pub fn write_read_reply(
+    view: &View,
+    queries: Arguments<'_>,
+    version: ProtocolVersion,
+    reservation: &mut Reservation,
+) -> Vec<u8> {
     let check_length = |length| {
         reservation.resize(length);
         if length > MAX_REPLY_BYTES {
-            let message = format_args!("the reply exceeds the limit of {MAX_REPLY_BYTES} bytes; use a lower LIMIT and page with AFTER");
+            let message = format_args!(
+                "the reply exceeds the limit of {MAX_REPLY_BYTES} bytes; use a lower LIMIT and page with AFTER"
+            );
             return Err(Error::invalid(message).into());
         }
         if length > MAX_INLINE_REPLY_BYTES && reservation.is_exceeded_by_others() {
-            return Err(Error::new(ErrorCode::TryAgain, "the node has no memory for another large reply").into());
+            return Err(Error::new(
+                ErrorCode::TryAgain,
+                "the node has no memory for another large reply",
+            )
+            .into());
         }
         Ok(())
     };
     let mut output = Vec::new();
-    assert!(write_reply(view, queries, IoMode::Blocking, &mut ReplyWriter::new(&mut output, version), check_length));
+    assert!(write_reply(
+        view,
+        queries,
+        IoMode::Blocking,
+        &mut ReplyWriter::new(&mut output, version),
+        check_length
+    ));
     if output.len() < output.capacity() / 2 {
         output.shrink_to_fit();
     }
@@ -108,16 +136,33 @@ fn write_results(
                 }
                 check_length(writer.get_offset())?;
             }
-            Query::Scan { table, range, is_reverse, limit } => {
+            Query::Scan {
+                table,
+                range,
+                is_reverse,
+                limit,
+            } => {
                 let table = view.get_schema().find_table(table)?;
-                let (rows, mut row_count, mut result) = (writer.begin_unsized_array(limit as usize), 0, Ok(()));
+                let (rows, mut row_count, mut result) =
+                    (writer.begin_unsized_array(limit as usize), 0, Ok(()));
                 if limit > 0 && !range.is_empty() {
-                    view.scan(table.id, &range.lower, range.upper.as_deref(), is_reverse, io_mode, |key, version, value| {
-                        write_row(writer, table, key, version, value);
-                        row_count += 1;
-                        result = check_length(writer.get_offset());
-                        if result.is_ok() && row_count < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-                    })?;
+                    view.scan(
+                        table.id,
+                        &range.lower,
+                        range.upper.as_deref(),
+                        is_reverse,
+                        io_mode,
+                        |key, version, value| {
+                            write_row(writer, table, key, version, value);
+                            row_count += 1;
+                            result = check_length(writer.get_offset());
+                            if result.is_ok() && row_count < limit {
+                                ControlFlow::Continue(())
+                            } else {
+                                ControlFlow::Break(())
+                            }
+                        },
+                    )?;
                 }
                 result?;
                 writer.end_unsized_array(rows, row_count as usize);

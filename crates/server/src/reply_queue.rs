@@ -39,7 +39,10 @@ impl ReplyQueue {
     /// Returns a writer for the reply to the current request.
     #[inline]
     pub fn get_writer(&mut self) -> ReplyWriter<'_> {
-        if matches!(self.pending.back(), Some(PendingReply::Write(..) | PendingReply::Read(_))) {
+        if matches!(
+            self.pending.back(),
+            Some(PendingReply::Write(..) | PendingReply::Read(_))
+        ) {
             self.pending.push_back(PendingReply::Encoded(Vec::new()));
         }
         let buffer = match self.pending.back_mut() {
@@ -123,11 +126,15 @@ impl ReplyQueue {
                     self.output.append(buffer);
                 }
                 Some(PendingReply::Write(outcomes, request_bytes)) => {
-                    let Poll::Ready(outcomes) = Pin::new(outcomes).poll(context) else { return };
+                    let Poll::Ready(outcomes) = Pin::new(outcomes).poll(context) else {
+                        return;
+                    };
                     let mut writer = ReplyWriter::new(&mut self.output, self.version);
                     for outcome in outcomes {
                         match outcome {
-                            Ok(Outcome::Committed(number) | Outcome::ImportOpened(number)) => writer.write_integer(number),
+                            Ok(Outcome::Committed(number) | Outcome::ImportOpened(number)) => {
+                                writer.write_integer(number)
+                            }
                             Ok(Outcome::Fenced) => writer.write_null(),
                             Ok(Outcome::Logged) => writer.write_status("OK"),
                             Err(error) => writer.write_error(&error),
@@ -137,7 +144,9 @@ impl ReplyQueue {
                     self.write_bytes -= *request_bytes;
                 }
                 Some(PendingReply::Read(task)) => {
-                    let Poll::Ready(result) = Pin::new(task).poll(context) else { return };
+                    let Poll::Ready(result) = Pin::new(task).poll(context) else {
+                        return;
+                    };
                     let (buffer, _reservation) = result.expect("a read has panicked");
                     match self.output.is_empty() {
                         true => self.output = buffer,

@@ -26,17 +26,27 @@ impl Snapshots {
     pub fn open(&self, view: Arc<View>, database: &Arc<Database>) -> Result<u64, Error> {
         let mut snapshots = self.0.lock();
         if snapshots.len() == MAX_SNAPSHOT_COUNT {
-            let message = format_args!("{MAX_SNAPSHOT_COUNT} snapshots are open, which is the limit");
+            let message =
+                format_args!("{MAX_SNAPSHOT_COUNT} snapshots are open, which is the limit");
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
         let id = rand::random_range(1..1 << 53);
-        snapshots.insert(id, Snapshot { view, database: Arc::downgrade(database), last_use_time: Instant::now() });
+        snapshots.insert(
+            id,
+            Snapshot {
+                view,
+                database: Arc::downgrade(database),
+                last_use_time: Instant::now(),
+            },
+        );
         Ok(id)
     }
 
     pub fn get_view(&self, id: u64, database: &Arc<Database>) -> Result<Arc<View>, Error> {
         let mut snapshots = self.0.lock();
-        let snapshot = snapshots.get_mut(&id).filter(|snapshot| snapshot.database.as_ptr() == Arc::as_ptr(database));
+        let snapshot = snapshots
+            .get_mut(&id)
+            .filter(|snapshot| snapshot.database.as_ptr() == Arc::as_ptr(database));
         let snapshot = snapshot.ok_or_else(|| reject_unknown_snapshot(id))?;
         snapshot.last_use_time = Instant::now();
         Ok(snapshot.view.clone())
@@ -44,7 +54,9 @@ impl Snapshots {
 
     pub fn close(&self, id: u64) -> Result<(), Error> {
         let snapshot = self.0.lock().remove(&id);
-        snapshot.map(drop).ok_or_else(|| reject_unknown_snapshot(id))
+        snapshot
+            .map(drop)
+            .ok_or_else(|| reject_unknown_snapshot(id))
     }
 
     pub fn get_count(&self) -> usize {
@@ -55,14 +67,25 @@ impl Snapshots {
     /// the older half, as old snapshots keep memory alive that has since been flushed.
     pub fn expire(&self, timeout: Duration, is_memory_low: impl FnOnce() -> bool) {
         let mut snapshots = self.0.lock();
-        let mut lsns: Vec<u64> = snapshots.values().map(|snapshot| snapshot.view.get_lsn()).collect();
+        let mut lsns: Vec<u64> = snapshots
+            .values()
+            .map(|snapshot| snapshot.view.get_lsn())
+            .collect();
         lsns.sort_unstable();
         let closed_lsn = (!lsns.is_empty() && is_memory_low()).then(|| lsns[(lsns.len() - 1) / 2]);
         if let Some(lsn) = closed_lsn {
-            tracing::warn!(lsn, "closing the snapshots up to an LSN to stay within the memory limit");
+            tracing::warn!(
+                lsn,
+                "closing the snapshots up to an LSN to stay within the memory limit"
+            );
         }
-        let is_expired = |snapshot: &Snapshot| snapshot.last_use_time.elapsed() >= timeout || Some(snapshot.view.get_lsn()) <= closed_lsn;
-        let expired: Vec<(u64, Snapshot)> = snapshots.extract_if(|_, snapshot| is_expired(snapshot)).collect();
+        let is_expired = |snapshot: &Snapshot| {
+            snapshot.last_use_time.elapsed() >= timeout
+                || Some(snapshot.view.get_lsn()) <= closed_lsn
+        };
+        let expired: Vec<(u64, Snapshot)> = snapshots
+            .extract_if(|_, snapshot| is_expired(snapshot))
+            .collect();
         // Dropping a view can close files, so the lock is released first.
         drop(snapshots);
         drop(expired);
@@ -70,5 +93,7 @@ impl Snapshots {
 }
 
 fn reject_unknown_snapshot(id: u64) -> Error {
-    Error::invalid(format_args!("snapshot {id} is not open on this node: it was closed, has expired, or belongs to another node"))
+    Error::invalid(format_args!(
+        "snapshot {id} is not open on this node: it was closed, has expired, or belongs to another node"
+    ))
 }

@@ -37,7 +37,13 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(stream: Box<dyn PeerStream>, budget: Arc<MemoryBudget>) -> Self {
-        Self { stream, replies: ReplyQueue::default(), reservation: Reservation::new(budget), input_capacity: 0, stall: None }
+        Self {
+            stream,
+            replies: ReplyQueue::default(),
+            reservation: Reservation::new(budget),
+            input_capacity: 0,
+            stall: None,
+        }
     }
 
     pub fn into_stream(self) -> Box<dyn PeerStream> {
@@ -63,7 +69,9 @@ impl Transport {
         self.input_capacity = input.capacity();
         poll_fn(|context| {
             self.send_replies(context)?;
-            pin!(self.stream.read_buf(input)).poll(context).map_ok(|length| length > 0)
+            pin!(self.stream.read_buf(input))
+                .poll(context)
+                .map_ok(|length| length > 0)
         })
         .await
     }
@@ -90,14 +98,19 @@ impl Transport {
         }
         poll_fn(|context| {
             self.send_replies(context)?;
-            if condition(self) { Poll::Ready(Ok(())) } else { Poll::Pending }
+            if condition(self) {
+                Poll::Ready(Ok(()))
+            } else {
+                Poll::Pending
+            }
         })
         .await
     }
 
     /// Waits until all replies are sent.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.wait_until(|transport| transport.replies.is_empty()).await?;
+        self.wait_until(|transport| transport.replies.is_empty())
+            .await?;
         poll_fn(|context| Pin::new(&mut self.stream).poll_flush(context)).await
     }
 
@@ -105,7 +118,9 @@ impl Transport {
     fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         self.replies.collect_replies(context);
         while !self.replies.get_unsent_bytes().is_empty() {
-            let Poll::Ready(length) = Pin::new(&mut self.stream).poll_write(context, self.replies.get_unsent_bytes())? else {
+            let Poll::Ready(length) =
+                Pin::new(&mut self.stream).poll_write(context, self.replies.get_unsent_bytes())?
+            else {
                 self.check_stall(context)?;
                 break;
             };
@@ -115,7 +130,9 @@ impl Transport {
             self.replies.mark_sent(length);
             self.stall = None;
         }
-        self.reservation.resize(self.input_capacity + self.replies.get_backlog_bytes() + self.replies.get_write_bytes());
+        self.reservation.resize(
+            self.input_capacity + self.replies.get_backlog_bytes() + self.replies.get_write_bytes(),
+        );
         Ok(())
     }
 
@@ -123,12 +140,19 @@ impl Transport {
     fn check_stall(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         let (start_time, timer) = self.stall.get_or_insert_with(|| {
             let now = Instant::now();
-            (now, interval_at(now + OVERLOAD_STALL_TIMEOUT, OVERLOAD_STALL_TIMEOUT))
+            (
+                now,
+                interval_at(now + OVERLOAD_STALL_TIMEOUT, OVERLOAD_STALL_TIMEOUT),
+            )
         });
         while timer.poll_tick(context).is_ready() {
-            if self.reservation.get_budget().is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT {
+            if self.reservation.get_budget().is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT
+            {
                 let backlog_bytes = self.replies.get_backlog_bytes();
-                tracing::warn!(backlog_bytes, "disconnecting a client that does not read its replies");
+                tracing::warn!(
+                    backlog_bytes,
+                    "disconnecting a client that does not read its replies"
+                );
                 return Err(io::ErrorKind::TimedOut.into());
             }
         }

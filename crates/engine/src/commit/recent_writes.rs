@@ -15,7 +15,7 @@ use waybill_wal::Lsn;
 
 use super::Span;
 use super::batch::RowSlot;
-use crate::{convert_storage_error, into_storage_error};
+use crate::convert_storage_error;
 
 /// The pin that prefetches hold. The sequencer replaces it and waits for the old one's release.
 pub(crate) type PrefetchPins = ArcSwap<()>;
@@ -122,7 +122,7 @@ pub fn find_imported_row(
 ) -> Result<Option<RowImage<'static>>, Error> {
     match import.get(table, key, IoMode::Blocking) {
         Ok(row) => Ok(row.map(|(version, value)| value.map(|value| (version, value.into())))),
-        Err(error) => Err(convert_storage_error(&into_storage_error(error))),
+        Err(error) => Err(convert_storage_error(&error.into_storage_error())),
     }
 }
 

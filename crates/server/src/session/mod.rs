@@ -57,7 +57,12 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub fn new(context: &'a Arc<ServerContext>, transport: Transport) -> Self {
-        Self { context, transport, commits: None, readable: None }
+        Self {
+            context,
+            transport,
+            commits: None,
+            readable: None,
+        }
     }
 
     /// Executes a request and queues exactly one reply.
@@ -67,15 +72,23 @@ impl<'a> Session<'a> {
             self.transport.wait_until(Transport::has_capacity).await?;
         }
         let result = match Command::parse(request) {
-            Ok(Command::Commit { id, operations }) => self.commit(id, operations).await.map(|()| Disposition::Continue),
-            Ok(Command::Read { options, queries }) => self.read(options, queries).await.map(|()| Disposition::Continue),
+            Ok(Command::Commit { id, operations }) => self
+                .commit(id, operations)
+                .await
+                .map(|()| Disposition::Continue),
+            Ok(Command::Read { options, queries }) => self
+                .read(options, queries)
+                .await
+                .map(|()| Disposition::Continue),
             // Boxed to keep the future of the frequent commands small.
             Ok(command) => Box::pin(self.execute_other_command(command)).await,
             Err(error) => Err(error.into()),
         };
         match result {
             Ok(disposition) => Ok(disposition),
-            Err(Failure::Request(error)) => self.reject(&error).await.map(|()| Disposition::Continue),
+            Err(Failure::Request(error)) => {
+                self.reject(&error).await.map(|()| Disposition::Continue)
+            }
             Err(Failure::Connection(error)) => Err(error),
         }
     }
@@ -94,24 +107,46 @@ impl<'a> Session<'a> {
     }
 
     fn get_writer(&mut self) -> ReplyWriter<'_> {
-        debug_assert!(self.commits.is_none(), "earlier commits must be submitted first");
+        debug_assert!(
+            self.commits.is_none(),
+            "earlier commits must be submitted first"
+        );
         self.transport.replies.get_writer()
     }
 
-    async fn execute_other_command(&mut self, command: Command<'_>) -> Result<Disposition, Failure> {
+    async fn execute_other_command(
+        &mut self,
+        command: Command<'_>,
+    ) -> Result<Disposition, Failure> {
         self.submit_commits().await?;
         match command {
             Command::Commit { id, operations } => self.commit(id, operations).await?,
             Command::Read { options, queries } => self.read(options, queries).await?,
             Command::ResolveCommit { id } => self.get_commit_batch()?.1.add_resolve(id),
-            Command::CreateTable(definition) => self.commit_alone(|_, batch| batch.add_create_table(definition)).await?,
-            Command::AddColumn { table, column } => self.commit_alone(|_, batch| batch.add_column(table, column)).await?,
-            Command::DropTable { id, table } => self.commit_alone(|_, batch| batch.add_drop_table(id, table)).await?,
-            Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
-            Command::AddImportPart { import_id, part_index, operations } => {
-                self.add_import_part(import_id, part_index, operations).await?;
+            Command::CreateTable(definition) => {
+                self.commit_alone(|_, batch| batch.add_create_table(definition))
+                    .await?
             }
-            Command::AbortImport { import_id } => self.submit(WriteRequest::AbortImport(import_id))?,
+            Command::AddColumn { table, column } => {
+                self.commit_alone(|_, batch| batch.add_column(table, column))
+                    .await?
+            }
+            Command::DropTable { id, table } => {
+                self.commit_alone(|_, batch| batch.add_drop_table(id, table))
+                    .await?
+            }
+            Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
+            Command::AddImportPart {
+                import_id,
+                part_index,
+                operations,
+            } => {
+                self.add_import_part(import_id, part_index, operations)
+                    .await?;
+            }
+            Command::AbortImport { import_id } => {
+                self.submit(WriteRequest::AbortImport(import_id))?
+            }
             Command::ListTables => self.list_tables().await?,
             Command::OpenSnapshot(options) => self.open_snapshot(options).await?,
             Command::CloseSnapshot { snapshot_id } => {
@@ -128,7 +163,9 @@ impl<'a> Session<'a> {
             Command::Hello(hello) => self.negotiate(hello).await?,
             Command::Authenticate { .. } => return Err(reject_credentials().into()),
             Command::Ping(None) => self.get_writer().write_status("PONG"),
-            Command::Ping(Some(message)) | Command::Echo(message) => self.get_writer().write_bytes(message),
+            Command::Ping(Some(message)) | Command::Echo(message) => {
+                self.get_writer().write_bytes(message)
+            }
             Command::DescribeCommands => write_command_docs(&mut self.get_writer()),
             Command::SetClientAttribute => self.get_writer().write_status("OK"),
             Command::Quit => {
@@ -151,11 +188,20 @@ impl<'a> Session<'a> {
         let version = hello.version.unwrap_or(self.transport.replies.version);
         self.transport.replies.version = version;
         // Stock clients know only these two roles.
-        let role = if self.context.node.get_writable().is_ok() { "master" } else { "replica" };
+        let role = if self.context.node.get_writable().is_ok() {
+            "master"
+        } else {
+            "replica"
+        };
         let connection_id = self.context.last_connection_id.fetch_add(1, Relaxed) + 1;
         let mut writer = self.get_writer();
         writer.begin_map(7);
-        for (name, value) in [("server", "waybill"), ("version", env!("CARGO_PKG_VERSION")), ("mode", "standalone"), ("role", role)] {
+        for (name, value) in [
+            ("server", "waybill"),
+            ("version", env!("CARGO_PKG_VERSION")),
+            ("mode", "standalone"),
+            ("role", role),
+        ] {
             writer.write_bytes(name.as_bytes());
             writer.write_bytes(value.as_bytes());
         }

@@ -17,7 +17,11 @@ use crate::read::{try_write_read_reply, write_read_reply};
 const DIGEST_LSN_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Session<'_> {
-    pub(super) async fn read(&mut self, options: ReadOptions, queries: Arguments<'_>) -> Result<(), Failure> {
+    pub(super) async fn read(
+        &mut self,
+        options: ReadOptions,
+        queries: Arguments<'_>,
+    ) -> Result<(), Failure> {
         self.wait_for_writes().await?;
         if options.min_lsn > 0 || options.max_lag.is_some() || options.snapshot_id.is_some() {
             let view = Box::pin(self.get_view(options)).await?;
@@ -26,7 +30,10 @@ impl Session<'_> {
         }
         let view = match &self.readable {
             Some(database) => database.load_view(),
-            None => self.readable.insert(self.context.get_readable()?).load_view(),
+            None => self
+                .readable
+                .insert(self.context.get_readable()?)
+                .load_view(),
         };
         self.read_from_view(&view, queries);
         Ok(())
@@ -37,10 +44,17 @@ impl Session<'_> {
         if try_write_read_reply(view, queries.clone(), &mut self.get_writer()) {
             return;
         }
-        let (view, queries, version) = (view.clone(), OwnedArguments::from(&queries), self.transport.replies.version);
+        let (view, queries, version) = (
+            view.clone(),
+            OwnedArguments::from(&queries),
+            self.transport.replies.version,
+        );
         let mut reservation = Reservation::new(self.context.budget.clone());
         self.transport.replies.push_read(spawn_blocking(move || {
-            (write_read_reply(&view, queries.get_arguments(), version, &mut reservation), reservation)
+            (
+                write_read_reply(&view, queries.get_arguments(), version, &mut reservation),
+                reservation,
+            )
         }));
     }
 
@@ -52,30 +66,57 @@ impl Session<'_> {
 
     /// Returns the view that satisfies `options`.
     async fn get_view(&mut self, options: ReadOptions) -> Result<Arc<View>, Failure> {
-        let ReadOptions { min_lsn, max_lag, .. } = options;
+        let ReadOptions {
+            min_lsn, max_lag, ..
+        } = options;
         let database = self.get_database().await?;
-        let snapshot = options.snapshot_id.map(|id| self.context.snapshots.get_view(id, &database)).transpose()?;
-        if let Some(lsn) = snapshot.as_ref().map(|view| view.get_lsn()).filter(|&lsn| lsn < min_lsn) {
-            return Err(Error::invalid(format_args!("MINLSN is {min_lsn}, but the snapshot is at LSN {lsn}")).into());
+        let snapshot = options
+            .snapshot_id
+            .map(|id| self.context.snapshots.get_view(id, &database))
+            .transpose()?;
+        if let Some(lsn) = snapshot
+            .as_ref()
+            .map(|view| view.get_lsn())
+            .filter(|&lsn| lsn < min_lsn)
+        {
+            return Err(Error::invalid(format_args!(
+                "MINLSN is {min_lsn}, but the snapshot is at LSN {lsn}"
+            ))
+            .into());
         }
         if database.get_applied_lsn() < min_lsn {
             let mut applied_lsn = database.subscribe_applied();
             let is_applied = async { applied_lsn.wait_for(|&lsn| lsn >= min_lsn).await.is_ok() };
-            if self.transport.wait_for(timeout(options.timeout, is_applied)).await? != Ok(true) {
+            if self
+                .transport
+                .wait_for(timeout(options.timeout, is_applied))
+                .await?
+                != Ok(true)
+            {
                 return Err(reject_unreached_lsn(&database, min_lsn, options.timeout).into());
             }
         }
         if min_lsn > 0
-            && let Some(epoch) = database.get_epochs().iter().find(|epoch| epoch.previous_lsn < min_lsn && min_lsn < epoch.first_lsn)
+            && let Some(epoch) = database
+                .get_epochs()
+                .iter()
+                .find(|epoch| epoch.previous_lsn < min_lsn && min_lsn < epoch.first_lsn)
         {
-            let message = format_args!("LSN {min_lsn} was discarded: the history continues from LSN {} at LSN {}", epoch.previous_lsn, epoch.first_lsn);
+            let message = format_args!(
+                "LSN {min_lsn} was discarded: the history continues from LSN {} at LSN {}",
+                epoch.previous_lsn, epoch.first_lsn
+            );
             return Err(Error::new(ErrorCode::Diverged, message).into());
         }
         if let Some(max_lag) = max_lag
             && let lag = self.context.node.get_lag()
             && lag > max_lag
         {
-            let message = format_args!("the lag is {} ms, above MAXLAG {}", lag.as_millis(), max_lag.as_millis());
+            let message = format_args!(
+                "the lag is {} ms, above MAXLAG {}",
+                lag.as_millis(),
+                max_lag.as_millis()
+            );
             return Err(Error::new(ErrorCode::TryAgain, message).into());
         }
         Ok(snapshot.unwrap_or_else(|| database.get_view()))
@@ -116,15 +157,26 @@ impl Session<'_> {
         let database = self.get_database().await?;
         let view = match at_lsn {
             None => database.get_view(),
-            Some(lsn) => match self.transport.wait_for(timeout(DIGEST_LSN_TIMEOUT, database.request_view(lsn)?)).await? {
+            Some(lsn) => match self
+                .transport
+                .wait_for(timeout(DIGEST_LSN_TIMEOUT, database.request_view(lsn)?))
+                .await?
+            {
                 Ok(Ok(view)) => view,
                 _ => return Err(reject_unreached_lsn(&database, lsn, DIGEST_LSN_TIMEOUT).into()),
             },
         };
         let lsn = view.get_lsn();
-        let permit = self.transport.wait_for(self.context.digest_permits.clone().acquire_owned()).await?;
+        let permit = self
+            .transport
+            .wait_for(self.context.digest_permits.clone().acquire_owned())
+            .await?;
         let task = spawn_blocking(move || (compute_digest(&view), permit).0);
-        let digest = self.transport.wait_for(task).await?.map_err(io::Error::from)?;
+        let digest = self
+            .transport
+            .wait_for(task)
+            .await?
+            .map_err(io::Error::from)?;
         let digest = digest.map_err(|error| convert_storage_error(&error))?;
         let mut writer = self.get_writer();
         writer.begin_array(2);
@@ -135,7 +187,10 @@ impl Session<'_> {
 
     pub(super) async fn take_checkpoint(&mut self) -> Result<(), Failure> {
         let database = self.get_database().await?;
-        let lsn = self.transport.wait_for(database.request_checkpoint()).await?;
+        let lsn = self
+            .transport
+            .wait_for(database.request_checkpoint())
+            .await?;
         let lsn = lsn.map_err(|error| convert_storage_error(&error))?;
         self.get_writer().write_integer(lsn);
         Ok(())

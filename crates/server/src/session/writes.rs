@@ -22,12 +22,22 @@ impl Session<'_> {
         Ok(self.commits.as_mut().expect("the batch was just created"))
     }
 
-    pub(super) async fn commit(&mut self, id: Option<&[u8]>, operations: Arguments<'_>) -> Result<(), Failure> {
+    pub(super) async fn commit(
+        &mut self,
+        id: Option<&[u8]>,
+        operations: Arguments<'_>,
+    ) -> Result<(), Failure> {
         if matches!(operations.clone().take_import(), Ok(Some(_))) {
-            return Box::pin(self.commit_alone(|catalog, batch| batch.add_commit(catalog, id, operations))).await;
+            return Box::pin(
+                self.commit_alone(|catalog, batch| batch.add_commit(catalog, id, operations)),
+            )
+            .await;
         }
         if operations.len() > MAX_INLINE_ARGUMENT_COUNT {
-            return Box::pin(self.commit_on_blocking_thread(id.map(Vec::from), (&operations).into())).await;
+            return Box::pin(
+                self.commit_on_blocking_thread(id.map(Vec::from), (&operations).into()),
+            )
+            .await;
         }
         let (database, batch) = self.get_commit_batch()?;
         batch.add_commit(database.load_view().get_schema(), id, operations);
@@ -36,18 +46,29 @@ impl Session<'_> {
 
     /// Runs a commit that no other write of the connection overlaps. Later commands must be bound
     /// to the catalog that a schema change produces, and must not overtake an import's commit.
-    pub(super) async fn commit_alone(&mut self, add_commit: impl FnOnce(&Catalog, &mut CommitBatch)) -> Result<(), Failure> {
+    pub(super) async fn commit_alone(
+        &mut self,
+        add_commit: impl FnOnce(&Catalog, &mut CommitBatch),
+    ) -> Result<(), Failure> {
         self.wait_for_writes().await?;
         let (database, batch) = self.get_commit_batch()?;
         add_commit(database.load_view().get_schema(), batch);
         Ok(self.wait_for_writes().await?)
     }
 
-    async fn commit_on_blocking_thread(&mut self, id: Option<Vec<u8>>, operations: OwnedArguments) -> Result<(), Failure> {
+    async fn commit_on_blocking_thread(
+        &mut self,
+        id: Option<Vec<u8>>,
+        operations: OwnedArguments,
+    ) -> Result<(), Failure> {
         self.submit_commits().await?;
         let database = self.context.get_writable()?;
-        let bind = move |catalog: &Catalog, batch: &mut CommitBatch| batch.add_commit(catalog, id.as_deref(), operations.get_arguments());
-        Ok(self.submit_from_blocking_thread(database, CommitBatch::default(), bind).await?)
+        let bind = move |catalog: &Catalog, batch: &mut CommitBatch| {
+            batch.add_commit(catalog, id.as_deref(), operations.get_arguments())
+        };
+        Ok(self
+            .submit_from_blocking_thread(database, CommitBatch::default(), bind)
+            .await?)
     }
 
     /// Prefetches and submits the commits that are parsed so far.
@@ -80,15 +101,25 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) async fn add_import_part(&mut self, import_id: u64, part_index: u32, operations: Arguments<'_>) -> Result<(), Failure> {
+    pub(super) async fn add_import_part(
+        &mut self,
+        import_id: u64,
+        part_index: u32,
+        operations: Arguments<'_>,
+    ) -> Result<(), Failure> {
         let database = self.context.get_writable()?;
         let catalog = database.load_view().get_schema().clone();
         let part = if operations.len() <= MAX_INLINE_ARGUMENT_COUNT {
             ImportPart::encode(&catalog, import_id, part_index, operations)?
         } else {
             let operations = OwnedArguments::from(&operations);
-            let task = spawn_blocking(move || ImportPart::encode(&catalog, import_id, part_index, operations.get_arguments()));
-            self.transport.wait_for(task).await?.map_err(io::Error::from)??
+            let task = spawn_blocking(move || {
+                ImportPart::encode(&catalog, import_id, part_index, operations.get_arguments())
+            });
+            self.transport
+                .wait_for(task)
+                .await?
+                .map_err(io::Error::from)??
         };
         self.submit_to(&database, WriteRequest::AddImportPart(part));
         Ok(())
@@ -101,13 +132,17 @@ impl Session<'_> {
 
     fn submit_to(&mut self, database: &Database, request: WriteRequest) {
         let size_bytes = request.get_size_bytes();
-        self.transport.replies.push_write(database.submit(request), size_bytes);
+        self.transport
+            .replies
+            .push_write(database.submit(request), size_bytes);
     }
 
     /// Waits until all earlier writes of the connection have their outcome.
     #[inline]
     pub(super) async fn wait_for_writes(&mut self) -> io::Result<()> {
         self.submit_commits().await?;
-        self.transport.wait_until(|transport| transport.replies.get_write_count() == 0).await
+        self.transport
+            .wait_until(|transport| transport.replies.get_write_count() == 0)
+            .await
     }
 }

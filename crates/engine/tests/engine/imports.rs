@@ -1,0 +1,96 @@
+//! The life cycle of imports.
+
+use waybill_engine::{DatabaseOptions, Stage};
+
+use crate::harness::{Primary, generate_puts};
+
+#[test]
+fn import_is_ordered_by_its_commit_and_last_write_wins() {
+    let primary = Primary::create();
+    let import_id = primary.stage_import("PUT t b 1 n 1 PUT t a 1 n 1 PUT t a 1 n 2 PUT t c 0");
+    primary.execute(&format!("IMPORT.PART {import_id} 1 DELETE t c DELETE t d"));
+    primary.commit("COMMIT - PUT t a 1 n 9 PUT t d 0");
+    assert_eq!(primary.list_rows(), ["a=9", "d="]);
+    assert!(
+        primary
+            .execute(&format!("COMMIT - IMPORT {import_id} 2 INSERT t a 0"))
+            .starts_with("CONFLICT operation=1")
+    );
+    primary.commit(&format!("COMMIT - IMPORT {import_id} 2 INCR t b n 1"));
+    assert_eq!(primary.list_rows(), ["a=2", "b=2"]);
+}
+
+#[test]
+fn parts_are_validated() {
+    let primary = Primary::create();
+    let id = primary.stage_import("PUT t a 0");
+    for (command, expected) in [
+        (format!("IMPORT.PART {id} 0 PUT t a 0"), "OK"),
+        (format!("IMPORT.PART {id} 0 PUT t b 0"), "differs from"),
+        (format!("IMPORT.PART {id} 2 PUT t b 0"), "skips part 1"),
+        (
+            format!("IMPORT.PART {id} 1 INCR t b n 1"),
+            "only PUT and DELETE",
+        ),
+        (format!("COMMIT - IMPORT {id} 2"), "part_count is 2"),
+        (
+            "IMPORT.PART 999 0 PUT t a 0".into(),
+            "import 999 is not open",
+        ),
+    ] {
+        let reply = primary.execute(&command);
+        assert!(reply.contains(expected), "{command}: {reply}");
+    }
+    primary.commit(&format!("COMMIT - IMPORT {id} 1"));
+    assert_eq!(primary.list_rows(), ["a="]);
+}
+
+#[test]
+fn small_commit_overtakes_queued_import_frames() {
+    let primary = Primary::create();
+    let import_id = primary.commit("IMPORT.BEGIN");
+    let mut part = primary.submit(&format!(
+        "IMPORT.PART {import_id} 0 {}",
+        generate_puts("k", 3000)
+    ));
+    let mut import_commit = primary.submit(&format!("COMMIT - IMPORT {import_id} 1"));
+    let mut small_commit = primary.submit("COMMIT - PUT t a 0");
+    primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Witness, Stage::Apply]);
+    assert!(small_commit.poll_reply().is_some() && part.poll_reply().is_none());
+    primary.run_until_idle();
+    assert!(import_commit.poll_reply().unwrap().parse::<u64>().is_ok());
+    assert_eq!(primary.list_rows().len(), 3001);
+}
+
+#[test]
+fn import_is_aborted_for_each_documented_cause() {
+    let causes: [fn(Primary, u64) -> Primary; 5] = [
+        |primary, id| (primary.execute(&format!("IMPORT.ABORT {id}")), primary).1,
+        |primary, _| primary.restart_after_power_loss(),
+        |primary, _| (primary.commit("TABLE.DROP - t"), primary).1,
+        |primary, _| (primary.clock.advance(61), primary).1,
+        |primary, _| {
+            (
+                primary.commit(&format!("COMMIT - {}", generate_puts("k", 200))),
+                primary,
+            )
+                .1
+        },
+    ];
+    for cause in causes {
+        let primary = Primary::create_with_options(DatabaseOptions {
+            import_log_limit_bytes: 100_000,
+            ..DatabaseOptions::default()
+        });
+        let import_id = primary.stage_import("PUT t a 0");
+        assert_eq!(primary.database.get_open_import_count(), 1);
+        let primary = cause(primary, import_id);
+        assert!(
+            primary
+                .execute(&format!("COMMIT - IMPORT {import_id} 1"))
+                .contains("is not open")
+        );
+        assert_eq!(primary.database.get_open_import_count(), 0);
+        assert!(primary.commit("IMPORT.BEGIN") > import_id);
+    }
+}
