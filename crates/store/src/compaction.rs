@@ -4,9 +4,8 @@
 //! above the inputs, and the inputs from the first unmerged key on. That is its whole state: any
 //! thread can continue it, also after a restart, and consumed input files are released at once.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
@@ -16,36 +15,34 @@ use crate::layer::Layer;
 use crate::merge::{Merge, MergePlan};
 use crate::run::Run;
 use crate::run_builder::RunBuilder;
-use crate::state::DurableTable;
-use crate::{ReadError, Result, Store, TableId, TableOptions, policy};
-
-/// The ids of the runs that no new job may include.
-#[derive(Default)]
-struct Claims {
-    /// In a running step.
-    busy: BTreeSet<u64>,
-    /// In a step that found corruption. Compaction continues only above these.
-    damaged: BTreeSet<u64>,
-}
-
-impl Claims {
-    fn get_intact_runs<'a>(&self, table: &'a DurableTable) -> &'a [Arc<Run>] {
-        let is_damaged = |run: &Arc<Run>| self.damaged.contains(&run.record.id);
-        table.runs.split(is_damaged).next().unwrap_or_default()
-    }
-}
+use crate::scheduler::{Conditions, Job, Scheduler};
+use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, garbage};
 
 #[derive(Default)]
 pub(crate) struct Compactor {
-    claims: Mutex<Claims>,
+    scheduler: Mutex<Scheduler>,
+    /// Cleared while the scheduler is known to have no job, which makes polling cheap.
+    may_have_job: AtomicBool,
     is_interrupted: AtomicBool,
     is_idle: AtomicBool,
     expiry_lsn: AtomicU64,
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
+    /// The files from before the store was opened whose filter and index are not yet loaded.
+    cold_files: Mutex<Vec<Weak<TableFile>>>,
 }
 
 impl Compactor {
+    pub fn new(checkpoint: &Checkpoint) -> Self {
+        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
+        let mut files: Vec<_> = runs.flat_map(|run| &run.files).collect();
+        files.sort_by_key(|file| file.record.number);
+        Self {
+            cold_files: Mutex::new(files.into_iter().map(Arc::downgrade).collect()),
+            ..Self::default()
+        }
+    }
+
     pub fn get_run_backlog(&self) -> u64 {
         self.run_backlog.load(Ordering::Relaxed)
     }
@@ -53,24 +50,17 @@ impl Compactor {
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)
     }
-}
 
-struct Job {
-    table: TableId,
-    options: TableOptions,
-    /// Adjacent runs, newest first.
-    runs: Vec<Arc<Run>>,
-    /// Whether no older run exists, so that tombstones have nothing left to hide.
-    is_bottom: bool,
-    /// Whether the runs have expired, and are removed instead of merged.
-    is_expired: bool,
-}
-
-/// Returns the run count for back-pressure. The runs that one staging spilled count as little more
-/// than one, so that the commit of a large import does not stall the writer.
-fn count_run_backlog(runs: &[Arc<Run>]) -> usize {
-    let origins = runs.chunk_by(|left, right| left.record.origin == right.record.origin);
-    origins.map(|runs| runs.len().div_ceil(16)).sum()
+    /// Warms the newest cold file. Returns whether there was one.
+    fn warm_file(&self) -> Result<bool> {
+        let Some(file) = self.cold_files.lock().pop() else {
+            return Ok(false);
+        };
+        if let Some(file) = file.upgrade() {
+            file.sstable.warm()?;
+        }
+        Ok(true)
+    }
 }
 
 impl<S> Store<S> {
@@ -78,22 +68,23 @@ impl<S> Store<S> {
     /// Returns whether there was any work. Call it periodically: dropping a view can create work.
     ///
     /// Several threads may call this at once. After an I/O error, a later call repeats the work.
-    /// Corruption is reported once; the affected runs then stay as they are.
+    /// After corruption, the affected runs stay as they are, and their merge is not tried again.
     pub fn run_compaction(&self) -> Result<bool> {
         self.run_with_cleanup(|| {
-            let Some(job) = self.claim_job() else {
+            if self.is_interrupted() {
                 return Ok(false);
+            }
+            let has_warmed_file = self.compactor.warm_file()?;
+            let Some(job) = self.claim_job()? else {
+                return Ok(has_warmed_file);
             };
             let result = self.run_job(&job);
-            let mut claims = self.compactor.claims.lock();
-            for run in &job.runs {
-                claims.busy.remove(&run.record.id);
-                if result.as_ref().is_err_and(|error| error.is_corruption()) {
-                    claims.damaged.insert(run.record.id);
-                }
-            }
-            drop(claims);
-            self.update_run_backlog();
+            let is_damaged = result.as_ref().is_err_and(|error| error.is_corruption());
+            self.compactor
+                .scheduler
+                .lock()
+                .release_job(&job, is_damaged);
+            self.reschedule_compaction();
             result
         })
     }
@@ -106,88 +97,60 @@ impl<S> Store<S> {
     /// States whether writes are rare enough that compaction should spend more disk bandwidth on
     /// having fewer runs.
     pub fn set_idle(&self, is_idle: bool) {
-        self.compactor.is_idle.store(is_idle, Ordering::Relaxed);
+        if self.compactor.is_idle.swap(is_idle, Ordering::Relaxed) != is_idle {
+            self.compactor.may_have_job.store(true, Ordering::Release);
+        }
     }
 
     /// Allows rows with a version below `lsn` to disappear from the tables that have `expires`.
     pub fn set_expiry_lsn(&self, lsn: u64) {
-        self.compactor.expiry_lsn.fetch_max(lsn, Ordering::Relaxed);
+        if self.compactor.expiry_lsn.fetch_max(lsn, Ordering::Relaxed) < lsn {
+            self.compactor.may_have_job.store(true, Ordering::Release);
+        }
     }
 
-    pub(crate) fn update_run_backlog(&self) {
-        let claims = self.compactor.claims.lock();
+    /// Must follow each change of the durable runs or of the scheduler.
+    pub(crate) fn reschedule_compaction(&self) {
+        let scheduler = self.compactor.scheduler.lock();
         let checkpoint = self.get_checkpoint();
         let tables = checkpoint.tables.values();
-        let backlogs = tables.map(|table| count_run_backlog(claims.get_intact_runs(table)));
-        let backlog = backlogs.max().unwrap_or(0) as u64;
+        let backlog = tables.map(|table| scheduler.get_run_backlog(table)).max();
+        let backlog = backlog.unwrap_or(0) as u64;
         self.compactor.run_backlog.store(backlog, Ordering::Relaxed);
+        self.compactor.may_have_job.store(true, Ordering::Release);
     }
 
     fn is_interrupted(&self) -> bool {
         self.compactor.is_interrupted.load(Ordering::Relaxed)
     }
 
-    /// Claims the job with the least input, so that a large merge never delays a small one.
-    fn claim_job(&self) -> Option<Job> {
-        if self.is_interrupted() {
-            return None;
+    fn claim_job(&self) -> Result<Option<Job>> {
+        let compactor = &self.compactor;
+        if !compactor.may_have_job.swap(false, Ordering::Acquire) {
+            return Ok(None);
         }
-        let mut claims = self.compactor.claims.lock();
-        let checkpoint = self.get_checkpoint();
-        let tables = checkpoint.tables.iter();
-        let jobs = tables.flat_map(|(&id, table)| self.list_jobs(id, table, &claims));
-        let job = jobs.min_by_key(|job| match job.is_expired {
-            true => 0,
-            false => job.runs.iter().map(|run| run.get_length()).sum(),
-        })?;
-        claims.busy.extend(job.runs.iter().map(|run| run.record.id));
-        Some(job)
+        let result = self.update_shadow_masks().map(|()| {
+            let conditions = Conditions {
+                is_idle: compactor.is_idle.load(Ordering::Relaxed),
+                expiry_lsn: compactor.expiry_lsn.load(Ordering::Relaxed),
+            };
+            // A step replaces its runs before it releases them, so the checkpoint is read second.
+            let mut scheduler = compactor.scheduler.lock();
+            scheduler.claim_job(&self.get_checkpoint().tables, conditions, &self.options)
+        });
+        if !matches!(result, Ok(None)) {
+            compactor.may_have_job.store(true, Ordering::Release);
+        }
+        result
     }
 
-    fn list_jobs(&self, id: TableId, table: &DurableTable, claims: &Claims) -> Vec<Job> {
-        let runs = claims.get_intact_runs(table);
-        let create_job = |range: std::ops::Range<usize>, is_expired| Job {
-            table: id,
-            options: table.options,
-            is_bottom: range.end == table.runs.len(),
-            runs: runs[range].to_vec(),
-            is_expired,
-        };
-        let is_busy = |run: &Run| claims.busy.contains(&run.record.id);
-        let is_forced = count_run_backlog(runs) >= self.options.max_run_count;
-        let lengths: Vec<u64> = runs.iter().map(|run| run.get_length()).collect();
-        let max_length = match table.options.expires {
-            true => (lengths.iter().sum::<u64>() / 3).max(self.options.file_bytes / 2),
-            false => u64::MAX,
-        };
-        let expiry_lsn = self.compactor.expiry_lsn.load(Ordering::Relaxed);
-        let mut jobs = Vec::new();
-        let mut start = 0;
-        while let Some(run) = runs.get(start) {
-            let is_free = |run: &&Arc<Run>| !is_busy(run) && run.record.merge_input_count == 0;
-            let mut end = start + runs[start..].iter().take_while(is_free).count();
-            if end == start {
-                end = start + 1 + run.record.merge_input_count;
-                if !is_busy(run) {
-                    jobs.push(create_job(start..end, false));
-                }
-            } else if table.options.expires
-                && end == table.runs.len()
-                && runs[end - 1]
-                    .record
-                    .files
-                    .iter()
-                    .all(|file| file.max_version < expiry_lsn)
-            {
-                jobs.push(create_job(end - 1..end, true));
-            } else if let Some(range) =
-                policy::choose_merge(&lengths[start..end], max_length, is_forced, &self.options)
-            {
-                jobs.push(create_job(start + range.start..start + range.end, false));
-            }
-            start = end;
-        }
-        jobs
+    fn update_shadow_masks(&self) -> Result<()> {
+        let checkpoint = self.get_checkpoint();
+        let mut tables = checkpoint
+            .tables
+            .values()
+            .filter(|table| !table.options.expires);
+        tables.try_for_each(|table| garbage::update_shadow_masks(&table.runs))
     }
 
     fn run_job(&self, job: &Job) -> Result<bool> {
@@ -229,13 +192,14 @@ impl<S> Store<S> {
             inputs = &inputs[1..];
         }
         let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
-        let mut movable_files = list_movable_files(inputs, job.is_bottom, file_bytes).into_iter();
+        let mut movable_files =
+            list_movable_files(inputs, job.is_bottom, &self.options).into_iter();
         let mut position = inputs[0].record.start_key.clone();
         let next_key = 'step: loop {
             let movable_file = movable_files.next();
             let plan = MergePlan::sequential(KeyRange {
                 lower: &position,
-                upper: movable_file.map(|file| file.get_first_key()),
+                upper: movable_file.map(|(_, file)| file.get_first_key()),
             });
             let mut merge = Merge::open(&layers, plan).map_err(ReadError::into_storage_error)?;
             while let Some(entry) = merge.get_entry() {
@@ -251,10 +215,10 @@ impl<S> Store<S> {
                 merge.advance().map_err(ReadError::into_storage_error)?;
             }
             drop(merge);
-            let Some(file) = movable_file else {
+            let Some((run, file)) = movable_file else {
                 break None;
             };
-            builder.add_file(file)?;
+            builder.add_file(run, file)?;
             position = [file.get_last_key(), &[0]].concat();
         };
         let (output, written_bytes) = match next_key {
@@ -267,37 +231,22 @@ impl<S> Store<S> {
             .fetch_add(written_bytes, Ordering::Relaxed);
         let mut replacement = vec![output];
         match next_key {
-            Some(key) => {
-                replacement.extend(inputs.iter().map(|run| Arc::new(run.trim_start(&key))))
-            }
+            Some(key) => replacement.extend(inputs.iter().map(|run| run.trim_start(&key))),
             None => replacement.retain(|run| !run.is_empty()),
         }
         Ok(Some(replacement))
     }
 }
 
-/// Returns, in key order, the files of `inputs` that a merge would copy unchanged. Small files are
-/// left out, so that they are combined.
-fn list_movable_files(
-    inputs: &[Arc<Run>],
+/// Returns, in key order, the files that a merge of `inputs` takes over unchanged, with their runs.
+fn list_movable_files<'a>(
+    inputs: &'a [Arc<Run>],
     is_bottom: bool,
-    file_bytes: u64,
-) -> Vec<&Arc<TableFile>> {
-    let mut files = Vec::new();
-    for (index, run) in inputs.iter().enumerate() {
-        let (newer, older) = (&inputs[..index], &inputs[index + 1..]);
-        files.extend(run.files.iter().filter(|file| {
-            let (first_key, last_key) = (file.get_first_key(), file.get_last_key());
-            let has_rows = |other: &Arc<Run>| other.find_file(first_key, last_key).is_some();
-            let hides_rows =
-                |other: &Arc<Run>| other.range_tombstones.overlaps(first_key, last_key);
-            file.get_length() >= file_bytes / 4
-                && *first_key >= *run.record.start_key
-                && !(is_bottom && file.record.info.tombstone_count > 0)
-                && !newer.iter().chain(older).any(has_rows)
-                && !newer.iter().any(hides_rows)
-        }));
-    }
-    files.sort_by_key(|file| file.get_first_key());
+    options: &StoreOptions,
+) -> Vec<(&'a Run, &'a Arc<TableFile>)> {
+    let mut files: Vec<_> = garbage::classify_files(inputs, is_bottom, options)
+        .filter_map(|(run, file, is_movable)| is_movable.then_some((run, file)))
+        .collect();
+    files.sort_by_key(|(_, file)| file.get_first_key());
     files
 }

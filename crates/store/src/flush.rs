@@ -162,7 +162,7 @@ impl<S> Store<S> {
         let durable =
             self.write_manifest(&mut lock, pending.lsn, pending.metadata.clone(), tables)?;
         self.update_view(None, |state| state.complete_checkpoint(&pending, durable));
-        self.update_run_backlog();
+        self.reschedule_compaction();
         Ok(true)
     }
 }

@@ -67,15 +67,15 @@ impl Layer {
         }
     }
 
-    /// Returns what this layer holds for `key` at `sequence`, or `None` if older layers decide. A
+    /// Returns what this layer holds for a key at `sequence`, or `None` if older layers decide. A
     /// range tombstone is reported as a point tombstone with version 0.
     pub fn get(
         &self,
-        key: &[u8],
         hashed_key: &HashedKey,
         sequence: u64,
         mode: IoMode,
     ) -> Result<Option<LayerEntry<'_>>, ReadError> {
+        let key = hashed_key.get_bytes();
         let fragment = self.get_range_tombstones().find_covering(key);
         let entry = match self {
             Self::Memory(memtable, _) => memtable
@@ -84,7 +84,7 @@ impl Layer {
                     fragment.is_none_or(|fragment| fragment.sequence <= entry.commit_lsn)
                 })
                 .map(|entry| LayerEntry::Memory(entry.version, entry.value)),
-            Self::Run(run) => run.get(key, hashed_key, mode)?.map(LayerEntry::Stored),
+            Self::Run(run) => run.get(hashed_key, mode)?.map(LayerEntry::Stored),
         };
         Ok(entry.or(fragment.map(|_| LayerEntry::Memory(0, None))))
     }

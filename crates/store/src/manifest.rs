@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use waybill_sstable::SstableInfo;
 use waybill_vfs::SealedFormat;
 
+use crate::key_sample::KeySample;
 use crate::{TableId, TableOptions};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
@@ -46,6 +47,7 @@ pub(crate) struct RunRecord {
     pub files: Vec<Arc<FileRecord>>,
     /// A file that maps the start of each range tombstone to its end.
     pub range_tombstone_file: Option<Arc<FileRecord>>,
+    pub key_sample: KeySample,
 }
 
 #[derive(Serialize, Deserialize)]

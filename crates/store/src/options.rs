@@ -18,8 +18,8 @@ pub struct TableOptions {
 /// The budgets of a store. [`StoreOptions::with_memory_limit`] derives all of them.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The bound on memtables, staged rows and the block cache together. The block cache gets what
-    /// the other two leave.
+    /// The bound on memtables, staged rows, range tombstones and the block cache together. The block
+    /// cache gets what the others leave.
     pub memory_limit_bytes: u64,
     /// The memtable size, over all tables, at which a checkpoint is due. It bounds the replay time.
     pub checkpoint_bytes: u64,
@@ -56,10 +56,16 @@ impl StoreOptions {
         (regular_bytes, regular_bytes + self.checkpoint_bytes.max(1))
     }
 
+    /// Returns the memory of one table's range tombstones at which all of its runs are merged.
+    pub(crate) fn get_range_tombstone_bytes(&self) -> u64 {
+        self.memory_limit_bytes / 16
+    }
+
     pub(crate) fn get_cache_bytes(&self) -> u64 {
         let (_, queued_bytes) = self.get_flush_queue_limits();
         let memtable_bytes = self.checkpoint_bytes + self.staging_bytes + queued_bytes;
-        self.memory_limit_bytes.saturating_sub(memtable_bytes)
+        self.memory_limit_bytes
+            .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes())
     }
 }
 

@@ -1,8 +1,10 @@
 //! A run: sorted files with disjoint key ranges, and range tombstones that hide older layers.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use waybill_sstable::{HashedKey, ReadError, StoredValue};
 use waybill_vfs::StorageError;
 
@@ -11,34 +13,80 @@ use crate::manifest::{FileRecord, RunRecord};
 use crate::range_tombstones::RangeTombstones;
 use crate::{IoMode, Result};
 
+/// Sums over the files of a run.
+#[derive(Default)]
+pub(crate) struct RunTotals {
+    /// Includes the file of the range tombstones.
+    pub length: u64,
+    pub entry_count: u64,
+    pub tombstone_count: u64,
+    pub max_version: u64,
+}
+
 pub(crate) struct Run {
     pub record: Arc<RunRecord>,
     /// Parallel to `record.files`.
     pub files: Vec<Arc<TableFile>>,
     pub range_tombstone_file: Option<Arc<TableFile>>,
     pub range_tombstones: RangeTombstones,
+    pub totals: RunTotals,
+    /// For the id of a newer run, the keys of `record.key_sample` that it overwrites or deletes.
+    pub shadow_masks: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Run {
-    pub fn open(directory: &Directory, record: Arc<RunRecord>) -> Result<Self> {
+    /// Replaces the file lists of `record` with the given files.
+    pub fn new(
+        mut record: RunRecord,
+        files: Vec<Arc<TableFile>>,
+        range_tombstone_file: Option<Arc<TableFile>>,
+        range_tombstones: RangeTombstones,
+    ) -> Arc<Self> {
+        record.files = files.iter().map(|file| file.record.clone()).collect();
+        record.range_tombstone_file = range_tombstone_file
+            .as_ref()
+            .map(|file| file.record.clone());
+        let mut totals = RunTotals {
+            length: range_tombstone_file
+                .as_ref()
+                .map_or(0, |file| file.get_length()),
+            ..RunTotals::default()
+        };
+        for file in &record.files {
+            totals.length += file.info.length;
+            totals.entry_count += file.info.entry_count;
+            totals.tombstone_count += file.info.tombstone_count;
+            totals.max_version = totals.max_version.max(file.max_version);
+        }
+        Arc::new(Self {
+            record: Arc::new(record),
+            files,
+            range_tombstone_file,
+            range_tombstones,
+            totals,
+            shadow_masks: Mutex::default(),
+        })
+    }
+
+    pub fn open(directory: &Directory, record: &RunRecord) -> Result<Arc<Self>> {
         let open_file = |file: &Arc<FileRecord>| {
             directory.open_file(file.clone(), directory.create_guard(file.number))
         };
         let files = record.files.iter().map(open_file).collect::<Result<_>>()?;
-        let range_tombstone_file = record.range_tombstone_file.as_ref().map(open_file);
-        let range_tombstone_file = range_tombstone_file.transpose()?;
-        let range_tombstones = match &range_tombstone_file {
+        let tombstone_file = record.range_tombstone_file.as_ref().map(open_file);
+        let tombstone_file = tombstone_file.transpose()?;
+        let tombstones = match &tombstone_file {
             Some(file) => {
                 read_range_tombstones(directory, file).map_err(ReadError::into_storage_error)?
             }
             None => RangeTombstones::default(),
         };
-        Ok(Self {
-            record,
-            files,
-            range_tombstone_file,
-            range_tombstones,
-        })
+        Ok(Self::new(record.clone(), files, tombstone_file, tombstones))
+    }
+
+    /// Returns whether this is the output or an input of an unfinished merge.
+    pub fn is_merging(&self) -> bool {
+        self.record.merge_input_count > 0 || !self.record.start_key.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,10 +95,6 @@ impl Run {
 
     pub fn iter_files(&self) -> impl Iterator<Item = &Arc<TableFile>> {
         self.files.iter().chain(&self.range_tombstone_file)
-    }
-
-    pub fn get_length(&self) -> u64 {
-        self.iter_files().map(|file| file.get_length()).sum()
     }
 
     /// Returns the index of the first file that ends at or after `key`.
@@ -64,13 +108,13 @@ impl Run {
         (file.get_first_key() <= last_key).then_some(file)
     }
 
-    /// Returns the row or point tombstone of `key`, whose hash is `hashed_key`.
+    /// Returns the row or point tombstone of a key.
     pub fn get(
         &self,
-        key: &[u8],
         hashed_key: &HashedKey,
         mode: IoMode,
     ) -> Result<Option<StoredValue>, ReadError> {
+        let key = hashed_key.get_bytes();
         match self.find_file(key, key) {
             Some(file) if *key >= *self.record.start_key => file.sstable.get(hashed_key, mode),
             _ => Ok(None),
@@ -79,17 +123,14 @@ impl Run {
 
     /// Returns this run without its rows below `start_key`, releasing the files that only have such
     /// rows.
-    pub fn trim_start(&self, start_key: &[u8]) -> Self {
-        let file_index = self.find_file_index(start_key);
-        let mut record = RunRecord::clone(&self.record);
-        record.start_key = start_key.to_vec();
-        record.files.drain(..file_index);
-        Self {
-            record: Arc::new(record),
-            files: self.files[file_index..].to_vec(),
-            range_tombstone_file: self.range_tombstone_file.clone(),
-            range_tombstones: self.range_tombstones.clone(),
-        }
+    pub fn trim_start(&self, start_key: &[u8]) -> Arc<Self> {
+        let record = RunRecord {
+            start_key: start_key.to_vec(),
+            ..RunRecord::clone(&self.record)
+        };
+        let files = self.files[self.find_file_index(start_key)..].to_vec();
+        let tombstone_file = self.range_tombstone_file.clone();
+        Self::new(record, files, tombstone_file, self.range_tombstones.clone())
     }
 }
 

@@ -11,6 +11,9 @@ use crate::merge::MergeEntry;
 use crate::range_tombstones::RangeTombstones;
 use crate::run::Run;
 
+/// The approximate size of a stored entry besides its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 12;
+
 struct FileBuilder {
     sstable: SstableBuilder,
     max_version: u64,
@@ -89,14 +92,21 @@ impl<'a> RunBuilder<'a> {
         };
         file.sstable.add(entry.key, entry.version, entry.value)?;
         file.max_version = file.max_version.max(entry.version);
+        let entry_bytes =
+            entry.key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
+        self.record.key_sample.add(entry.key, entry_bytes as u64);
         if file.sstable.get_length() >= self.file_bytes {
             self.finish_file()?;
         }
         Ok(())
     }
 
-    /// Adds a file of another run without rewriting it.
-    pub fn add_file(&mut self, file: &Arc<TableFile>) -> Result<()> {
+    /// Adds a file of `source` without rewriting it.
+    pub fn add_file(&mut self, source: &Run, file: &Arc<TableFile>) -> Result<()> {
+        let (first_key, last_key) = (file.get_first_key(), file.get_last_key());
+        self.record
+            .key_sample
+            .add_range(&source.record.key_sample, first_key, last_key);
         self.finish_file()?;
         self.files.push(file.clone());
         Ok(())
@@ -116,20 +126,14 @@ impl<'a> RunBuilder<'a> {
             range_tombstones.insert(&fragment.from, &fragment.before, 0);
         }
         let range_tombstone_file = self.write_range_tombstones(&range_tombstones)?;
-        let get_record = |file: &Arc<TableFile>| file.record.clone();
-        let record = RunRecord {
-            merge_input_count,
-            files: self.files.iter().map(get_record).collect(),
-            range_tombstone_file: range_tombstone_file.as_ref().map(get_record),
-            ..self.record
-        };
-        let run = Run {
-            record: Arc::new(record),
-            files: self.files,
+        self.record.merge_input_count = merge_input_count;
+        let run = Run::new(
+            self.record,
+            self.files,
             range_tombstone_file,
             range_tombstones,
-        };
-        Ok((Arc::new(run), self.written_bytes))
+        );
+        Ok((run, self.written_bytes))
     }
 
     fn finish_file(&mut self) -> Result<()> {

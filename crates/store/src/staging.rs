@@ -50,7 +50,7 @@ impl StagedView {
         let hashed_key = HashedKey::new(key);
         let slots = self.get_slots();
         for slot in slots.iter().rev().filter(|slot| slot.table == table) {
-            if let Some(entry) = slot.get_layer().get(key, &hashed_key, u64::MAX, mode)? {
+            if let Some(entry) = slot.get_layer().get(&hashed_key, u64::MAX, mode)? {
                 let value = entry.get_value().map(<[u8]>::to_vec);
                 return Ok(Some((entry.get_version(), value)));
             }

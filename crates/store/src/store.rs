@@ -1,6 +1,6 @@
 //! The part of a store that threads share: opening, views, checkpoints and statistics.
 //!
-//! Lock order: `manifest_lock`, the claims of the compactor, `state`, then a layer slot. The writer takes only the
+//! Lock order: `manifest_lock`, the scheduler, `state`, then a layer slot. The writer takes only the
 //! last two, and nobody performs I/O while holding them.
 
 use std::collections::BTreeSet;
@@ -92,8 +92,7 @@ impl<S> Store<S> {
         );
         let mut tables = DurableTables::new();
         for (&id, table) in &checkpoint.manifest.tables {
-            let open_run =
-                |record: &Arc<RunRecord>| Run::open(&directory, record.clone()).map(Arc::new);
+            let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record);
             let runs = table.runs.iter().map(open_run).collect::<Result<_>>()?;
             let options = table.options;
             tables.insert(id, DurableTable { options, runs });
@@ -102,6 +101,7 @@ impl<S> Store<S> {
             tables,
             ..checkpoint
         }));
+        let compactor = Compactor::new(&state.durable);
         let store = Arc::new(Self {
             options,
             directory,
@@ -114,10 +114,10 @@ impl<S> Store<S> {
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
             flush_queue: FlushQueue::default(),
-            compactor: Compactor::default(),
+            compactor,
             scrubbed_number: AtomicU64::new(0),
         });
-        store.update_run_backlog();
+        store.reschedule_compaction();
         Ok((store.clone(), StoreWriter::new(store)))
     }
 
@@ -199,7 +199,7 @@ impl<S> Store<S> {
                     Layer::Run(run) => {
                         statistics.run_count += 1;
                         statistics.file_count += run.iter_files().count();
-                        statistics.file_bytes += run.get_length();
+                        statistics.file_bytes += run.totals.length;
                     }
                 }
             }

@@ -53,7 +53,7 @@ impl<S> View<S> {
         };
         let hashed_key = HashedKey::new(key);
         for layer in table.layers.iter() {
-            if let Some(entry) = layer.get(key, &hashed_key, self.sequence, mode)? {
+            if let Some(entry) = layer.get(&hashed_key, self.sequence, mode)? {
                 return Ok(Row::from_entry(entry));
             }
         }

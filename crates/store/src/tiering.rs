@@ -1,0 +1,160 @@
+//! The size-tiered merge policy, as a pure function of the lengths of a table's runs.
+//!
+//! Adjacent runs are merged once their total is `merge_ratio` times the largest of them. Each
+//! rewrite thus moves a byte into a run that is that much larger, which bounds the write
+//! amplification by the logarithm of the table size. `journal/compaction.md` has the measurements.
+
+use std::ops::Range;
+
+use crate::StoreOptions;
+
+/// Bounds the read buffers of a merge.
+const MAX_MERGE_INPUT_COUNT: usize = 64;
+/// Leaves each run at least four times as large as all newer ones together.
+const IDLE_MERGE_RATIO: f64 = 1.25;
+/// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
+/// removed only once its newest row has expired.
+const EXPIRING_RUN_DIVISOR: u64 = 3;
+
+/// The state of a table, as far as it affects the policy.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TableState {
+    /// The total length of the table, if it expires.
+    pub expiring_bytes: Option<u64>,
+    pub is_idle: bool,
+    pub has_too_many_runs: bool,
+}
+
+/// Returns the runs to merge, given the `lengths` of adjacent runs, newest first.
+pub(crate) fn choose_merge(
+    lengths: &[u64],
+    table: TableState,
+    options: &StoreOptions,
+) -> Option<Range<usize>> {
+    let small_bytes = options.file_bytes / 64;
+    let find = |ratio: f64, max_bytes: u64| {
+        find_widest_range(lengths, |total, largest| {
+            total <= small_bytes || (total as f64 >= ratio * largest as f64 && total <= max_bytes)
+        })
+    };
+    let range = match table.expiring_bytes {
+        Some(bytes) => find(
+            options.merge_ratio,
+            (bytes / EXPIRING_RUN_DIVISOR).max(options.file_bytes / 2),
+        ),
+        None if table.is_idle => find(IDLE_MERGE_RATIO.min(options.merge_ratio), u64::MAX),
+        None => find(options.merge_ratio, u64::MAX),
+    };
+    if range.is_some() || !table.has_too_many_runs {
+        return range;
+    }
+    // Any two runs satisfy the last ratio.
+    let mut ratios = [3.0, 2.0, 1.5, 1.0].into_iter();
+    ratios.find_map(|ratio| find(ratio, u64::MAX))
+}
+
+/// Returns the widest range that `accept`s its total and its largest length, among those that start
+/// at the newest possible run. One wide merge writes less than a cascade of narrow ones.
+fn find_widest_range(lengths: &[u64], accept: impl Fn(u64, u64) -> bool) -> Option<Range<usize>> {
+    (0..lengths.len()).find_map(|start| {
+        let (mut total, mut largest, mut range) = (0, 0, None);
+        for (index, &length) in lengths[start..]
+            .iter()
+            .take(MAX_MERGE_INPUT_COUNT)
+            .enumerate()
+        {
+            total += length;
+            largest = largest.max(length);
+            if index > 0 && accept(total, largest) {
+                range = Some(start..start + index + 1);
+            }
+        }
+        range
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug)]
+    struct Outcome {
+        write_amplification: f64,
+        mean_run_count: f64,
+        max_run_count: usize,
+        /// The peak size relative to the unexpired data.
+        space_amplification: f64,
+    }
+
+    /// Simulates flushes of about `flush_bytes` of new keys, with merges that take no time.
+    fn simulate(
+        merge_ratio: f64,
+        flush_bytes: u64,
+        flush_count: u64,
+        live_flush_count: Option<u64>,
+    ) -> Outcome {
+        let options = StoreOptions {
+            merge_ratio,
+            ..StoreOptions::default()
+        };
+        // The length and the last flush of each run.
+        let mut runs: Vec<(u64, u64)> = Vec::new();
+        let (mut written_bytes, mut run_count_sum, mut max_run_count, mut max_bytes) = (0, 0, 0, 0);
+        for flush in 0..flush_count {
+            let length = flush_bytes * (90 + flush * 37 % 21) / 100;
+            written_bytes += length;
+            runs.insert(0, (length, flush));
+            runs.retain(|(_, last)| live_flush_count.is_none_or(|count| last + count > flush));
+            loop {
+                let lengths: Vec<u64> = runs.iter().map(|(length, _)| *length).collect();
+                let table_bytes = lengths.iter().sum();
+                max_bytes = max_bytes.max(table_bytes);
+                let table = TableState {
+                    expiring_bytes: live_flush_count.map(|_| table_bytes),
+                    is_idle: false,
+                    has_too_many_runs: runs.len() >= options.max_run_count,
+                };
+                let Some(range) = choose_merge(&lengths, table, &options) else {
+                    break;
+                };
+                let merged = (lengths[range.clone()].iter().sum(), runs[range.start].1);
+                written_bytes += merged.0;
+                runs.splice(range, [merged]);
+            }
+            run_count_sum += runs.len();
+            max_run_count = max_run_count.max(runs.len());
+        }
+        Outcome {
+            write_amplification: written_bytes as f64 / (flush_bytes * flush_count) as f64,
+            mean_run_count: run_count_sum as f64 / flush_count as f64,
+            max_run_count,
+            space_amplification: max_bytes as f64
+                / (flush_bytes * live_flush_count.unwrap_or(flush_count)) as f64,
+        }
+    }
+
+    /// Run with `--nocapture` to compare the ratios.
+    #[test]
+    fn bounds_amplification_and_run_count_at_full_scale() {
+        let default_ratio = StoreOptions::default().merge_ratio;
+        for ratio in [1.9, 2.5, 3.5, 4.5, 5.5, 7.5] {
+            let events = simulate(ratio, 40_000_000, 50_000, None);
+            let commit_ids = simulate(ratio, 10_000_000, 10_000, Some(900));
+            println!("{ratio} events, 2 TB: {events:.2?}\n{ratio} commit ids: {commit_ids:.2?}");
+            if ratio == default_ratio {
+                assert!(events.write_amplification < 9.0 && events.mean_run_count < 16.0);
+                assert!(commit_ids.write_amplification < 5.0 && commit_ids.max_run_count < 24);
+                assert!(commit_ids.space_amplification < 1.5);
+            }
+        }
+    }
+
+    #[test]
+    fn merges_dissimilar_runs_only_if_there_are_too_many() {
+        let lengths: Vec<u64> = (0..8).map(|index| 1 << (24 + 3 * index)).collect();
+        let (mut table, options) = (TableState::default(), StoreOptions::default());
+        assert_eq!(choose_merge(&lengths, table, &options), None);
+        table.has_too_many_runs = true;
+        assert!(choose_merge(&lengths, table, &options).is_some());
+    }
+}

@@ -1,0 +1,196 @@
+//! Single rules of the interface.
+
+use std::path::Path;
+
+use waybill_faultfs::FaultFileSystem;
+use waybill_store::{
+    Checkpoint, IoMode, ReadError, RowWrite, Staging, StoreOptions, install_checkpoint,
+    verify_checkpoint_file,
+};
+use waybill_vfs::{FileSystem, replace_file};
+
+use crate::fixture::*;
+
+fn stage_rows(fixture: &mut Fixture, staging: &mut Staging, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        let row = RowWrite {
+            table: TABLE,
+            key: &format_key(index),
+            value: Some(&[7; 100]),
+            version: 0,
+            commit_lsn: 0,
+        };
+        fixture.writer.stage_rows(staging, &[row]);
+    }
+}
+
+fn list_versions(fixture: &Fixture) -> Vec<u64> {
+    let rows = scan_table(&fixture.store.get_view(), TABLE).unwrap();
+    rows.iter().map(|(_, version, _)| *version).collect()
+}
+
+#[test]
+fn range_delete_hides_staging_but_not_rows_of_its_own_commit() {
+    for staging_copy_bytes in [0, 1 << 20] {
+        let options = StoreOptions {
+            staging_copy_bytes,
+            ..create_options()
+        };
+        let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+        let mut staging = fixture.writer.begin_staging();
+        stage_rows(&mut fixture, &mut staging, 0..4);
+        fixture.put_rows(0..5);
+
+        fixture.lsn = 10;
+        fixture.writer.commit_staging(staging, 10);
+        fixture.write_row(TABLE, &format_key(1), Some(b"same commit"));
+        fixture.delete_range(TABLE, &format_key(0), &format_key(3));
+        assert_eq!(list_versions(&fixture), [2; 5]);
+        fixture.publish();
+
+        assert_eq!(list_versions(&fixture), [10, 0, 2]);
+        fixture.complete_checkpoint();
+        assert_eq!(list_versions(&fixture), [10, 0, 2]);
+    }
+}
+
+#[test]
+fn stagings_share_memory_budget_and_are_discarded_on_drop() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    let mut stagings: Vec<_> = (0..4).map(|_| fixture.writer.begin_staging()).collect();
+    for round in 0..100 {
+        for staging in &mut stagings {
+            stage_rows(&mut fixture, staging, round * 200..(round + 1) * 200);
+            if fixture.writer.take_background_work_flag() {
+                while fixture.store.run_flush().unwrap() {}
+            }
+            let memtable_bytes = fixture.store.get_statistics().memtable_bytes;
+            assert!(memtable_bytes <= fixture.options.staging_bytes);
+        }
+    }
+    fixture.complete_checkpoint();
+    assert!(fixture.store.get_checkpoint().get_files().is_empty());
+    assert!(!fixture.list_sorted_files().is_empty());
+
+    drop(stagings);
+    fixture.run_compactions();
+    assert!(fixture.list_sorted_files().is_empty());
+    assert_eq!(fixture.store.get_statistics().memtable_bytes, 0);
+}
+
+#[test]
+fn staging_with_many_spills_causes_no_pressure_and_is_merged() {
+    let options = StoreOptions {
+        staging_bytes: 32 << 10,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    let mut staging = fixture.writer.begin_staging();
+    let staged_view = staging.get_view();
+    stage_rows(&mut fixture, &mut staging, 0..20_000);
+    fixture.lsn += 1;
+    fixture.writer.commit_staging(staging, fixture.lsn);
+    assert!(fixture.writer.is_checkpoint_due());
+    fixture.complete_checkpoint();
+    assert!(fixture.get_table_statistics().run_count > 100);
+    assert_eq!(fixture.store.get_pressure(), 0.0);
+
+    fixture.run_compactions();
+    assert!(fixture.get_table_statistics().run_count <= 4);
+    assert_eq!(list_versions(&fixture).len(), 20_000);
+    let row = staged_view.get(TABLE, &format_key(5), IoMode::Blocking);
+    assert_eq!(row.unwrap(), Some((0, Some(vec![7; 100]))));
+}
+
+#[test]
+fn files_of_dropped_table_remain_while_view_or_checkpoint_holds_them() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..100);
+    fixture.complete_checkpoint();
+    let files = fixture.list_sorted_files();
+    let (view, checkpoint) = (fixture.store.get_view(), fixture.store.get_checkpoint());
+
+    fixture.drop_table(TABLE);
+    assert!(fixture.writer.is_checkpoint_due());
+    fixture.complete_checkpoint();
+    assert_matches_model(&view);
+    drop(view);
+    fixture.run_compactions();
+    assert_eq!(fixture.list_sorted_files(), files);
+
+    drop(checkpoint);
+    fixture.run_compactions();
+    assert!(fixture.list_sorted_files().is_empty());
+}
+
+#[test]
+fn checkpoint_can_repeat_lsn_with_new_metadata() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..10);
+    for metadata in 0..10 {
+        fixture.writer.begin_checkpoint(vec![metadata]);
+    }
+    while fixture.store.run_flush().unwrap() {}
+    let checkpoint = fixture.store.get_checkpoint();
+    assert_eq!((checkpoint.lsn, &checkpoint.metadata), (2, &vec![9]));
+}
+
+#[test]
+#[should_panic(expected = "would include unpublished writes")]
+fn checkpoint_refuses_unpublished_writes() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..1);
+    fixture.write_row(TABLE, b"key", None);
+    fixture.writer.begin_checkpoint(Vec::new());
+}
+
+#[test]
+fn checkpoint_can_be_copied_to_another_directory() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..2000);
+    fixture.complete_checkpoint();
+    fixture.delete_index_range(10..20);
+    fixture.complete_checkpoint();
+
+    let checkpoint = Checkpoint::decode(&fixture.store.get_checkpoint().encode()).unwrap();
+    let disk = FaultFileSystem::with_seed(1);
+    let (shared, directory) = (disk.to_shared(), Path::new(DIRECTORY));
+    disk.create_directory(directory).unwrap();
+    for file in checkpoint.get_files() {
+        let path = directory.join(&file.name);
+        let verify = || verify_checkpoint_file(&shared, directory, &checkpoint, &file.name);
+        assert!(verify().unwrap_err().is_corruption());
+        replace_file(&disk, &path, &fixture.file_system.read_file(&path).unwrap()).unwrap();
+        disk.flip_bit(&path, 99);
+        assert!(verify().unwrap_err().is_corruption());
+        disk.flip_bit(&path, 99);
+        verify().unwrap();
+    }
+    install_checkpoint(&shared, directory, &checkpoint).unwrap();
+
+    assert_eq!(fixture.recover(disk).lsn, fixture.lsn);
+}
+
+#[test]
+fn cache_only_scan_stops_at_many_point_tombstones_but_seeks_past_range_tombstone() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    let scan_first_row = |fixture: &Fixture| {
+        let view = fixture.store.get_view();
+        scan_rows(&view, TABLE, (b"", None), false, 1, IoMode::CacheOnly)
+    };
+    fixture.put_rows(0..20_000);
+    fixture.complete_checkpoint();
+    fixture.delete_index_range(0..10_000);
+    assert_eq!(scan_first_row(&fixture).unwrap()[0].0, format_key(10_000));
+
+    fixture.lsn += 1;
+    for index in 10_000..15_000 {
+        fixture.write_row(TABLE, &format_key(index), None);
+    }
+    fixture.publish();
+    assert!(matches!(
+        scan_first_row(&fixture),
+        Err(ReadError::WouldBlock)
+    ));
+    assert_matches_model(&fixture.store.get_view());
+}

@@ -1,0 +1,201 @@
+//! The effect of compaction on run counts, disk space and written bytes.
+
+use waybill_store::{IoMode, TableOptions};
+
+use crate::fixture::*;
+
+/// Returns `count` indexes that are scattered over the key space and differ in each `round`.
+fn scatter_indexes(round: u64, count: u64) -> impl Iterator<Item = u64> {
+    (round * count..(round + 1) * count).map(|index| index * 7_654_321 % 100_000_000)
+}
+
+fn checkpoint_and_compact(fixture: &mut Fixture) {
+    fixture.complete_checkpoint();
+    fixture.run_compactions();
+}
+
+#[test]
+fn scattered_inserts_keep_run_count_and_write_amplification_low() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for round in 0..100 {
+        fixture.put_rows(scatter_indexes(round, 500));
+        checkpoint_and_compact(&mut fixture);
+        assert!(fixture.get_table_statistics().run_count <= 12);
+    }
+    let statistics = fixture.store.get_statistics();
+    assert!(statistics.compacted_bytes <= 3 * statistics.flushed_bytes);
+
+    fixture.store.set_idle(true);
+    fixture.run_compactions();
+    assert!(fixture.get_table_statistics().run_count <= 2);
+    assert_matches_model(&fixture.store.get_view());
+}
+
+#[test]
+fn ascending_inserts_are_merged_without_rewriting() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for round in 0..32 {
+        fixture.put_rows(round * 400..(round + 1) * 400);
+        checkpoint_and_compact(&mut fixture);
+    }
+    assert!(fixture.get_table_statistics().run_count <= 4);
+    assert_eq!(fixture.store.get_statistics().compacted_bytes, 0);
+    assert_matches_model(&fixture.store.get_view());
+}
+
+#[test]
+fn large_merge_needs_little_space_and_continues_after_each_restart() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for round in 0..4 {
+        fixture.put_rows(scatter_indexes(round, 4000));
+        fixture.complete_checkpoint();
+    }
+    let input_bytes = fixture.file_system.get_used_bytes();
+    fixture.file_system.set_capacity(Some(input_bytes * 5 / 4));
+    let mut compacted_bytes = 0;
+    while fixture.get_table_statistics().run_count > 1 {
+        while fixture.store.get_statistics().compacted_bytes == 0 {
+            assert!(fixture.store.run_compaction().unwrap());
+        }
+        compacted_bytes += fixture.store.get_statistics().compacted_bytes;
+        fixture = fixture.recover(fixture.file_system.simulate_power_loss());
+    }
+    assert!(compacted_bytes <= input_bytes);
+}
+
+#[test]
+fn newer_runs_are_merged_while_large_merge_is_unfinished() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for round in 0..4 {
+        fixture.put_rows(scatter_indexes(round, 4000));
+        fixture.complete_checkpoint();
+    }
+    fixture.store.run_compaction().unwrap();
+    for round in 0..4 {
+        fixture.put_rows(scatter_indexes(1000 + round, 50));
+        fixture.complete_checkpoint();
+    }
+    assert_eq!(fixture.get_table_statistics().run_count, 9);
+    fixture.store.run_compaction().unwrap();
+    assert_eq!(fixture.get_table_statistics().run_count, 6);
+}
+
+#[test]
+fn interrupt_stops_compaction() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for _ in 0..4 {
+        fixture.put_rows(0..100);
+        fixture.complete_checkpoint();
+    }
+    fixture.store.interrupt();
+    assert!(!fixture.store.run_compaction().unwrap());
+    assert_eq!(fixture.get_table_statistics().run_count, 4);
+}
+
+#[test]
+fn deletions_alone_release_disk_space() {
+    for uses_range in [false, true] {
+        let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+        fixture.put_rows(0..10_000);
+        checkpoint_and_compact(&mut fixture);
+        let full_bytes = fixture.file_system.get_used_bytes();
+        if uses_range {
+            fixture.delete_index_range(0..6000);
+        } else {
+            fixture.lsn += 1;
+            (0..6000).for_each(|index| fixture.write_row(TABLE, &format_key(index), None));
+        }
+        checkpoint_and_compact(&mut fixture);
+        assert!(fixture.file_system.get_used_bytes() < full_bytes / 2);
+        // Only the file at the boundary is rewritten.
+        assert!(fixture.store.get_statistics().compacted_bytes < 2 * fixture.options.file_bytes);
+        assert_matches_model(&fixture.store.get_view());
+    }
+}
+
+#[test]
+fn disk_space_levels_off_under_steady_expiry_of_scattered_rows() {
+    const LIVE_ROUND_COUNT: u64 = 16;
+    for uses_range in [false, true] {
+        let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+        let mut live_bytes = 0;
+        for round in 0..100 {
+            fixture.put_rows(scatter_indexes(round, 300));
+            if round >= LIVE_ROUND_COUNT {
+                fixture.lsn += 1;
+                for index in scatter_indexes(round - LIVE_ROUND_COUNT, 300) {
+                    match uses_range {
+                        true => {
+                            fixture.delete_range(TABLE, &format_key(index), &format_key(index + 1))
+                        }
+                        false => fixture.write_row(TABLE, &format_key(index), None),
+                    }
+                }
+            }
+            checkpoint_and_compact(&mut fixture);
+            let used_bytes = fixture.file_system.get_used_bytes();
+            match round < LIVE_ROUND_COUNT {
+                true => live_bytes = used_bytes,
+                false => assert!(used_bytes < live_bytes * 5 / 2, "round={round}"),
+            }
+        }
+        assert_matches_model(&fixture.store.get_view());
+    }
+}
+
+#[test]
+fn queue_head_stays_cheap_to_scan_in_large_table() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..50_000);
+    for round in 0..20 {
+        fixture.lsn += 1;
+        for index in round * 500..(round + 1) * 500 {
+            fixture.write_row(TABLE, &format_key(index), None);
+        }
+        checkpoint_and_compact(&mut fixture);
+        let view = fixture.store.get_view();
+        let rows = scan_rows(&view, TABLE, (b"", None), false, 1, IoMode::CacheOnly).unwrap();
+        assert_eq!(rows[0].0, format_key((round + 1) * 500));
+    }
+}
+
+#[test]
+fn overwrites_keep_disk_space_near_live_size() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..4000);
+    checkpoint_and_compact(&mut fixture);
+    let live_bytes = fixture.file_system.get_used_bytes();
+    for round in 0..40 {
+        fixture.put_rows((round % 3..4000).step_by(3));
+        checkpoint_and_compact(&mut fixture);
+        assert!(fixture.file_system.get_used_bytes() < live_bytes * 5 / 2);
+    }
+}
+
+#[test]
+fn expired_runs_are_removed_and_live_rows_are_kept() {
+    let table_options = TableOptions {
+        expires: true,
+        ..TABLE_OPTIONS
+    };
+    let mut fixture = Fixture::with_table(create_options(), table_options);
+    let mut live_bytes = 0;
+    for round in 0..150 {
+        fixture.put_rows(scatter_indexes(round, 200));
+        let expiry_lsn = fixture.lsn.saturating_sub(40);
+        fixture.store.set_expiry_lsn(expiry_lsn);
+        checkpoint_and_compact(&mut fixture);
+        let statistics = fixture.get_table_statistics();
+        match round <= 40 {
+            true => live_bytes = statistics.file_bytes,
+            false => assert!(statistics.file_bytes < live_bytes * 3 / 2),
+        }
+        assert!(statistics.run_count <= 16);
+        let mut rows = scan_table(&fixture.store.get_view(), TABLE).unwrap();
+        rows.retain(|(_, version, _)| *version >= expiry_lsn);
+        assert_eq!(rows.len() as u64, (round + 1).min(41) * 200);
+    }
+    fixture.store.set_expiry_lsn(u64::MAX);
+    fixture.run_compactions();
+    assert!(fixture.list_sorted_files().is_empty());
+}

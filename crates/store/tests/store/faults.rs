@@ -1,0 +1,187 @@
+//! Crashes, I/O errors, a full disk and damaged files.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use rand::Rng;
+use waybill_faultfs::{Fault, Operation};
+use waybill_store::ReadError;
+use waybill_vfs::FileSystem;
+
+use crate::fixture::*;
+use crate::workload::Workload;
+
+/// Returns a store with four overlapping runs, which compaction would merge in several steps.
+fn create_mergeable_fixture() -> Fixture {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for offset in 0..4 {
+        fixture.delete_index_range(offset * 100..offset * 100 + 8);
+        fixture.put_rows((offset..2000).step_by(4));
+        fixture.complete_checkpoint();
+    }
+    fixture
+}
+
+#[test]
+fn recovers_exact_checkpoint_after_crash_at_every_io_step() {
+    for seed in 0..2 {
+        for step_index in 0.. {
+            let mut workload = Workload::new(seed);
+            let file_system = workload.fixture.file_system.clone();
+            file_system.fail_from_step(file_system.get_step_count() + step_index);
+            if (0..200).try_for_each(|_| workload.run_step()).is_ok() {
+                let statistics = workload.fixture.store.get_statistics();
+                assert!(statistics.compacted_bytes > 0, "seed={seed}");
+                break;
+            }
+            println!("seed={seed} step_index={step_index}");
+            let fixture = &workload.fixture;
+            fixture.recover(file_system.simulate_power_loss());
+            // Recovery from a kill removes files on the strength of a manifest that may be unsynced.
+            let killed = fixture.recover(file_system.simulate_kill());
+            killed.recover(killed.file_system.simulate_power_loss());
+        }
+    }
+}
+
+#[test]
+fn continues_after_transient_io_errors() {
+    let operations = [
+        Operation::Open,
+        Operation::Write,
+        Operation::SyncFile,
+        Operation::SyncDirectory,
+        Operation::Rename,
+        Operation::Remove,
+    ];
+    for seed in 0..18 {
+        let mut workload = Workload::new(seed);
+        let file_system = workload.fixture.file_system.clone();
+        let fault = Fault::new(operations[seed as usize % operations.len()], "");
+        file_system.inject_fault(fault.clone());
+        for _ in 0..500 {
+            if let Err(error) = workload.run_step() {
+                assert!(!error.is_corruption(), "seed={seed}: {error}");
+                let disk = file_system.clone_disk();
+                workload.fixture.recover(disk.simulate_power_loss());
+                let skip_count = workload.random.random_range(0..12);
+                file_system.inject_fault(fault.clone().with_skip_count(skip_count));
+            }
+        }
+        assert!(file_system.get_injected_failure_count() > 1, "seed={seed}");
+        file_system.clear_faults();
+        let mut fixture = workload.into_fixture();
+        fixture.complete_checkpoint();
+        fixture.assert_no_unreferenced_files();
+        fixture.recover(file_system.simulate_power_loss());
+    }
+}
+
+#[test]
+fn full_disk_leaks_no_space_and_steps_succeed_later() {
+    let mut error_count = 0;
+    for free_bytes in (0..160 << 10).step_by(4096) {
+        let mut fixture = create_mergeable_fixture();
+        let file_system = fixture.file_system.clone();
+        file_system.set_capacity(Some(file_system.get_used_bytes() + free_bytes));
+        for _ in 0..3 {
+            if let Err(error) = fixture.store.run_compaction() {
+                assert_eq!(error.get_io_kind(), Some(ErrorKind::StorageFull));
+                fixture.assert_no_unreferenced_files();
+                error_count += 1;
+            }
+        }
+        fixture.put_rows(0..3000);
+        fixture.begin_checkpoint();
+        let error = fixture.store.run_flush().unwrap_err();
+        assert_eq!(error.get_io_kind(), Some(ErrorKind::StorageFull));
+        fixture.assert_no_unreferenced_files();
+        assert_matches_model(&fixture.store.get_view());
+
+        file_system.set_capacity(None);
+        while fixture.store.run_flush().unwrap() {}
+        fixture.run_compactions();
+        let recovered = fixture.recover(file_system.simulate_power_loss());
+        assert_eq!(recovered.lsn, fixture.lsn);
+    }
+    assert!(error_count > 0);
+}
+
+#[test]
+fn missing_or_damaged_manifest_is_corruption_and_changes_no_file() {
+    let fixture = create_mergeable_fixture();
+    let path = Path::new(DIRECTORY).join("manifest");
+    let bit_count = fixture.file_system.list_files()[&path] * 8;
+    for bit_index in (0..bit_count).step_by(97).map(Some).chain([None]) {
+        let disk = fixture.file_system.clone_disk();
+        match bit_index {
+            Some(bit_index) => disk.flip_bit(&path, bit_index),
+            None => disk.remove_file(&path).unwrap(),
+        }
+        let files = disk.list_files();
+        let error = fixture.reopen(disk.clone()).err().unwrap();
+        assert!(error.is_corruption(), "{error}");
+        assert_eq!(disk.list_files(), files);
+    }
+}
+
+#[test]
+fn missing_file_is_corruption() {
+    let fixture = create_mergeable_fixture();
+    for name in fixture.list_sorted_files() {
+        let disk = fixture.file_system.clone_disk();
+        disk.remove_file(&Path::new(DIRECTORY).join(&name)).unwrap();
+        let error = fixture.reopen(disk).err().unwrap();
+        assert!(error.is_corruption() && error.to_string().contains(&name));
+    }
+}
+
+#[test]
+fn bit_flip_in_any_file_is_reported_and_never_returns_wrong_rows() {
+    let fixture = create_mergeable_fixture();
+    for file in fixture.store.get_checkpoint().get_files() {
+        for bit_index in (0..file.length * 8).step_by(20_011) {
+            let disk = fixture.file_system.clone_disk();
+            disk.flip_bit(Path::new(DIRECTORY).join(&file.name), bit_index);
+            let error = match fixture.reopen(disk) {
+                Err(error) => error,
+                Ok(damaged) => {
+                    match scan_table(&damaged.store.get_view(), TABLE) {
+                        Ok(rows) => assert!(rows == list_model_rows(&damaged.model, TABLE)),
+                        Err(error) => assert!(matches!(error, ReadError::Storage(_))),
+                    }
+                    let results = std::iter::from_fn(|| damaged.store.run_scrub().transpose());
+                    let errors: Vec<_> = results.filter_map(Result::err).collect();
+                    assert_eq!(errors.len(), 1);
+                    errors[0].clone()
+                }
+            };
+            assert!(error.is_corruption() && error.to_string().contains(&file.name));
+        }
+    }
+}
+
+#[test]
+fn compaction_stops_at_corruption_keeps_files_and_merges_newer_runs() {
+    let fixture = create_mergeable_fixture();
+    let files = fixture.list_sorted_files();
+    let path = Path::new(DIRECTORY).join(files.first().unwrap());
+    fixture.file_system.flip_bit(path, 1000);
+    let mut fixture = fixture.reopen(fixture.file_system.simulate_kill()).unwrap();
+
+    // The merge fails once, and before it each estimate of garbage that reads the damaged block.
+    let results = (0..30).map(|_| fixture.store.run_compaction());
+    let errors: Vec<_> = results.filter_map(Result::err).collect();
+    assert!((1..=4).contains(&errors.len()));
+    assert!(errors.iter().all(|error| error.is_corruption()));
+    assert!(!fixture.store.run_compaction().unwrap());
+    assert_eq!(fixture.list_sorted_files(), files);
+
+    for _ in 0..100 {
+        fixture.put_rows(0..100);
+        fixture.complete_checkpoint();
+        fixture.run_compactions();
+    }
+    assert!(fixture.get_table_statistics().run_count <= 8);
+    assert!(fixture.list_sorted_files().is_superset(&files));
+}

@@ -1,0 +1,261 @@
+//! A store together with a model of its contents.
+//!
+//! The model is published as the schema, so each view carries the rows that it must have.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, Range};
+use std::path::Path;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use waybill_faultfs::FaultFileSystem;
+use waybill_store::{
+    IoMode, KeyPrefix, ReadError, RowWrite, Store, StoreOptions, StoreWriter, TableId,
+    TableOptions, TableStatistics, View, create_store, read_checkpoint,
+};
+use waybill_vfs::StorageError;
+
+pub const DIRECTORY: &str = "/store";
+/// The table that [`Fixture::with_table`] creates.
+pub const TABLE: TableId = 1;
+pub const TABLE_OPTIONS: TableOptions = TableOptions {
+    key_prefix: KeyPrefix::Delimiter,
+    expires: false,
+};
+
+pub type Model = BTreeMap<TableId, OrdMap<Vec<u8>, (u64, Vec<u8>)>>;
+pub type ScannedRow = (Vec<u8>, u64, Vec<u8>);
+
+pub fn create_options() -> StoreOptions {
+    StoreOptions {
+        file_bytes: 64 << 10,
+        ..StoreOptions::with_memory_limit(8 << 20)
+    }
+}
+
+pub fn format_key(index: u64) -> Vec<u8> {
+    format!("{index:08}").into_bytes()
+}
+
+pub fn scan_rows<S>(
+    view: &View<S>,
+    table: TableId,
+    (lower, upper): (&[u8], Option<&[u8]>),
+    reverse: bool,
+    limit: usize,
+    mode: IoMode,
+) -> Result<Vec<ScannedRow>, ReadError> {
+    let mut rows = Vec::new();
+    view.scan(table, lower, upper, reverse, mode, |key, version, value| {
+        rows.push((key.to_vec(), version, value.to_vec()));
+        match rows.len() < limit {
+            true => ControlFlow::Continue(()),
+            false => ControlFlow::Break(()),
+        }
+    })?;
+    Ok(rows)
+}
+
+pub fn scan_table<S>(view: &View<S>, table: TableId) -> Result<Vec<ScannedRow>, ReadError> {
+    scan_rows(
+        view,
+        table,
+        (b"", None),
+        false,
+        usize::MAX,
+        IoMode::Blocking,
+    )
+}
+
+pub fn list_model_rows(model: &Model, table: TableId) -> Vec<ScannedRow> {
+    let rows = model.get(&table).into_iter().flatten();
+    rows.map(|(key, (version, value))| (key.clone(), *version, value.clone()))
+        .collect()
+}
+
+#[track_caller]
+pub fn assert_matches_model(view: &View<Model>) {
+    for &table in view.get_schema().keys() {
+        let is_equal =
+            scan_table(view, table).unwrap() == list_model_rows(view.get_schema(), table);
+        assert!(is_equal, "table={table} lsn={}", view.get_lsn());
+    }
+}
+
+pub struct Fixture {
+    pub file_system: FaultFileSystem,
+    pub options: StoreOptions,
+    pub store: Arc<Store<Model>>,
+    pub writer: StoreWriter<Model>,
+    /// Includes the unpublished commits.
+    pub model: Model,
+    pub lsn: u64,
+    /// The model of each checkpoint that has begun, by LSN.
+    pub checkpoint_models: BTreeMap<u64, Arc<Model>>,
+}
+
+impl Fixture {
+    pub fn new(seed: u64, options: StoreOptions) -> Self {
+        let file_system = FaultFileSystem::with_seed(seed);
+        let metadata = 0u64.to_le_bytes();
+        create_store(&file_system.to_shared(), Path::new(DIRECTORY), &metadata).unwrap();
+        Self::open(file_system, options, BTreeMap::from([(0, Arc::default())])).unwrap()
+    }
+
+    pub fn with_table(options: StoreOptions, table_options: TableOptions) -> Self {
+        let mut fixture = Self::new(0, options);
+        fixture.create_table(TABLE, table_options);
+        fixture.publish();
+        fixture
+    }
+
+    fn open(
+        file_system: FaultFileSystem,
+        options: StoreOptions,
+        mut checkpoint_models: BTreeMap<u64, Arc<Model>>,
+    ) -> Result<Self, StorageError> {
+        let (shared, directory) = (file_system.to_shared(), Path::new(DIRECTORY));
+        let checkpoint = read_checkpoint(&shared, directory)?;
+        let lsn = checkpoint.lsn;
+        assert_eq!(checkpoint.metadata, lsn.to_le_bytes());
+        checkpoint_models.retain(|&checkpoint_lsn, _| checkpoint_lsn == lsn);
+        let model = checkpoint_models[&lsn].clone();
+        let (store, writer) = Store::open(
+            &shared,
+            directory,
+            checkpoint,
+            model.clone(),
+            options.clone(),
+        )?;
+        Ok(Self {
+            file_system,
+            options,
+            store,
+            writer,
+            model: Model::clone(&model),
+            lsn,
+            checkpoint_models,
+        })
+    }
+
+    /// Opens the store on `file_system`, a later state of this one's disk. Changes no file.
+    pub fn reopen(&self, file_system: FaultFileSystem) -> Result<Self, StorageError> {
+        let models = self.checkpoint_models.clone();
+        Self::open(file_system, self.options.clone(), models)
+    }
+
+    /// Recovers on `file_system`, and checks that no durable checkpoint was lost.
+    #[track_caller]
+    pub fn recover(&self, file_system: FaultFileSystem) -> Self {
+        let recovered = self.reopen(file_system).unwrap();
+        recovered.store.remove_unreferenced_files().unwrap();
+        assert!(recovered.lsn >= self.store.get_checkpoint().lsn);
+        let tables = recovered.store.get_statistics().tables;
+        let table_ids = tables.iter().map(|table| &table.table);
+        assert!(table_ids.eq(recovered.model.keys()));
+        assert_matches_model(&recovered.store.get_view());
+        recovered.assert_no_unreferenced_files();
+        recovered
+    }
+
+    pub fn create_table(&mut self, table: TableId, options: TableOptions) {
+        self.lsn += 1;
+        self.writer.create_table(table, options);
+        self.model.insert(table, OrdMap::new());
+    }
+
+    pub fn drop_table(&mut self, table: TableId) {
+        self.lsn += 1;
+        self.writer.drop_table(table);
+        self.model.remove(&table);
+    }
+
+    pub fn apply_to_model(&mut self, row: &RowWrite<'_>) {
+        if let Some(table) = self.model.get_mut(&row.table) {
+            match row.value {
+                Some(value) => table.insert(row.key.to_vec(), (row.version, value.to_vec())),
+                None => table.remove(row.key),
+            };
+        }
+    }
+
+    /// Writes a row as part of the commit at `self.lsn`.
+    pub fn write_row(&mut self, table: TableId, key: &[u8], value: Option<&[u8]>) {
+        let row = RowWrite {
+            table,
+            key,
+            value,
+            version: self.lsn,
+            commit_lsn: self.lsn,
+        };
+        self.writer.write_rows(&[row]);
+        self.apply_to_model(&row);
+    }
+
+    /// Deletes a range as part of the commit at `self.lsn`.
+    pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8]) {
+        self.writer.delete_range(table, from, before, self.lsn);
+        if from < before {
+            let rows = self.model.get_mut(&table).unwrap();
+            for (key, (version, _)) in rows.clone().range(from.to_vec()..before.to_vec()) {
+                if *version != self.lsn {
+                    rows.remove(key);
+                }
+            }
+        }
+    }
+
+    /// Commits and publishes a 100-byte row in [`TABLE`] for each index.
+    pub fn put_rows(&mut self, indexes: impl IntoIterator<Item = u64>) {
+        self.lsn += 1;
+        for index in indexes {
+            self.write_row(TABLE, &format_key(index), Some(&[index as u8; 100]));
+        }
+        self.publish();
+    }
+
+    /// Commits and publishes a range delete in [`TABLE`].
+    pub fn delete_index_range(&mut self, range: Range<u64>) {
+        self.lsn += 1;
+        self.delete_range(TABLE, &format_key(range.start), &format_key(range.end));
+        self.publish();
+    }
+
+    pub fn publish(&mut self) {
+        self.writer.publish(self.lsn, &Arc::new(self.model.clone()));
+    }
+
+    pub fn begin_checkpoint(&mut self) {
+        self.publish();
+        let model = Arc::new(self.model.clone());
+        self.checkpoint_models.insert(self.lsn, model);
+        self.writer.begin_checkpoint(self.lsn.to_le_bytes().into());
+    }
+
+    pub fn complete_checkpoint(&mut self) {
+        self.begin_checkpoint();
+        while self.store.run_flush().unwrap() {}
+        assert_eq!(self.store.get_checkpoint().lsn, self.lsn);
+    }
+
+    pub fn run_compactions(&self) {
+        while self.store.run_compaction().unwrap() {}
+    }
+
+    pub fn get_table_statistics(&self) -> TableStatistics {
+        self.store.get_statistics().tables.remove(0)
+    }
+
+    pub fn list_sorted_files(&self) -> BTreeSet<String> {
+        let paths = self.file_system.list_files().into_keys();
+        let names = paths.map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
+        names.filter(|name| name.ends_with(".sst")).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_no_unreferenced_files(&self) {
+        let files = self.store.get_checkpoint().get_files();
+        let expected = files.into_iter().map(|file| file.name).collect();
+        assert_eq!(self.list_sorted_files(), expected);
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the store through its public interface, on the fault-injecting file system.
+
+mod behavior;
+mod compaction;
+mod faults;
+mod fixture;
+mod model;
+mod workload;

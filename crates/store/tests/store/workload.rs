@@ -1,0 +1,282 @@
+//! Random operations on a [`Fixture`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use waybill_store::{
+    IoMode, KeyPrefix, ReadError, RowWrite, StagedRow, Staging, StoreOptions, TableId,
+    TableOptions, View,
+};
+use waybill_vfs::StorageError;
+
+use crate::fixture::{Fixture, Model, list_model_rows, scan_rows};
+
+struct OpenStaging {
+    staging: Staging,
+    rows: BTreeMap<(TableId, Vec<u8>), StagedRow>,
+}
+
+pub struct Workload {
+    pub fixture: Fixture,
+    pub random: SmallRng,
+    stagings: Vec<OpenStaging>,
+    next_table: TableId,
+    /// Divides the frequency of deletions, so that the tables of some seeds grow.
+    deletion_divisor: u32,
+}
+
+/// Returns one of about 1,500 keys, some of which are prefixes of others.
+fn generate_key(random: &mut SmallRng) -> Vec<u8> {
+    let group = random.random_range(0..50);
+    match random.random_range(0..40) {
+        0 => format!("{group:02}"),
+        1 => format!("{group:02}/"),
+        2 if group == 0 => String::new(),
+        _ => format!("{group:02}/{:x}", random.random_range(0..30)),
+    }
+    .into_bytes()
+}
+
+/// Returns a whole prefix, a part of one, or any two keys, which may be an empty range.
+fn generate_range(random: &mut SmallRng) -> (Vec<u8>, Vec<u8>) {
+    let group = random.random_range(0..50);
+    let mut format_key = || format!("{group:02}/{:x}", random.random_range(0..30)).into_bytes();
+    let partial_prefix = (format_key(), format_key());
+    match random.random_range(0..5) {
+        0 => (generate_key(random), generate_key(random)),
+        1 | 2 => partial_prefix,
+        _ => (format!("{group:02}/").into(), format!("{group:02}0").into()),
+    }
+}
+
+/// Repeats `read` in blocking mode if it cannot be served from the cache.
+fn read_with_fallback<T>(mut read: impl FnMut(IoMode) -> Result<T, ReadError>) -> T {
+    match read(IoMode::CacheOnly) {
+        Err(ReadError::WouldBlock) => read(IoMode::Blocking).unwrap(),
+        result => result.unwrap(),
+    }
+}
+
+/// Compares random lookups and scans of `view` with its model.
+pub fn check_random_reads(view: &View<Model>, random: &mut SmallRng) {
+    let model = view.get_schema();
+    let next_table = model.keys().last().map_or(0, |table| table + 1);
+    for table in model.keys().copied().chain([0, next_table]) {
+        let context = format!("table={table} lsn={}", view.get_lsn());
+        for _ in 0..8 {
+            let key = generate_key(random);
+            let row = read_with_fallback(|mode| view.get(table, &key, mode));
+            let row = row.map(|row| (row.get_version(), row.get_value().to_vec()));
+            let expected = model.get(&table).and_then(|rows| rows.get(&key));
+            assert_eq!(
+                row.as_ref(),
+                expected,
+                "{context} key={}",
+                key.escape_ascii()
+            );
+        }
+        let (lower, upper) = generate_range(random);
+        let upper = random.random_ratio(5, 6).then_some(&upper[..]);
+        let (reverse, limit) = (
+            random.random(),
+            *[1, 10, usize::MAX].choose(random).unwrap(),
+        );
+        let mut expected = list_model_rows(model, table);
+        expected.retain(|(key, ..)| *key >= lower && upper.is_none_or(|upper| **key < *upper));
+        if reverse {
+            expected.reverse();
+        }
+        expected.truncate(limit);
+        let rows = read_with_fallback(|mode| {
+            scan_rows(view, table, (&lower, upper), reverse, limit, mode)
+        });
+        assert!(
+            rows == expected,
+            "{context} range={lower:?}..{upper:?} reverse={reverse}"
+        );
+    }
+}
+
+impl Workload {
+    /// Chooses tiny random budgets.
+    pub fn new(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let options = StoreOptions {
+            memory_limit_bytes: *[0, 1 << 20].choose(&mut random).unwrap(),
+            checkpoint_bytes: random.random_range(1..200_000),
+            staging_bytes: random.random_range(1..100_000),
+            staging_copy_bytes: random.random_range(0..40_000),
+            file_bytes: random.random_range(1..40_000),
+            merge_ratio: random.random_range(1.2..5.0),
+            max_run_count: random.random_range(2..20),
+        };
+        Self {
+            fixture: Fixture::new(seed, options),
+            stagings: Vec::new(),
+            next_table: 1,
+            deletion_divisor: random.random_range(1..10),
+            random,
+        }
+    }
+
+    /// Continues on a recovered store. Open stagings are lost.
+    pub fn replace_fixture(&mut self, fixture: Fixture) {
+        self.stagings.clear();
+        self.fixture = fixture;
+    }
+
+    /// Discards the open stagings.
+    pub fn into_fixture(self) -> Fixture {
+        self.fixture
+    }
+
+    /// Performs an operation of the writer, or a background step.
+    pub fn run_step(&mut self) -> Result<(), StorageError> {
+        let store = self.fixture.store.clone();
+        match self.random.random_range(0..100) {
+            0..18 => drop(store.run_flush()?),
+            18..33 => drop(store.run_compaction()?),
+            33 => store.set_idle(self.random.random_ratio(1, 3)),
+            _ => self.run_writer_step(),
+        }
+        Ok(())
+    }
+
+    /// Performs an operation of the writer. None of them performs I/O.
+    pub fn run_writer_step(&mut self) {
+        let table = self.fixture.model.keys().copied().choose(&mut self.random);
+        match (table, self.random.random_range(0..200)) {
+            (None, _) | (_, 0..2) if self.fixture.model.len() < 3 => self.create_table(),
+            (Some(table), 2) if self.random.random() => self.fixture.drop_table(table),
+            (Some(table), 3..90) => {
+                self.fixture.lsn += 1;
+                self.write_commit(table);
+            }
+            (Some(table), 90..120) => self.stage_rows(table),
+            (Some(table), 120..130) => self.end_staging(table),
+            (_, 130..145) => self.fixture.begin_checkpoint(),
+            _ if self.fixture.writer.is_checkpoint_due() => self.fixture.begin_checkpoint(),
+            _ => self.fixture.publish(),
+        }
+    }
+
+    /// Compares random reads of the current view and of the stagings with their models.
+    pub fn check_reads(&mut self) -> Arc<View<Model>> {
+        let view = self.fixture.store.get_view();
+        check_random_reads(&view, &mut self.random);
+        for open in &self.stagings {
+            if let Some(((table, key), row)) = open.rows.iter().choose(&mut self.random) {
+                let staged_view = open.staging.get_view();
+                let staged = read_with_fallback(|mode| staged_view.get(*table, key, mode));
+                assert_eq!(staged.as_ref(), Some(row));
+            }
+        }
+        view
+    }
+
+    fn create_table(&mut self) {
+        let prefixes = [
+            KeyPrefix::Delimiter,
+            KeyPrefix::Fixed(2),
+            KeyPrefix::Fixed(4),
+            KeyPrefix::None,
+        ];
+        let options = TableOptions {
+            key_prefix: *prefixes.choose(&mut self.random).unwrap(),
+            expires: self.random.random_ratio(1, 5),
+        };
+        self.fixture.create_table(self.next_table, options);
+        self.next_table += 1;
+    }
+
+    /// Returns rows that are scattered, or else confined to one prefix, so that some files do not
+    /// overlap.
+    fn generate_rows(&mut self) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        let random = &mut self.random;
+        let group = random
+            .random_ratio(1, 2)
+            .then(|| random.random_range(0..50));
+        let rows = (0..random.random_range(1..40)).map(|_| {
+            let key = match group {
+                Some(group) => format!("{group:02}/{:x}", random.random_range(0..30)).into(),
+                None => generate_key(random),
+            };
+            let max_length = if random.random_ratio(1, 100) {
+                9000
+            } else {
+                300
+            };
+            let value = vec![random.random(); random.random_range(0..max_length)];
+            let is_deletion = random.random_ratio(1, 3 * self.deletion_divisor);
+            (key, (!is_deletion).then_some(value))
+        });
+        rows.collect()
+    }
+
+    fn write_commit(&mut self, table: TableId) {
+        for _ in 0..self.random.random_range(1..4) {
+            if self.random.random_ratio(1, 1 + self.deletion_divisor) {
+                let (from, before) = generate_range(&mut self.random);
+                self.fixture.delete_range(table, &from, &before);
+            } else {
+                for (key, value) in self.generate_rows() {
+                    self.fixture.write_row(table, &key, value.as_deref());
+                }
+            }
+        }
+    }
+
+    fn stage_rows(&mut self, table: TableId) {
+        let index = self.random.random_range(0..3).min(self.stagings.len());
+        if index == self.stagings.len() {
+            self.stagings.push(OpenStaging {
+                staging: self.fixture.writer.begin_staging(),
+                rows: BTreeMap::new(),
+            });
+        }
+        let rows = self.generate_rows();
+        let version = self.fixture.lsn;
+        let writes = rows.iter().map(|(key, value)| RowWrite {
+            table,
+            key,
+            value: value.as_deref(),
+            version,
+            commit_lsn: 0,
+        });
+        let open = &mut self.stagings[index];
+        let writes: Vec<_> = writes.collect();
+        self.fixture.writer.stage_rows(&mut open.staging, &writes);
+        let rows = rows.into_iter();
+        open.rows
+            .extend(rows.map(|(key, value)| ((table, key), (version, value))));
+    }
+
+    /// Discards a staging, or commits it, at times with more writes in the same commit.
+    fn end_staging(&mut self, table: TableId) {
+        let Some(index) = (0..self.stagings.len()).choose(&mut self.random) else {
+            return;
+        };
+        let open = self.stagings.remove(index);
+        if self.random.random_ratio(1, 5) {
+            return;
+        }
+        let fixture = &mut self.fixture;
+        fixture.lsn += 1;
+        fixture.writer.commit_staging(open.staging, fixture.lsn);
+        for ((table, key), (version, value)) in &open.rows {
+            fixture.apply_to_model(&RowWrite {
+                table: *table,
+                key,
+                value: value.as_deref(),
+                version: *version,
+                commit_lsn: 0,
+            });
+        }
+        if self.random.random() {
+            self.write_commit(table);
+        }
+    }
+}
