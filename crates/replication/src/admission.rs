@@ -21,6 +21,8 @@ use crate::{NodeState, Peer, Role, Unavailable};
 
 /// Bounds the depth of a cascade.
 const MAX_ANCESTOR_COUNT: usize = 32;
+/// Bounds what a follower can add to the node file and to `INFO`.
+const MAX_ADDRESS_BYTES: usize = 512;
 
 /// The outcome of [`NodeState::admit_follower`].
 pub(crate) enum Admission {
@@ -78,6 +80,11 @@ impl NodeState {
         let record = self.get_record();
         let follower = &hello.follower;
         let reject = |reason: &str| Ok(Admission::Rejected(CloseReason::Transient(reason.into())));
+        if follower.address.len() > MAX_ADDRESS_BYTES {
+            return reject(&format!(
+                "the advertised address exceeds {MAX_ADDRESS_BYTES} bytes"
+            ));
+        }
         let lineage = self.get_lineage();
         if lineage.iter().any(|peer| peer.node_id == follower.node_id) {
             return reject("following this upstream would create a cycle");

@@ -143,12 +143,12 @@ impl NodeState {
             Contents::Database(database_id) => self.open_database(database_id)?,
         }
         directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
-        // This gives the node file a new identity, which no earlier backup of it records.
-        self.try_update_record(|record| {
-            record.may_be_outdated &= !self.options.trust_copied_directory;
-        });
         let phase = match self.get_role() {
             Role::Primary => {
+                // This gives the node file a new identity, which no earlier backup of it records.
+                self.try_update_record(|record| {
+                    record.may_be_outdated &= !self.options.trust_copied_directory;
+                });
                 let now = self.clock.get_monotonic_time();
                 Phase::WaitingForFollowers(self.create_startup_check(self.opened_at, now))
             }

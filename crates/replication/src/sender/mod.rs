@@ -1,32 +1,24 @@
 //! Serves one connection from a follower: the handshake, then frames, heartbeats and a seed.
-//!
-//! Invariants:
-//! - Frames come from a log cursor, so they are witnessed, verified and in order.
-//! - Output is produced only when the previous output has been sent. A frozen follower therefore
-//!   holds one send's worth of memory, and nothing of the node waits for it.
+
+mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
 use waybill_engine::Database;
 use waybill_store::IoMode;
 use waybill_vfs::StorageError;
-use waybill_wal::{CursorError, LogCursor};
 
+use crate::NodeState;
 use crate::admission::Admission;
 use crate::lag::ClockOffset;
-use crate::protocol::{Channel, CloseReason, Heartbeat, Hello, Message, OutputQueue, Purpose};
+use crate::protocol::{Channel, CloseReason, Hello, Message, Purpose};
 use crate::seed::SeedSource;
-use crate::{FollowerStatus, NodeState, Peer, StreamState};
+use stream::Stream;
 
-/// The frame bytes of one send.
-const MAX_SEND_BYTES: usize = 1 << 20;
 /// How long an answer is withheld while the node is about to be able to accept the follower.
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(500);
 const POSTPONEMENT_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// The time without progress after which a follower is shown as stalled.
-const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
 /// What the caller of [`Sender::poll`] must do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +43,7 @@ pub struct Sender {
     node: Arc<NodeState>,
     id: u64,
     stage: Stage,
-    last_received_at: Duration,
+    accepted_at: Duration,
     /// A message that was decoded in a poll that could not access the disk.
     deferred_message: Option<Message>,
 }
@@ -64,20 +56,6 @@ enum Stage {
     },
     Streaming(Box<Stream>),
     Closed,
-}
-
-struct Stream {
-    database: Arc<Database>,
-    cursor: LogCursor,
-    seed: Option<SeedSource>,
-    status: FollowerStatus,
-    clock_offset: ClockOffset,
-    sent_lineage: Vec<Peer>,
-    next_send_at: Duration,
-    next_heartbeat_at: Duration,
-    next_refresh_at: Duration,
-    sent_bytes: u64,
-    last_progress_at: Duration,
 }
 
 /// Why a connection ends.
@@ -110,7 +88,7 @@ impl Sender {
             node,
             id,
             stage: Stage::AwaitingHello,
-            last_received_at: now,
+            accepted_at: now,
             deferred_message: None,
         }
     }
@@ -166,7 +144,6 @@ impl Sender {
 
     fn try_poll(&mut self, now: Duration, io_mode: IoMode) -> Result<SenderStep, Failure> {
         while let Some(message) = self.take_message()? {
-            self.last_received_at = now;
             if io_mode == IoMode::CacheOnly && matches!(message, Message::Close(_)) {
                 self.deferred_message = Some(message);
                 return Ok(SenderStep::AccessDisk);
@@ -186,21 +163,14 @@ impl Sender {
                 wakes_on_frames: false,
             })
         };
-        let hello_deadline = self.last_received_at + self.node.options.timings.follower_timeout;
+        let hello_deadline = self.accepted_at + self.node.options.timings.follower_timeout;
         match &mut self.stage {
             Stage::AwaitingHello if now >= hello_deadline => fail("no Hello message arrived"),
             Stage::AwaitingHello => wait_until(hello_deadline),
             Stage::Deciding { .. } => wait_until(now + POSTPONEMENT_POLL_INTERVAL),
             Stage::Streaming(stream) => {
                 let output = &mut self.channel.output;
-                stream.track_progress(now, self.last_received_at, output);
-                if now >= stream.next_refresh_at {
-                    stream.refresh(&self.node, self.id, now, output)?;
-                }
-                match output.has_remaining() {
-                    true => wait_until(stream.next_refresh_at),
-                    false => stream.fill_output(&self.node, now, io_mode, output),
-                }
+                stream.poll(&self.node, self.id, now, io_mode, output)
             }
             Stage::Closed => Ok(SenderStep::Close),
         }
@@ -225,9 +195,7 @@ impl Sender {
                 };
             }
             (Stage::Streaming(stream), Message::Report(report)) => {
-                stream.clock_offset = ClockOffset::new(report.sent_at, now);
-                stream.status.durable_lsn = report.durable_lsn;
-                stream.status.applied_lsn = report.applied_lsn;
+                stream.handle_report(now, &report);
             }
             (Stage::Streaming(stream), Message::SeedRequest { file_offsets }) => {
                 if !stream
@@ -305,27 +273,16 @@ impl Sender {
             is_seeding = seed.is_some(),
             "accepted a follower"
         );
-        let status = FollowerStatus {
-            peer: hello.follower.clone(),
-            state: StreamState::Streaming,
-            sent_lsn: stream_after.lsn,
-            durable_lsn: resume_after.map_or(0, |position| position.lsn),
-            applied_lsn: 0,
-            idle_time: Duration::ZERO,
-        };
-        self.stage = Stage::Streaming(Box::new(Stream {
+        let clock_offset = ClockOffset::new(hello.sent_at, received_at);
+        let stream = Stream::new(
             database,
             cursor,
             seed,
-            status,
-            clock_offset: ClockOffset::new(hello.sent_at, received_at),
-            sent_lineage: Vec::new(),
-            next_send_at: now,
-            next_heartbeat_at: now,
-            next_refresh_at: now,
-            sent_bytes: 0,
-            last_progress_at: now,
-        }));
+            hello.follower.clone(),
+            clock_offset,
+            now,
+        );
+        self.stage = Stage::Streaming(Box::new(stream));
         Ok(())
     }
 }
@@ -333,129 +290,5 @@ impl Sender {
 impl Drop for Sender {
     fn drop(&mut self) {
         self.node.shared.lock().followers.remove(&self.id);
-    }
-}
-
-impl Stream {
-    fn track_progress(&mut self, now: Duration, last_received_at: Duration, output: &OutputQueue) {
-        if !output.has_remaining() || output.get_sent_bytes() != self.sent_bytes {
-            self.sent_bytes = output.get_sent_bytes();
-            self.last_progress_at = now;
-        }
-        self.status.idle_time = now.saturating_sub(self.last_progress_at.min(last_received_at));
-    }
-
-    /// Exchanges with the node what changes slowly: the follower's status and the lineage.
-    fn refresh(
-        &mut self,
-        node: &NodeState,
-        sender_id: u64,
-        now: Duration,
-        output: &mut OutputQueue,
-    ) -> Result<(), Failure> {
-        let timings = &node.options.timings;
-        self.next_refresh_at = now + timings.heartbeat_interval;
-        if !node.is_streaming_from(&self.database) {
-            return fail("the upstream has stopped serving");
-        }
-        if self.status.idle_time >= timings.follower_timeout {
-            return fail(format!(
-                "the follower made no progress for {:?}",
-                self.status.idle_time
-            ));
-        }
-        self.status.sent_lsn = self.cursor.get_position().lsn;
-        self.status.state = match self.seed {
-            _ if self.status.idle_time >= STALL_THRESHOLD => StreamState::Stalled,
-            Some(_) => StreamState::Seeding,
-            None => StreamState::Streaming,
-        };
-        node.shared
-            .lock()
-            .followers
-            .insert(sender_id, self.status.clone());
-        let lineage = node.get_lineage();
-        if lineage != self.sent_lineage {
-            output.push_message(&Message::Ancestors(lineage.clone()));
-            self.sent_lineage = lineage;
-        }
-        Ok(())
-    }
-
-    fn fill_output(
-        &mut self,
-        node: &NodeState,
-        now: Duration,
-        io_mode: IoMode,
-        output: &mut OutputQueue,
-    ) -> Result<SenderStep, Failure> {
-        let has_chunks = self.seed.as_ref().is_some_and(SeedSource::has_chunks);
-        if has_chunks && io_mode == IoMode::CacheOnly {
-            return Ok(SenderStep::AccessDisk);
-        }
-        if now < self.next_send_at && !has_chunks {
-            return Ok(SenderStep::Wait {
-                deadline: self.next_send_at,
-                wakes_on_frames: false,
-            });
-        }
-        // Taken before the frames are read, so that they reach the mark unless there is a backlog.
-        let durable_lsn = self.database.get_log().get_durable_position().lsn;
-        let mark = node.get_newest_mark(now, &self.database);
-        let Some(frames) = self.read_frames(io_mode)? else {
-            return Ok(SenderStep::AccessDisk);
-        };
-        let timings = &node.options.timings;
-        if !frames.is_empty() || now >= self.next_heartbeat_at {
-            let mark = mark.map(|mark| self.clock_offset.convert_mark(mark));
-            output.push_message(&Message::Heartbeat(Heartbeat { durable_lsn, mark }));
-            self.next_heartbeat_at = now + timings.heartbeat_interval;
-        }
-        let has_backlog = self.cursor.get_position().lsn < durable_lsn;
-        if !frames.is_empty() {
-            output.push_message_with_attachment(&Message::Frames, frames);
-            self.next_send_at = if has_backlog {
-                now
-            } else {
-                now + timings.send_interval
-            };
-        }
-        // Frames go first: the pinned files stay, but the log is truncated behind a slow cursor.
-        if let Some(seed) = self.seed.as_mut().filter(|_| has_chunks && !has_backlog) {
-            seed.send_chunk(output)?;
-        }
-        Ok(SenderStep::Wait {
-            deadline: self.next_heartbeat_at,
-            wakes_on_frames: !output.has_remaining(),
-        })
-    }
-
-    /// Returns the bytes of the next frames, or `None` if `io_mode` forbids the needed disk read.
-    fn read_frames(&mut self, io_mode: IoMode) -> Result<Option<Vec<Bytes>>, Failure> {
-        let (mut parts, mut length) = (Vec::new(), 0);
-        while length < MAX_SEND_BYTES {
-            let batch = match self.cursor.read_cached(MAX_SEND_BYTES - length) {
-                Some(batch) => batch,
-                // Frames before a damaged one are sent before the damage is reported.
-                None if length > 0 => break,
-                None if io_mode == IoMode::CacheOnly => return Ok(None),
-                None => match self.cursor.read_batch(MAX_SEND_BYTES) {
-                    Ok(batch) => batch,
-                    Err(CursorError::Storage(error)) => return Err(error.into()),
-                    Err(CursorError::Truncated) => {
-                        let lsn = self.cursor.get_position().lsn;
-                        return fail(format!(
-                            "the log after LSN {lsn} was truncated before it was sent"
-                        ));
-                    }
-                },
-            };
-            if batch.is_empty() {
-                break;
-            }
-            length += batch.get_length();
-            parts.push(batch.as_bytes().clone());
-        }
-        Ok(Some(parts))
     }
 }

@@ -1,0 +1,222 @@
+//! Produces the output for an accepted follower, and watches its progress.
+//!
+//! Invariants:
+//! - Frames come from a log cursor, so they are witnessed, verified and in order.
+//! - Output is produced only when the previous output has been sent. A frozen follower therefore
+//!   holds one send's worth of memory, and nothing of the node waits for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use waybill_engine::Database;
+use waybill_store::IoMode;
+use waybill_wal::{CursorError, LogCursor};
+
+use super::{Failure, SenderStep, fail};
+use crate::lag::ClockOffset;
+use crate::protocol::{Heartbeat, Message, OutputQueue, Report};
+use crate::seed::SeedSource;
+use crate::{FollowerStatus, NodeState, Peer, StreamState};
+
+/// The frame bytes of one send.
+const MAX_SEND_BYTES: usize = 1 << 20;
+/// The time without progress after which a follower is shown as stalled.
+const STALL_THRESHOLD: Duration = Duration::from_secs(1);
+
+pub(super) struct Stream {
+    pub database: Arc<Database>,
+    pub seed: Option<SeedSource>,
+    pub status: FollowerStatus,
+    cursor: LogCursor,
+    clock_offset: ClockOffset,
+    sent_lineage: Vec<Peer>,
+    next_send_at: Duration,
+    next_heartbeat_at: Duration,
+    next_refresh_at: Duration,
+    sent_bytes: u64,
+    /// The last time at which output was sent or none was waiting.
+    last_progress_at: Duration,
+    last_report_at: Duration,
+}
+
+impl Stream {
+    pub fn new(
+        database: Arc<Database>,
+        cursor: LogCursor,
+        seed: Option<SeedSource>,
+        peer: Peer,
+        clock_offset: ClockOffset,
+        now: Duration,
+    ) -> Self {
+        let sent_lsn = cursor.get_position().lsn;
+        let status = FollowerStatus {
+            peer,
+            state: StreamState::Streaming,
+            sent_lsn,
+            durable_lsn: if seed.is_none() { sent_lsn } else { 0 },
+            applied_lsn: 0,
+            idle_time: Duration::ZERO,
+        };
+        Self {
+            database,
+            seed,
+            status,
+            cursor,
+            clock_offset,
+            sent_lineage: Vec::new(),
+            next_send_at: now,
+            next_heartbeat_at: now,
+            next_refresh_at: now,
+            sent_bytes: 0,
+            last_progress_at: now,
+            last_report_at: now,
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Duration, report: &Report) {
+        self.clock_offset = ClockOffset::new(report.sent_at, now);
+        self.status.durable_lsn = report.durable_lsn;
+        self.status.applied_lsn = report.applied_lsn;
+        self.last_report_at = now;
+    }
+
+    pub fn poll(
+        &mut self,
+        node: &NodeState,
+        sender_id: u64,
+        now: Duration,
+        io_mode: IoMode,
+        output: &mut OutputQueue,
+    ) -> Result<SenderStep, Failure> {
+        if !output.has_remaining() || output.get_sent_bytes() != self.sent_bytes {
+            self.sent_bytes = output.get_sent_bytes();
+            self.last_progress_at = now;
+        }
+        if now >= self.next_refresh_at {
+            self.refresh(node, sender_id, now, output)?;
+        }
+        if output.has_remaining() {
+            return Ok(SenderStep::Wait {
+                deadline: self.next_refresh_at,
+                wakes_on_frames: false,
+            });
+        }
+        self.fill_output(node, now, io_mode, output)
+    }
+
+    /// Exchanges with the node what changes slowly: the follower's status and the lineage.
+    fn refresh(
+        &mut self,
+        node: &NodeState,
+        sender_id: u64,
+        now: Duration,
+        output: &mut OutputQueue,
+    ) -> Result<(), Failure> {
+        let timings = &node.options.timings;
+        self.next_refresh_at = now + timings.heartbeat_interval;
+        if !node.is_streaming_from(&self.database) {
+            return fail("the upstream has stopped serving");
+        }
+        self.status.idle_time = now.saturating_sub(self.last_progress_at.min(self.last_report_at));
+        if self.status.idle_time >= timings.follower_timeout {
+            return fail(format!(
+                "the follower made no progress for {:?}",
+                self.status.idle_time
+            ));
+        }
+        self.status.sent_lsn = self.cursor.get_position().lsn;
+        self.status.state = match self.seed {
+            _ if self.status.idle_time >= STALL_THRESHOLD => StreamState::Stalled,
+            Some(_) => StreamState::Seeding,
+            None => StreamState::Streaming,
+        };
+        node.shared
+            .lock()
+            .followers
+            .insert(sender_id, self.status.clone());
+        let lineage = node.get_lineage();
+        if lineage != self.sent_lineage {
+            output.push_message(&Message::Ancestors(lineage.clone()));
+            self.sent_lineage = lineage;
+        }
+        Ok(())
+    }
+
+    fn fill_output(
+        &mut self,
+        node: &NodeState,
+        now: Duration,
+        io_mode: IoMode,
+        output: &mut OutputQueue,
+    ) -> Result<SenderStep, Failure> {
+        let has_chunks = self.seed.as_ref().is_some_and(SeedSource::has_chunks);
+        if has_chunks && io_mode == IoMode::CacheOnly {
+            return Ok(SenderStep::AccessDisk);
+        }
+        if now < self.next_send_at && !has_chunks {
+            return Ok(SenderStep::Wait {
+                deadline: self.next_send_at,
+                wakes_on_frames: false,
+            });
+        }
+        // Taken before the frames are read, so that they reach the mark unless there is a backlog.
+        let durable_lsn = self.database.get_log().get_durable_position().lsn;
+        let mark = node.get_newest_mark(now, &self.database);
+        let Some(frames) = self.read_frames(io_mode)? else {
+            return Ok(SenderStep::AccessDisk);
+        };
+        let timings = &node.options.timings;
+        if !frames.is_empty() || now >= self.next_heartbeat_at {
+            let mark = mark.map(|mark| self.clock_offset.convert_mark(mark));
+            output.push_message(&Message::Heartbeat(Heartbeat { durable_lsn, mark }));
+            self.next_heartbeat_at = now + timings.heartbeat_interval;
+        }
+        let has_backlog = self.cursor.get_position().lsn < durable_lsn;
+        if !frames.is_empty() {
+            output.push_message_with_attachment(&Message::Frames, frames);
+            self.next_send_at = if has_backlog {
+                now
+            } else {
+                now + timings.send_interval
+            };
+        }
+        // Frames go first: the pinned files stay, but the log is truncated behind a slow cursor.
+        if let Some(seed) = self.seed.as_mut().filter(|_| has_chunks && !has_backlog) {
+            seed.send_chunk(output)?;
+        }
+        Ok(SenderStep::Wait {
+            deadline: self.next_heartbeat_at,
+            wakes_on_frames: !output.has_remaining(),
+        })
+    }
+
+    /// Returns the bytes of the next frames, or `None` if `io_mode` forbids the needed disk read.
+    fn read_frames(&mut self, io_mode: IoMode) -> Result<Option<Vec<Bytes>>, Failure> {
+        let (mut parts, mut length) = (Vec::new(), 0);
+        while length < MAX_SEND_BYTES {
+            let batch = match self.cursor.read_cached(MAX_SEND_BYTES - length) {
+                Some(batch) => batch,
+                // Frames before a damaged one are sent before the damage is reported.
+                None if length > 0 => break,
+                None if io_mode == IoMode::CacheOnly => return Ok(None),
+                None => match self.cursor.read_batch(MAX_SEND_BYTES) {
+                    Ok(batch) => batch,
+                    Err(CursorError::Storage(error)) => return Err(error.into()),
+                    Err(CursorError::Truncated) => {
+                        let lsn = self.cursor.get_position().lsn;
+                        return fail(format!(
+                            "the log after LSN {lsn} was truncated before it was sent"
+                        ));
+                    }
+                },
+            };
+            if batch.is_empty() {
+                break;
+            }
+            length += batch.get_length();
+            parts.push(batch.as_bytes().clone());
+        }
+        Ok(Some(parts))
+    }
+}

@@ -1,0 +1,117 @@
+//! Followers of followers.
+
+use std::time::Duration;
+
+use waybill_replication::{State, Unavailable};
+
+use crate::cluster::{Cluster, PRIMARY};
+
+/// Returns a cluster in which node 3 follows 2, which follows 1, which follows the primary.
+fn create_chain() -> Cluster {
+    let mut cluster = Cluster::new();
+    for upstream_index in 0..3 {
+        cluster.add_follower(upstream_index);
+    }
+    cluster
+}
+
+fn wait_for_upstream(cluster: &mut Cluster, index: usize, upstream_index: usize) -> Duration {
+    cluster.wait_until(|cluster| {
+        cluster.get_status(index).upstream_address == Some(upstream_index.to_string())
+    })
+}
+
+#[test]
+fn readonly_names_primary_through_relays_also_after_restart() {
+    let mut cluster = create_chain();
+    let expected = Unavailable::ReadOnly {
+        primary_address: PRIMARY.to_string(),
+    };
+    assert_eq!(
+        cluster.get_node(3).get_writable().err(),
+        Some(expected.clone())
+    );
+    cluster.restart_node(3, None);
+    assert_eq!(cluster.get_node(3).get_writable().err(), Some(expected));
+}
+
+#[test]
+fn lag_includes_silence_above_relay() {
+    let mut cluster = create_chain();
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_status(3).lag <= Duration::from_millis(180));
+
+    cluster.machines[1].link.is_silent = true;
+    cluster.run_for(Duration::from_secs(5));
+    let lag = cluster.get_status(3).lag;
+    assert!(
+        (Duration::from_millis(5000)..Duration::from_millis(5180)).contains(&lag),
+        "{lag:?}"
+    );
+}
+
+#[test]
+fn followers_of_dead_relay_move_to_its_ancestors_and_return() {
+    let mut cluster = create_chain();
+    cluster.commit_rows("before", 5, 10);
+    cluster.run_tick();
+    cluster.crash_node(2);
+    assert!(wait_for_upstream(&mut cluster, 3, 1) <= Duration::from_millis(400));
+    cluster.crash_node(1);
+    cluster.commit_rows("during", 5, 10);
+    assert!(cluster.wait_for_convergence(3) <= Duration::from_millis(400));
+
+    cluster.start_node(1).unwrap();
+    cluster.start_node(2).unwrap();
+    cluster.wait_until(|cluster| {
+        cluster.commit_rows("load", 1, 10);
+        assert!(cluster.get_status(3).lag < Duration::from_millis(500));
+        cluster.get_status(3).upstream_address == Some("2".to_owned())
+    });
+    wait_for_upstream(&mut cluster, 2, 1);
+    cluster.wait_for_convergence(3);
+    assert_eq!(cluster.get_status(3).reseed_count, 0);
+
+    // The primary has forgotten the followers that left it.
+    cluster.restart_node(PRIMARY, None);
+    assert!(cluster.wait_for_state(PRIMARY, State::Serving) <= Duration::from_millis(100));
+}
+
+#[test]
+fn restarted_follower_catches_up_from_relay_while_primary_is_down() {
+    let mut cluster = create_chain();
+    cluster.crash_node(3);
+    cluster.commit_rows("missed", 5, 10);
+    cluster.wait_for_convergence(2);
+    let lsn = cluster.get_database(2).get_applied_lsn();
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_secs(3));
+
+    cluster.start_node(3).unwrap();
+    cluster.wait_for_state(3, State::Serving);
+    assert_eq!(cluster.get_database(3).get_applied_lsn(), lsn);
+    assert!(cluster.get_status(3).lag >= Duration::from_secs(3));
+}
+
+#[test]
+fn follower_seeds_from_relay() {
+    let mut cluster = create_chain();
+    for index in 0..30 {
+        cluster.commit_rows(&index.to_string(), 1, 100);
+        cluster.wait_for_convergence(3);
+    }
+    cluster.take_checkpoint(3);
+    assert!(cluster.get_database(3).get_log().get_start_position().lsn > 0);
+    let follower = cluster.add_follower(3);
+    assert_eq!(cluster.get_status(follower).reseed_count, 1);
+}
+
+#[test]
+fn cycle_never_streams() {
+    let mut cluster = create_chain();
+    cluster.machines[1].options.follow = Some("3".to_owned());
+    cluster.machines[2].link.is_silent = true;
+    cluster.restart_node(1, None);
+    cluster.wait_until(|cluster| cluster.get_last_error(1).contains("cycle"));
+    assert_eq!(cluster.get_status(1).state, State::CatchingUp);
+}

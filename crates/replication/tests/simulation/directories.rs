@@ -1,0 +1,151 @@
+//! Initialization, locking and roles of data directories.
+
+use std::path::Path;
+
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::{NodeError, State, initialize_node, read_database_id};
+use waybill_wal::DatabaseId;
+
+use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
+use crate::support::{DATA_DIRECTORY, create_options};
+
+fn initialize_disk(disk: &FaultFileSystem) -> Result<DatabaseId, NodeError> {
+    initialize_node(
+        &disk.to_shared(),
+        Path::new(DATA_DIRECTORY),
+        &create_options("", None).database,
+    )
+}
+
+#[test]
+fn interrupted_initialization_is_complete_or_repeatable() {
+    let mut cluster = Cluster::new();
+    for step_index in 0.. {
+        let disk = FaultFileSystem::with_seed(step_index);
+        disk.fail_from_step(step_index);
+        let result = initialize_disk(&disk);
+        cluster.crash_node(PRIMARY);
+        cluster.machines[PRIMARY].disk = disk.simulate_power_loss();
+        match cluster.start_node(PRIMARY) {
+            Err(NodeError::NotInitialized(_)) if result.is_err() => {
+                initialize_disk(&cluster.machines[PRIMARY].disk).unwrap();
+                cluster.start_node(PRIMARY).unwrap();
+            }
+            started => started.unwrap(),
+        }
+        cluster.wait_for_state(PRIMARY, State::Serving);
+        if let Ok(database_id) = result {
+            assert_eq!(cluster.get_status(PRIMARY).database_id, Some(database_id));
+            break;
+        }
+    }
+}
+
+#[test]
+fn power_loss_at_every_step_of_first_start_needs_no_repair() {
+    let mut cluster = Cluster::new();
+    cluster.take_checkpoint(PRIMARY);
+    let follower = cluster.add_follower(PRIMARY);
+    for step_index in 0..cluster.machines[follower].disk.get_step_count() {
+        let disk = FaultFileSystem::with_seed(step_index);
+        disk.fail_from_step(step_index);
+        cluster.crash_node(follower);
+        cluster.machines[follower].disk = disk.clone();
+        if cluster.start_node(follower).is_ok() {
+            cluster.wait_until(|_| disk.get_injected_failure_count() > 0);
+        }
+        cluster.restart_node(follower, None);
+        cluster.wait_for_convergence(follower);
+    }
+}
+
+#[test]
+fn initialization_refuses_primary_and_follower() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    for index in [PRIMARY, follower] {
+        assert!(matches!(
+            initialize_disk(&cluster.machines[index].disk),
+            Err(NodeError::Locked(_))
+        ));
+        let disk = cluster.machines[index].disk.clone_disk();
+        assert!(matches!(
+            initialize_disk(&disk),
+            Err(NodeError::AlreadyInitialized(_))
+        ));
+        assert_eq!(
+            read_database_id(&disk.to_shared(), Path::new(DATA_DIRECTORY)).unwrap(),
+            DatabaseId(1)
+        );
+    }
+}
+
+#[test]
+fn start_refuses_wrong_role_and_empty_primary_without_changing_files() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    let follower_disk = cluster.machines[follower].disk.clone();
+    let cases = [
+        (follower_disk.clone_disk(), None, "belongs to a follower"),
+        (follower_disk.copy_disk(), None, "belongs to a follower"),
+        (
+            create_primary_disk(2),
+            Some(PRIMARY),
+            "belongs to the primary",
+        ),
+        (FaultFileSystem::with_seed(0), None, "holds no database"),
+    ];
+    for (disk, upstream_index, expected) in cases {
+        let files = disk.snapshot_files();
+        let index = cluster.add_machine(disk.clone(), upstream_index);
+        let error = cluster.start_node(index).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+        assert!(disk.snapshot_files() == files);
+    }
+}
+
+#[test]
+fn copy_of_any_node_starts_follower_with_own_id() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    for original in [PRIMARY, follower] {
+        let copy = cluster.add_machine(cluster.machines[original].disk.copy_disk(), Some(original));
+        cluster.commit_rows(&copy.to_string(), 2, 10);
+        cluster.start_node(copy).unwrap();
+        cluster.wait_for_convergence(copy);
+        assert_ne!(
+            cluster.get_status(copy).node_id,
+            cluster.get_status(original).node_id
+        );
+    }
+}
+
+#[test]
+fn damaged_or_missing_node_file_is_corruption_and_removes_nothing() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    let [damaged, missing] = [(); 2].map(|()| cluster.machines[follower].disk.clone_disk());
+    damaged.flip_bit("/data/node", 200);
+    missing
+        .to_shared()
+        .remove_file(Path::new("/data/node"))
+        .unwrap();
+    for disk in [damaged, missing] {
+        let files = disk.snapshot_files();
+        let index = cluster.add_machine(disk.clone(), Some(PRIMARY));
+        assert!(cluster.start_node(index).unwrap_err().is_corruption());
+        assert!(disk.snapshot_files() == files);
+    }
+}
+
+#[test]
+fn copy_of_primary_stays_primary_until_upstream_accepts_it() {
+    let mut cluster = Cluster::new();
+    let copy = cluster.add_machine(create_primary_disk(2).copy_disk(), Some(PRIMARY));
+    cluster.start_node(copy).unwrap();
+    cluster.wait_for_state(copy, State::Halted);
+
+    cluster.machines[copy].options.follow = None;
+    cluster.restart_node(copy, None);
+    cluster.wait_for_state(copy, State::Serving);
+}

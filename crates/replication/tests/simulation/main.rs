@@ -1,0 +1,10 @@
+//! Tests whole clusters deterministically. All durations are virtual time.
+
+mod cascading;
+mod cluster;
+mod directories;
+mod outdated_disks;
+mod seeding;
+mod streaming;
+#[path = "../support/mod.rs"]
+mod support;

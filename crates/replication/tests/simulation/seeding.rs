@@ -1,0 +1,260 @@
+//! The first seed and re-seeds, under load and faults.
+
+use std::time::Duration;
+
+use waybill_engine::Outcome;
+use waybill_replication::{State, Unavailable};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::support::{format_put, get_digest};
+
+/// Returns a cluster with a stopped follower whose next frame is no longer retained.
+fn create_cluster_with_outrun_follower(row_count: usize, value_length: usize) -> (Cluster, usize) {
+    let mut cluster = Cluster::new();
+    cluster.commit_rows("early", 3, 10);
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.crash_node(follower);
+    cluster.commit_rows("missed", row_count, value_length);
+    cluster.take_checkpoint(PRIMARY);
+    (cluster, follower)
+}
+
+fn begin_import(cluster: &Cluster) -> u64 {
+    let Outcome::ImportOpened(import_id) = cluster.execute_command("IMPORT.BEGIN") else {
+        panic!("IMPORT.BEGIN must return an import id");
+    };
+    cluster.execute_command(&format!(
+        "IMPORT.PART {import_id} 0 {}",
+        format_put("imported/0", 100)
+    ));
+    import_id
+}
+
+fn list_top_level_entries(cluster: &Cluster, index: usize) -> Vec<String> {
+    cluster.machines[index]
+        .disk
+        .to_shared()
+        .list_directory("/data".as_ref())
+        .unwrap()
+}
+
+#[test]
+fn reseed_keeps_chain_that_is_open_across_checkpoint() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(30, 100);
+    let import_id = begin_import(&cluster);
+    cluster.commit_rows("interleaved", 30, 100);
+    cluster.take_checkpoint(PRIMARY);
+
+    cluster.start_node(follower).unwrap();
+    cluster.wait_for_convergence(follower);
+    assert_eq!(cluster.get_status(follower).reseed_count, 1);
+    assert_eq!(
+        list_top_level_entries(&cluster, follower),
+        ["node", "store", "wal"]
+    );
+
+    cluster.restart_node(follower, None);
+    cluster.execute_command(&format!(
+        "IMPORT.PART {import_id} 1 {}",
+        format_put("imported/1", 100)
+    ));
+    cluster.execute_command(&format!("COMMIT - IMPORT {import_id} 2"));
+    cluster.wait_for_convergence(follower);
+    assert_eq!(cluster.get_status(follower).reseed_count, 0);
+}
+
+#[test]
+fn throttled_reseed_finishes_while_log_is_truncated_in_every_stage() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(40, 60_000);
+    cluster.start_node(follower).unwrap();
+    cluster.machines[follower].link.bytes_per_tick = Some(100_000);
+    cluster.wait_for_state(follower, State::Reseeding);
+    assert!(matches!(
+        cluster.get_node(follower).get_readable(),
+        Err(Unavailable::Loading(_))
+    ));
+    for round in 0..200 {
+        // Each job, also the switch, outlasts the primary's retention.
+        cluster.machines[follower].holds_jobs = true;
+        cluster.commit_rows(&format!("load{round}"), 20, 100);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.take_checkpoint(PRIMARY);
+        cluster.machines[follower].holds_jobs = false;
+        cluster.run_tick();
+        if cluster.get_status(follower).state == State::Serving {
+            break;
+        }
+    }
+    assert_eq!(cluster.get_status(follower).state, State::Serving);
+    cluster.wait_for_convergence(follower);
+    assert_eq!(cluster.get_status(follower).reseed_count, 1);
+}
+
+#[test]
+fn reseed_resumes_across_connection_losses_and_primary_restart() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(100, 60_000);
+    cluster.start_node(follower).unwrap();
+    cluster.wait_for_state(follower, State::Reseeding);
+    let mut connection_count = 0;
+    while cluster.get_status(follower).state != State::Serving {
+        // No connection carries more than a third of the checkpoint.
+        let link = &mut cluster.machines[follower].link;
+        link.cut_offset = Some(link.delivered_bytes + 1_500_000);
+        cluster.wait_until(|cluster| {
+            cluster.machines[follower].link.cut_offset.is_none() || cluster.has_converged(follower)
+        });
+        connection_count += 1;
+        assert!(connection_count < 12, "the copy makes no progress");
+        if connection_count == 2 {
+            cluster.restart_node(PRIMARY, None);
+            cluster.wait_for_state(PRIMARY, State::Serving);
+        }
+        cluster.commit_rows(&format!("between{connection_count}"), 10, 10);
+        if connection_count == 3 {
+            cluster.take_checkpoint(PRIMARY);
+        }
+    }
+    assert!(connection_count > 4);
+    cluster.wait_for_convergence(follower);
+}
+
+#[test]
+fn seed_survives_cut_or_bit_flip_at_every_byte() {
+    let mut cluster = Cluster::new();
+    cluster.commit_rows("checkpointed", 2, 10);
+    cluster.take_checkpoint(PRIMARY);
+    cluster.commit_rows("logged", 1, 10);
+    let follower = cluster.add_follower(PRIMARY);
+    let byte_count = cluster.machines[follower].link.delivered_bytes;
+    for offset in 0..byte_count {
+        for is_cut in [true, false] {
+            cluster.restart_node(
+                follower,
+                Some(waybill_faultfs::FaultFileSystem::with_seed(offset)),
+            );
+            let link = &mut cluster.machines[follower].link;
+            let fault_offset = Some(link.delivered_bytes + offset);
+            (link.cut_offset, link.flip_offset) = if is_cut {
+                (fault_offset, None)
+            } else {
+                (None, fault_offset)
+            };
+            cluster.wait_for_convergence(follower);
+        }
+    }
+    assert_eq!(cluster.get_status(PRIMARY).last_error, None);
+}
+
+#[test]
+fn power_loss_at_every_step_of_reseed_leaves_old_or_new_state() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 100);
+    begin_import(&cluster);
+    cluster.commit_rows("interleaved", 2, 10);
+    cluster.take_checkpoint(PRIMARY);
+    let old_disk = cluster.machines[follower].disk.clone_disk();
+    cluster.restart_node(follower, Some(old_disk.clone_disk()));
+    let old_digest = get_digest(&cluster.get_database(follower));
+    let new_digest = get_digest(&cluster.get_database(PRIMARY));
+
+    let mut new_state_count = 0;
+    for step_offset in 0.. {
+        cluster.restart_node(follower, Some(old_disk.clone_disk()));
+        let disk = cluster.machines[follower].disk.clone();
+        disk.fail_from_step(disk.get_step_count() + step_offset);
+        cluster.wait_until(|cluster| {
+            disk.get_injected_failure_count() > 0 || cluster.has_converged(follower)
+        });
+        if disk.get_injected_failure_count() == 0 {
+            break;
+        }
+        let outcomes = [
+            disk.simulate_kill(),
+            disk.simulate_power_loss(),
+            disk.simulate_power_loss(),
+        ];
+        for outcome in outcomes {
+            cluster.restart_node(follower, Some(outcome));
+            let digest = get_digest(&cluster.get_database(follower));
+            assert!(
+                digest == old_digest || digest == new_digest,
+                "step_offset={step_offset}"
+            );
+            new_state_count += usize::from(digest == new_digest);
+            cluster.wait_for_convergence(follower);
+        }
+    }
+    assert!(new_state_count > 0);
+}
+
+#[test]
+fn damaged_checkpoint_file_is_reported_on_both_sides_and_never_installed() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 1000);
+    let name = cluster
+        .get_database(PRIMARY)
+        .pin_checkpoint()
+        .checkpoint
+        .get_files()
+        .remove(0)
+        .name;
+    cluster.machines[PRIMARY]
+        .disk
+        .flip_bit(format!("/data/store/{name}"), 800);
+    cluster.start_node(follower).unwrap();
+    let old_digest = get_digest(&cluster.get_database(follower));
+
+    cluster.wait_for_state(follower, State::Halted);
+    cluster.run_for(Duration::from_secs(10));
+
+    for index in [PRIMARY, follower] {
+        assert!(
+            cluster.get_last_error(index).contains(&name),
+            "index={index}"
+        );
+    }
+    assert!(matches!(
+        cluster.get_node(follower).get_readable(),
+        Err(Unavailable::Corrupt(_))
+    ));
+    assert_eq!(get_digest(&cluster.get_database(follower)), old_digest);
+    assert_eq!(
+        list_top_level_entries(&cluster, follower),
+        ["node", "store", "wal"]
+    );
+}
+
+#[test]
+fn full_disk_ends_seed_with_reason_and_later_attempt_succeeds() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 60_000);
+    cluster.start_node(follower).unwrap();
+    cluster.run_tick();
+    let disk = cluster.machines[follower].disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes() + 300_000));
+    cluster.wait_until(|cluster| cluster.get_last_error(follower).contains("No space left"));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(
+        list_top_level_entries(&cluster, follower),
+        ["node", "store", "wal"]
+    );
+
+    disk.set_capacity(None);
+    cluster.wait_for_convergence(follower);
+}
+
+#[test]
+fn replaced_database_cannot_touch_files_of_new_one() {
+    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 100);
+    cluster.start_node(follower).unwrap();
+    let old_database = cluster.get_database(follower);
+    cluster.take_checkpoint(follower);
+    let old_view = old_database.get_view();
+    cluster.wait_for_convergence(follower);
+
+    let files = cluster.machines[follower].disk.list_files();
+    assert!(
+        old_database
+            .run_stage(waybill_engine::Stage::Maintain)
+            .is_err()
+    );
+    drop((old_view, old_database));
+    assert_eq!(cluster.machines[follower].disk.list_files(), files);
+}

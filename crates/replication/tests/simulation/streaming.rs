@@ -1,0 +1,217 @@
+//! Resume, lag, stalls and damage.
+
+use std::time::Duration;
+
+use waybill_engine::Outcome;
+use waybill_replication::{State, StreamState, UNKNOWN_LAG, Unavailable};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::support::{format_put, get_digest};
+
+/// Logs a commit between the frames of an import, so that a fault can hit inside a chain.
+fn write_interleaved_chain(cluster: &Cluster, key_prefix: u64) {
+    let Outcome::ImportOpened(import_id) = cluster.execute_command("IMPORT.BEGIN") else {
+        panic!("IMPORT.BEGIN must return an import id");
+    };
+    let put = format_put(&format!("{key_prefix}/imported"), 8);
+    cluster.execute_command(&format!("IMPORT.PART {import_id} 0 {put}"));
+    cluster.commit_rows(&key_prefix.to_string(), 1, 8);
+    cluster.execute_command(&format!("COMMIT - IMPORT {import_id} 1"));
+}
+
+/// Calls `inject_fault` with each offset of the bytes that carry one interleaved chain, and returns
+/// the number of offsets.
+fn inject_fault_at_every_byte(
+    cluster: &mut Cluster,
+    follower: usize,
+    inject_fault: impl Fn(&mut crate::cluster::Link, u64),
+) -> u64 {
+    let initial_bytes = cluster.machines[follower].link.delivered_bytes;
+    write_interleaved_chain(cluster, 9999);
+    cluster.wait_for_convergence(follower);
+    let byte_count = cluster.machines[follower].link.delivered_bytes - initial_bytes;
+    for offset in 0..byte_count {
+        write_interleaved_chain(cluster, 1000 + offset);
+        let link = &mut cluster.machines[follower].link;
+        inject_fault(link, link.delivered_bytes + offset);
+        cluster.wait_until(|cluster| {
+            let link = &cluster.machines[follower].link;
+            link.cut_offset.or(link.flip_offset).is_none()
+        });
+        cluster.wait_for_convergence(follower);
+    }
+    byte_count
+}
+
+#[test]
+fn resumes_after_cut_at_every_byte() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    inject_fault_at_every_byte(&mut cluster, follower, |link, offset| {
+        link.cut_offset = Some(offset)
+    });
+    let status = cluster.get_status(follower);
+    assert_eq!((status.reseed_count, status.transit_error_count), (0, 0));
+}
+
+#[test]
+fn requests_frames_again_after_bit_flip_in_every_byte() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    let flip_count = inject_fault_at_every_byte(&mut cluster, follower, |link, offset| {
+        link.flip_offset = Some(offset)
+    });
+    let status = cluster.get_status(follower);
+    assert_eq!(
+        (status.reseed_count, status.transit_error_count),
+        (0, flip_count)
+    );
+    assert!(
+        cluster
+            .get_last_error(follower)
+            .contains("damage in transit")
+    );
+    assert_eq!(cluster.get_status(PRIMARY).last_error, None);
+}
+
+#[test]
+fn resumes_or_reseeds_from_every_lsn_around_retention_boundary() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    let mut disks = Vec::new();
+    for index in 0..30 {
+        cluster.commit_rows(&index.to_string(), 1, 10);
+        cluster.wait_for_convergence(follower);
+        disks.push((
+            cluster.get_database(follower).get_applied_lsn(),
+            cluster.machines[follower].disk.clone_disk(),
+        ));
+    }
+    cluster.take_checkpoint(PRIMARY);
+    let start_lsn = cluster
+        .get_database(PRIMARY)
+        .get_log()
+        .get_start_position()
+        .lsn;
+    assert!(start_lsn > disks[0].0);
+    for (lsn, disk) in disks {
+        cluster.restart_node(follower, Some(disk));
+        cluster.wait_for_convergence(follower);
+        assert_eq!(
+            cluster.get_status(follower).reseed_count,
+            u64::from(lsn < start_lsn),
+            "lsn={lsn}"
+        );
+    }
+}
+
+#[test]
+fn restarted_follower_is_loading_until_caught_up() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.restart_node(follower, None);
+    cluster.machines[follower].link.bytes_per_tick = Some(1000);
+    cluster.commit_rows("backlog", 200, 1000);
+    cluster.wait_until(|cluster| cluster.get_node(follower).get_readable().is_ok());
+    assert!(cluster.has_converged(follower));
+}
+
+#[test]
+fn follower_without_upstream_serves_only_if_it_was_running_or_stale_reads_are_allowed() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_node(follower).get_readable().is_ok());
+
+    cluster.restart_node(follower, None);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(matches!(
+        cluster.get_node(follower).get_readable(),
+        Err(Unavailable::Loading(_))
+    ));
+
+    cluster.machines[follower].options.allow_stale_reads = true;
+    cluster.restart_node(follower, None);
+    assert!(cluster.get_node(follower).get_readable().is_ok());
+    assert_eq!(cluster.get_status(follower).lag, UNKNOWN_LAG);
+}
+
+#[test]
+fn silent_link_shows_as_lag_and_stall_and_then_recovers() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    // The follower must not close the connection first.
+    cluster.machines[follower].options.timings.upstream_timeout = Duration::from_secs(20);
+    cluster.restart_node(follower, None);
+    cluster.run_for(Duration::from_secs(10));
+    assert!(cluster.get_status(follower).lag <= Duration::from_millis(60));
+
+    cluster.machines[follower].link.is_silent = true;
+    cluster.commit_rows("unsent", 10, 100);
+    cluster.run_for(Duration::from_secs(3));
+    assert!(cluster.get_status(follower).lag >= Duration::from_secs(3));
+    assert_eq!(
+        cluster.get_status(PRIMARY).followers[0].state,
+        StreamState::Stalled
+    );
+    cluster.run_for(Duration::from_secs(8));
+    assert_eq!(cluster.get_status(PRIMARY).followers, []);
+
+    cluster.machines[follower].link.is_silent = false;
+    cluster.wait_for_convergence(follower);
+    cluster.run_for(Duration::from_millis(200));
+    assert!(cluster.get_status(follower).lag <= Duration::from_millis(60));
+    let durable_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    assert_eq!(
+        cluster.get_status(PRIMARY).followers[0].durable_lsn,
+        durable_lsn
+    );
+}
+
+#[test]
+fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.machines[PRIMARY]
+        .options
+        .database
+        .log
+        .tail_cache_bytes = 0;
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    cluster.wait_for_convergence(follower);
+    cluster.commit_rows("before", 3, 10);
+    let sound_digest = get_digest(&cluster.get_database(PRIMARY));
+    cluster.commit_rows("damaged", 1, 10);
+    cluster.commit_rows("after", 3, 10);
+    let disk = &cluster.machines[PRIMARY].disk;
+    let (path, offset) = (disk.snapshot_files().into_iter())
+        .find_map(|(path, bytes)| {
+            Some((
+                path,
+                bytes.windows(7).position(|window| window == b"damaged")?,
+            ))
+        })
+        .unwrap();
+    disk.flip_bit(&path, offset as u64 * 8);
+
+    cluster.wait_for_state(follower, State::Halted);
+    cluster.commit_rows("later", 20, 10);
+    cluster.take_checkpoint(PRIMARY);
+    cluster.run_for(Duration::from_secs(10));
+
+    for index in [PRIMARY, follower] {
+        assert!(
+            cluster
+                .get_last_error(index)
+                .contains(path.to_str().unwrap()),
+            "index={index}"
+        );
+    }
+    assert_eq!(
+        get_digest(&cluster.get_node(follower).get_readable().unwrap()),
+        sound_digest
+    );
+    assert_eq!(cluster.get_status(PRIMARY).state, State::Serving);
+}
