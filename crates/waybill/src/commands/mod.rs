@@ -1,0 +1,52 @@
+//! The subcommands. Each module has `Options` and a function `run` that returns the exit status.
+
+pub mod bench;
+pub mod cluster;
+pub mod demo;
+pub mod init;
+pub mod serve;
+pub mod status;
+pub mod verify;
+pub mod wal;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use crate::runtime::run_to_completion;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a new database. Refuses a directory that holds one.
+    Init(init::Options),
+    /// Run the primary, or a follower with --follow.
+    Serve(Box<serve::Options>),
+    /// Run a primary and its followers as processes on this machine, restarting any that dies.
+    Cluster(cluster::Options),
+    /// Kill the primary of a temporary cluster during an import, and check that nothing is lost.
+    Demo(demo::Options),
+    /// Show the role, state, position and lag of every node.
+    Status(status::Options),
+    /// Compare the digests of all nodes at one LSN, also under load.
+    Verify(verify::Options),
+    /// Run the ledger load on a cluster, check every answer and report each 10 s window.
+    Bench(bench::Options),
+    /// Inspect the write-ahead log of a stopped node.
+    Wal(wal::Options),
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Init(options) => init::run(options),
+            Self::Serve(options) => serve::run(*options),
+            Self::Cluster(options) => run_to_completion(cluster::run(options)),
+            Self::Demo(options) => run_to_completion(demo::run(options)),
+            Self::Status(options) => run_to_completion(status::run(options)),
+            Self::Verify(options) => run_to_completion(verify::run(options)),
+            Self::Bench(options) => run_to_completion(bench::run(options)),
+            Self::Wal(options) => wal::run(options),
+        }
+    }
+}

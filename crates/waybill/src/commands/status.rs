@@ -1,0 +1,91 @@
+//! `waybill status`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde_json::{Map, Value};
+use waybill_client::Info;
+
+use crate::discovery::{AddressOptions, DiscoveredNode};
+use crate::table::print_table;
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    nodes: AddressOptions,
+    /// Print all INFO fields, as one JSON object per node.
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let nodes = options.nodes.discover_nodes().await;
+    if options.json {
+        for node in &nodes {
+            writeln!(io::stdout(), "{}", Value::Object(convert_to_json(node)))?;
+        }
+    } else {
+        let header = [
+            "ADDRESS",
+            "ROLE",
+            "STATE",
+            "TERM",
+            "APPLIED",
+            "DURABLE",
+            "CHECKPOINT",
+            "LAG_MS",
+            "DETAIL",
+        ];
+        print_table(header, &nodes.iter().map(format_row).collect::<Vec<_>>())?;
+    }
+    let is_serving = |node: &&DiscoveredNode| node.info.as_ref().is_ok_and(Info::is_serving);
+    let (serving_count, node_count) = (nodes.iter().filter(is_serving).count(), nodes.len());
+    ensure!(
+        serving_count == node_count,
+        "{serving_count} of {node_count} nodes are serving"
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn format_row(node: &DiscoveredNode) -> [String; 9] {
+    let get_field = |name| {
+        let value = node.info.as_ref().ok().and_then(|info| info.get(name));
+        value.filter(|value| !value.is_empty()).map(str::to_owned)
+    };
+    let get_cell = |name| get_field(name).unwrap_or_else(|| "-".to_owned());
+    let failure = node.info.as_ref().err().map(ToString::to_string);
+    let detail = (failure.or_else(|| get_field("last_error"))).or_else(|| get_field("progress"));
+    [
+        node.address.clone(),
+        get_cell("role"),
+        get_field("state").unwrap_or_else(|| "unreachable".to_owned()),
+        get_cell("term"),
+        get_cell("applied_lsn"),
+        get_cell("durable_lsn"),
+        get_cell("checkpoint_lsn"),
+        get_cell("lag_ms"),
+        detail.unwrap_or_default(),
+    ]
+}
+
+fn convert_to_json(node: &DiscoveredNode) -> Map<String, Value> {
+    let mut object = Map::new();
+    let mut add_field = |name: &str, value: Value| object.insert(name.to_owned(), value);
+    match &node.info {
+        Ok(info) => {
+            for (name, text) in info.iter() {
+                // A hexadecimal id can consist of decimal digits by chance.
+                let number = text.parse::<u64>().ok().filter(|_| !name.ends_with("_id"));
+                add_field(name, number.map_or(text.into(), Value::from));
+            }
+        }
+        Err(error) => {
+            add_field("state", "unreachable".into());
+            add_field("last_error", error.to_string().into());
+        }
+    }
+    add_field("address", node.address.as_str().into());
+    object
+}

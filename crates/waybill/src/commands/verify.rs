@@ -1,0 +1,46 @@
+//! `waybill verify`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::digests::collect_digests;
+use crate::discovery::AddressOptions;
+use crate::exit_status::CORRUPTION;
+use crate::table::print_table;
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    nodes: AddressOptions,
+    /// Seconds to wait for all nodes to reach one LSN. The hashing itself has no time limit.
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let nodes = options.nodes.discover_nodes().await.into_iter();
+    let addresses = nodes.map(|node| node.info.map(|_| node.address));
+    let addresses = addresses.collect::<Result<Vec<_>>>()?;
+    let digests = collect_digests(&addresses, Duration::from_secs(options.timeout.into())).await?;
+
+    let rows = addresses.iter().zip(&digests.values);
+    let rows = rows.map(|(address, digest)| [address.clone(), digest.clone()]);
+    print_table(["ADDRESS", "DIGEST"], &rows.collect::<Vec<_>>())?;
+    let (node_count, lsn) = (addresses.len(), digests.lsn);
+    if !digests.are_equal() {
+        writeln!(io::stderr(), "error: the nodes differ at LSN {lsn}")?;
+        return Ok(CORRUPTION.into());
+    }
+    match node_count {
+        1 => writeln!(io::stdout(), "found no other node to compare at LSN {lsn}")?,
+        _ => writeln!(
+            io::stdout(),
+            "{node_count} nodes are identical at LSN {lsn}"
+        )?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,90 @@
+//! Finds the nodes of a cluster from the address of any one of them.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use futures_util::future::join_all;
+use tokio::time::timeout;
+use waybill_bench::Topology;
+use waybill_client::{Connection, Info};
+
+const INFO_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Selects the nodes on which a subcommand works.
+#[derive(Args)]
+pub struct AddressOptions {
+    /// Comma-separated addresses of nodes.
+    #[arg(long = "address", env = "WAYBILL_ADDRESS", value_name = "HOST:PORT")]
+    #[arg(default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    addresses: Vec<String>,
+    /// Use only the listed nodes, without the primary and the followers that they name.
+    #[arg(long)]
+    no_discovery: bool,
+}
+
+/// A node and its answer to `INFO`.
+pub struct DiscoveredNode {
+    pub address: String,
+    pub info: Result<Info>,
+}
+
+impl AddressOptions {
+    /// Returns each node once: the primary first, then the others by address.
+    pub async fn discover_nodes(&self) -> Vec<DiscoveredNode> {
+        let mut nodes = Vec::new();
+        let (mut known_addresses, mut known_ids) = (HashSet::new(), HashSet::new());
+        let mut candidates = self.addresses.clone();
+        while !candidates.is_empty() {
+            let mut addresses = std::mem::take(&mut candidates);
+            addresses.retain(|address| known_addresses.insert(address.clone()));
+            let answers = join_all(addresses.iter().map(|address| fetch_info(address))).await;
+            for (address, info) in addresses.into_iter().zip(answers) {
+                if let Ok(info) = &info {
+                    // One node can have several addresses, such as a name and a number.
+                    if !known_ids.insert(info.get("node_id").unwrap_or(&address).to_owned()) {
+                        continue;
+                    }
+                    if !self.no_discovery {
+                        candidates.extend(get_peer_addresses(info).map(str::to_owned));
+                    }
+                }
+                nodes.push(DiscoveredNode { address, info });
+            }
+        }
+        nodes.sort_by_key(|node| {
+            let is_primary = node.info.as_ref().is_ok_and(Info::is_primary);
+            (!is_primary, node.address.clone())
+        });
+        nodes
+    }
+
+    /// Fails unless every node answers and exactly one is the primary.
+    pub async fn discover_topology(&self) -> Result<Topology> {
+        let (mut primaries, mut followers) = (Vec::new(), Vec::new());
+        for node in self.discover_nodes().await {
+            match node.info?.is_primary() {
+                true => primaries.push(node.address),
+                false => followers.push(node.address),
+            }
+        }
+        match <[String; 1]>::try_from(primaries) {
+            Ok([primary]) => Ok(Topology { primary, followers }),
+            Err(primaries) => bail!("expected one primary, found {primaries:?}"),
+        }
+    }
+}
+
+fn get_peer_addresses(info: &Info) -> impl Iterator<Item = &str> {
+    let primary = info.get("primary_address");
+    let primary = primary.filter(|address| !address.is_empty() && !info.is_primary());
+    primary.into_iter().chain(info.get_follower_addresses())
+}
+
+/// Sends `INFO` to `address` on a new connection.
+pub async fn fetch_info(address: &str) -> Result<Info> {
+    let fetch = async { Connection::connect(address).await?.get_info().await };
+    let result = timeout(INFO_TIMEOUT, fetch).await.ok();
+    Ok(result.with_context(|| format!("{address} did not answer within {INFO_TIMEOUT:?}"))??)
+}

@@ -1,0 +1,140 @@
+//! Runs a primary and its followers as child processes on this machine.
+//!
+//! ```text
+//! DIR/primary/      DIR/primary.log
+//! DIR/follower-1/   DIR/follower-1.log   ...
+//! ```
+
+mod node;
+mod process;
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use waybill_bench::Topology;
+
+pub use self::node::SupervisedNode;
+pub use self::process::EarlyExit;
+use self::process::NodeCommand;
+use crate::commands::init::create_database;
+use crate::discovery::fetch_info;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const FOLLOWER_NAME_PREFIX: &str = "follower-";
+
+pub struct ClusterSettings {
+    pub directory: PathBuf,
+    pub follower_count: u16,
+    /// The primary's port; follower `n` uses `base_port + n`. With 0, all nodes use free ports.
+    pub base_port: u16,
+    /// Passed on to every `waybill serve`.
+    pub serve_arguments: Vec<OsString>,
+}
+
+/// Running nodes. Dropping the runtime kills them; [`Cluster::stop`] shuts them down cleanly.
+pub struct Cluster {
+    /// The primary is first.
+    nodes: Vec<SupervisedNode>,
+    /// Whether a follower reported corruption before it listened, and so is not in `nodes`.
+    has_halted_follower: bool,
+}
+
+impl Cluster {
+    /// Creates the database if the directory has no nodes, and returns once all nodes listen.
+    pub async fn start(settings: &ClusterSettings) -> Result<Self> {
+        let (base_port, follower_count) = (settings.base_port, settings.follower_count);
+        ensure!(
+            base_port.checked_add(follower_count).is_some(),
+            "base port {base_port} leaves no ports for {follower_count} followers"
+        );
+        let build_command = |name: String, index: u16| {
+            let port = if base_port == 0 { 0 } else { base_port + index };
+            NodeCommand {
+                data_directory: settings.directory.join(&name),
+                name,
+                listen_address: format!("127.0.0.1:{port}"),
+                arguments: settings.serve_arguments.clone(),
+            }
+        };
+        let primary_command = build_command("primary".to_owned(), 0);
+        // If only the primary's directory is gone, a new database must not take its place.
+        if !primary_command.data_directory.exists() && !has_followers(&settings.directory)? {
+            create_database(&primary_command.data_directory)?;
+        }
+        let mut cluster = Self {
+            nodes: vec![SupervisedNode::start(primary_command).await?],
+            has_halted_follower: false,
+        };
+        for index in 1..=follower_count {
+            let mut command = build_command(format!("{FOLLOWER_NAME_PREFIX}{index}"), index);
+            let primary_address = &cluster.get_primary().address;
+            (command.arguments).extend(["--follow".into(), primary_address.into()]);
+            match SupervisedNode::start(command).await {
+                Ok(node) => cluster.nodes.push(node),
+                Err(error) if error.downcast_ref().is_some_and(EarlyExit::is_corruption) => {
+                    tracing::error!(%error, "continuing without this follower");
+                    cluster.has_halted_follower = true;
+                }
+                Err(error) => {
+                    cluster.stop().await;
+                    return Err(error);
+                }
+            }
+        }
+        Ok(cluster)
+    }
+
+    pub fn get_nodes(&self) -> &[SupervisedNode] {
+        &self.nodes
+    }
+
+    pub fn get_primary(&self) -> &SupervisedNode {
+        &self.nodes[0]
+    }
+
+    pub fn get_topology(&self) -> Topology {
+        let followers = self.nodes[1..].iter();
+        Topology {
+            primary: self.get_primary().address.clone(),
+            followers: followers.map(|node| node.address.clone()).collect(),
+        }
+    }
+
+    /// Waits until each node has either served or halted on corruption.
+    pub async fn wait_until_serving(&self) {
+        for node in &self.nodes {
+            while !node.has_halted()
+                && !(fetch_info(&node.address).await).is_ok_and(|info| info.is_serving())
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Waits until every node has halted on corruption.
+    pub async fn wait_until_halted(&self) {
+        join_all(self.nodes.iter().map(SupervisedNode::wait_until_halted)).await;
+    }
+
+    /// Stops all nodes and waits for their exit. Returns whether any had halted on corruption.
+    pub async fn stop(self) -> bool {
+        let halts = join_all(self.nodes.into_iter().map(SupervisedNode::stop)).await;
+        self.has_halted_follower || halts.contains(&true)
+    }
+}
+
+fn has_followers(directory: &Path) -> Result<bool> {
+    if !directory.exists() {
+        return Ok(false);
+    }
+    let entries = fs::read_dir(directory);
+    let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+    Ok(entries.flatten().any(|entry| {
+        let name = entry.file_name();
+        name.to_string_lossy().starts_with(FOLLOWER_NAME_PREFIX) && entry.path().is_dir()
+    }))
+}

@@ -1,0 +1,68 @@
+//! `bench` and `demo`. No test depends on whether a latency limit is met.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tempfile::tempdir;
+use waybill_client::{Client, Row, Scan, Transaction};
+
+use crate::harness::{TestCluster, build_command, run_command, wait_until};
+
+const SMALL_LOAD: &str = "bench --json --shipments 100 --commit-rate 500 --commit-connections 8 \
+                          --read-rate 1000 --read-connections 4 --import-rows 5000 --warm-up 0";
+
+#[test]
+fn bench_gets_right_answers_while_verify_compares_the_nodes() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 2);
+    let has_finished = AtomicBool::new(false);
+    let output = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until(|| {
+                cluster.run_client_command("verify").expect_status(0);
+                has_finished.load(Ordering::Relaxed)
+            });
+        });
+        let output = cluster.run_client_command(&format!("{SMALL_LOAD} --duration 4"));
+        has_finished.store(true, Ordering::Relaxed);
+        output
+    });
+    assert!(matches!(output.status, Some(0 | 4)), "{}", output.stderr);
+    let summary = output.parse_json_lines().pop().unwrap();
+    assert_eq!(summary["wrong_answers"]["count"], 0, "{summary}");
+    assert_eq!(summary["errors"]["count"], 0, "{summary}");
+    assert_eq!(summary["import_count"], 1, "{summary}");
+    assert!(summary["acknowledged_commit_count"].as_u64() > Some(0));
+    assert!(summary["mean_events_per_read"].as_f64() > Some(0.0));
+}
+
+#[tokio::test]
+async fn bench_reports_missing_events() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 0);
+    let arguments = format!("{SMALL_LOAD} --duration 1");
+    cluster.run_client_command(&arguments);
+    let client = Client::connect(&cluster.addresses).await.unwrap();
+    let events = client.scan::<Row>(&Scan::new("events", 1)).await;
+    assert_eq!(events.unwrap().len(), 1);
+    let mut transaction = Transaction::new();
+    transaction.delete_range("events", "A", "Z");
+    client.commit(&transaction).await.unwrap();
+
+    let output = cluster.run_client_command(&arguments).expect_status(1);
+    let summary = output.parse_json_lines().pop().unwrap();
+    assert_eq!(summary["verdict"], "wrong_answers");
+    let description = summary["wrong_answers"]["first"].as_str().unwrap();
+    assert!(
+        description.contains("contradicts scan_count"),
+        "{description}"
+    );
+}
+
+#[test]
+fn demo_passes_and_removes_its_directory() {
+    let directory = tempdir().unwrap();
+    let mut command = build_command("demo --commit-rate 500 --import-rows 50000");
+    let output = run_command(command.env("TMPDIR", directory.path())).expect_status(0);
+    assert!(output.stdout.contains("checks passed"));
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}

@@ -1,0 +1,63 @@
+//! `wal dump` and `wal verify`.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::process::Signal;
+use tempfile::tempdir;
+use waybill_client::Transaction;
+
+use crate::harness::{TestCluster, run_in_directory};
+
+/// Damages the last byte of the last frame, which it finds through `wal dump`.
+pub fn flip_bit_in_last_frame(directory: &Path) {
+    let output = run_in_directory("wal dump --json", directory).expect_status(0);
+    let frame = output.parse_json_lines().pop().unwrap();
+    let path = directory.join(frame["file"].as_str().unwrap());
+    let offset = frame["offset"].as_u64().unwrap() + frame["length"].as_u64().unwrap() - 1;
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+}
+
+#[tokio::test]
+async fn dump_locates_frames_and_verify_finds_a_flipped_bit() {
+    let directory = tempdir().unwrap();
+    let node_directory = directory.path().join("primary");
+    let mut cluster = TestCluster::start(directory.path(), 0);
+    let client = cluster.create_table("t").await;
+    let mut transaction = Transaction::new();
+    transaction.increment("t", "k", "n", 1);
+    let lsn = client.commit(&transaction).await.unwrap();
+    let output = run_in_directory("wal verify", &node_directory).expect_status(1);
+    assert!(output.stderr.contains("stop the node first"));
+    cluster.stop_with_signal(Signal::TERM);
+
+    let arguments = format!("wal dump --json --from-lsn {lsn}");
+    let frames = run_in_directory(&arguments, &node_directory).parse_json_lines();
+    assert_eq!(frames[0]["lsn"], lsn);
+    assert_eq!(frames[0]["kind"], "commit");
+    assert!(frames[0]["file"].as_str().unwrap().starts_with("wal/"));
+    run_in_directory("wal verify", &node_directory).expect_status(0);
+
+    flip_bit_in_last_frame(&node_directory);
+    for arguments in ["wal verify", "wal dump"] {
+        let output = run_in_directory(arguments, &node_directory).expect_status(3);
+        assert!(
+            output.stderr.contains(&format!("LSN {lsn}")),
+            "{}",
+            output.stderr
+        );
+    }
+}
+
+#[test]
+fn directory_without_a_database_is_not_corrupt() {
+    let directory = tempdir().unwrap();
+    for arguments in ["wal verify", "wal dump"] {
+        run_in_directory(arguments, directory.path()).expect_status(1);
+        run_in_directory(arguments, &directory.path().join("absent")).expect_status(1);
+    }
+}
