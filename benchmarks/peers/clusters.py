@@ -1,0 +1,145 @@
+"""Starts, stops and inspects a loopback cluster of each compared system."""
+
+import os
+import shutil
+import signal
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+PEERS_SCRIPT = Path(__file__).with_name("peers.sh")
+FOLLOWER_COUNT = 4
+
+
+@dataclass
+class Settings:
+    work_directory: Path
+    base_port: int
+    # One taskset list per node, primary first; empty for no affinity.
+    node_cpu_lists: list[str]
+    waybill_binary: Path
+
+
+def pin_command(command, cpu_list):
+    return ["taskset", "-c", cpu_list, *command] if cpu_list else command
+
+
+def list_process_tree(pid):
+    """Returns `pid` and the pids of its live children."""
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return [pid, *map(int, children)]
+
+
+class Cluster:
+    """A primary (node 0) and its followers. Subclasses manage the processes."""
+
+    def __init__(self, system, settings):
+        self.system = system
+        self.settings = settings
+        self.data_directory = settings.work_directory / "data" / system
+        self.addresses = [
+            f"127.0.0.1:{settings.base_port + index}" for index in range(FOLLOWER_COUNT + 1)
+        ]
+
+    def destroy(self):
+        self.stop_nodes()
+        shutil.rmtree(self.data_directory, ignore_errors=True)
+
+    def signal_node(self, index, signal_number):
+        for pid in list_process_tree(self.get_pid(index)):
+            os.kill(pid, signal_number)
+
+    def get_usage(self, indexes):
+        """Returns the CPU seconds and the written bytes of nodes, with their exited children."""
+        tick_count = written_bytes = 0
+        for index in indexes:
+            for pid in list_process_tree(self.get_pid(index)):
+                try:
+                    stat = Path(f"/proc/{pid}/stat").read_text()
+                    io_lines = Path(f"/proc/{pid}/io").read_text().splitlines()
+                except (FileNotFoundError, ProcessLookupError):
+                    continue
+                tick_count += sum(map(int, stat.rpartition(")")[2].split()[11:15]))
+                written_bytes += int(dict(line.split(": ") for line in io_lines)["write_bytes"])
+        return tick_count / os.sysconf("SC_CLK_TCK"), written_bytes
+
+
+class PeerCluster(Cluster):
+    """PostgreSQL or Valkey, through peers.sh."""
+
+    def install_binaries(self):
+        if not (self.settings.work_directory / "peers" / self.system).exists():
+            self.run_script("install")
+
+    def start_nodes(self):
+        self.run_script("start")
+
+    def stop_nodes(self):
+        self.run_script("stop")
+
+    def kill_primary(self):
+        self.run_script("kill-primary")
+
+    def truncate_log(self):
+        self.run_script("checkpoint")
+
+    def get_pid(self, index):
+        return int((self.data_directory / f"node{index}.pid").read_text())
+
+    def run_script(self, command):
+        prefix = self.settings.work_directory / "peers"
+        environment = os.environ | {
+            "BASE_PORT": str(self.settings.base_port),
+            "REPLICA_COUNT": str(FOLLOWER_COUNT),
+            "CPU_LISTS": " ".join(self.settings.node_cpu_lists),
+        }
+        arguments = [PEERS_SCRIPT, command, self.system, prefix, self.data_directory.parent]
+        subprocess.run(arguments, env=environment, stdout=subprocess.DEVNULL, check=True)
+
+
+class WaybillCluster(Cluster):
+    """Waybill with its default settings."""
+
+    def __init__(self, settings):
+        super().__init__("waybill", settings)
+        self.processes = {}
+
+    def start_nodes(self):
+        binary = self.settings.waybill_binary
+        primary_directory = self.data_directory / "node0"
+        if not primary_directory.exists():
+            command = [binary, "init", "--data-dir", primary_directory]
+            subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        for index in range(FOLLOWER_COUNT + 1):
+            if index not in self.processes:
+                self.start_node(index)
+
+    def start_node(self, index):
+        directory = self.data_directory / f"node{index}"
+        command = [self.settings.waybill_binary, "serve", "--data-dir", directory]
+        command += ["--listen", self.addresses[index]]
+        command += ["--follow", self.addresses[0]] if index else []
+        cpu_lists = self.settings.node_cpu_lists
+        command = pin_command(command, cpu_lists[index] if cpu_lists else None)
+        with directory.with_suffix(".log").open("a") as log:
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        self.processes[index] = process
+        if not process.stdout.readline():
+            raise RuntimeError(f"node {index} exited: {Path(log.name).read_text()[-500:]}")
+
+    def stop_nodes(self):
+        for process in self.processes.values():
+            process.terminate()
+        while self.processes:
+            self.processes.popitem()[1].communicate()
+
+    def kill_primary(self):
+        process = self.processes.pop(0)
+        process.send_signal(signal.SIGKILL)
+        process.communicate()
+
+    def truncate_log(self):
+        """Does nothing: Waybill checkpoints and truncates during the measurements."""
+
+    def get_pid(self, index):
+        return self.processes[index].pid
