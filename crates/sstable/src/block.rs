@@ -14,6 +14,7 @@
 
 use std::ops::Range;
 
+use crate::experiment::Experiment;
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
 use crate::prefetch_line;
 
@@ -126,15 +127,32 @@ impl<'a> Block<'a> {
         }
     }
 
+    /// Starts loading the bytes that a scan from the entry at `index` reads first.
+    pub fn prefetch_entries(self, index: usize, reverse: bool) {
+        let offset = self.get_entry_offset(index.min(self.entry_count - 1));
+        let bytes = &self.bytes[if reverse {
+            offset.saturating_sub(1280)
+        } else {
+            offset
+        }..];
+        bytes
+            .iter()
+            .step_by(CACHE_LINE_BYTES)
+            .take(20)
+            .for_each(prefetch_line);
+    }
+
     /// Returns the number of keys below `key`, counting `key` itself if `is_inclusive`.
     pub fn count_keys_below(self, key: &[u8], is_inclusive: bool) -> usize {
         // Overlaps the cache misses that the search would otherwise take one after another.
         let entries_offset = self.get_entries_offset();
         let searched_bytes = &self.bytes[..entries_offset + ENTRY_HEADER_BYTES];
-        searched_bytes
-            .iter()
-            .step_by(CACHE_LINE_BYTES)
-            .for_each(prefetch_line);
+        if !Experiment::NoHeadPrefetch.is_enabled() {
+            searched_bytes
+                .iter()
+                .step_by(CACHE_LINE_BYTES)
+                .for_each(prefetch_line);
+        }
 
         let prefix_length = read_u16(self.bytes, PREFIX_LENGTH_OFFSET).into();
         let prefix = &self.bytes[entries_offset + ENTRY_HEADER_BYTES..][..prefix_length];
@@ -144,11 +162,15 @@ impl<'a> Block<'a> {
 
         let head = get_head(&key[prefix_length..]);
         let heads = &self.bytes[HEADS_OFFSET..].as_chunks().0[..self.entry_count];
-        let mut low = heads.partition_point(|other| u32::from_le_bytes(*other) < head);
-        let ties = heads[low..]
-            .iter()
-            .take_while(|other| **other == head.to_le_bytes());
-        let mut high = low + ties.count();
+        let (mut low, mut high) = if Experiment::NoHeads.is_enabled() {
+            (0, self.entry_count)
+        } else {
+            let low = heads.partition_point(|other| u32::from_le_bytes(*other) < head);
+            let ties = heads[low..]
+                .iter()
+                .take_while(|other| **other == head.to_le_bytes());
+            (low, low + ties.count())
+        };
         while low < high {
             let middle = low.midpoint(high);
             let ordering = read_key(self.bytes, self.get_entry_offset(middle)).cmp(key);

@@ -14,6 +14,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use waybill_vfs::File;
 
+use crate::experiment::Experiment;
 use crate::extent::PAGE_BYTES;
 
 const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
@@ -29,19 +30,35 @@ const RESERVATION_DIVISOR: u64 = 8;
 /// Identifies an open file. Never reused.
 pub(crate) type FileId = u64;
 
+/// A verified extent in the evicting cache.
+pub(crate) struct CachedExtent(pub Bytes);
+
+impl Clone for CachedExtent {
+    /// Overlaps the cache misses on the header and on the reference count.
+    fn clone(&self) -> Self {
+        if Experiment::BlockPrefetch.is_enabled() {
+            self.0[..256]
+                .iter()
+                .step_by(64)
+                .for_each(crate::prefetch_line);
+        }
+        Self(self.0.clone())
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct ExtentWeighter;
 
-impl<K> Weighter<K, Bytes> for ExtentWeighter {
-    fn weight(&self, _key: &K, extent: &Bytes) -> u64 {
-        extent.len() as u64 + EXTENT_OVERHEAD_BYTES
+impl<K> Weighter<K, CachedExtent> for ExtentWeighter {
+    fn weight(&self, _key: &K, extent: &CachedExtent) -> u64 {
+        extent.0.len() as u64 + EXTENT_OVERHEAD_BYTES
     }
 }
 
 /// Bounds the memory and the descriptors of the files that are opened with it.
 pub struct BlockCache {
     /// Verified extents by file and first page.
-    pub(crate) extents: Cache<(FileId, u32), Bytes, ExtentWeighter, FixedState>,
+    pub(crate) extents: Cache<(FileId, u32), CachedExtent, ExtentWeighter, FixedState>,
     pub(crate) descriptors: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
     capacity_bytes: u64,
     /// Written only under `resize_lock`.

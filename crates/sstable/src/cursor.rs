@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::block::{Block, EntryHeader};
+use crate::experiment::Experiment;
 use crate::extent::{self, Extent};
 use crate::reader::{ExtentReader, ReadWindow};
 use crate::{IoMode, ReadError};
@@ -66,7 +67,12 @@ impl<'a> Cursor<'a> {
         includes_key: bool,
     ) -> Result<(), ReadError> {
         self.load_block(extent)?;
-        self.move_past(Block::new(&self.block).count_keys_below(key, includes_key == self.reverse))
+        let block = Block::new(&self.block);
+        let entry_count = block.count_keys_below(key, includes_key == self.reverse);
+        if Experiment::EntryPrefetch.is_enabled() {
+            block.prefetch_entries(entry_count, self.reverse);
+        }
+        self.move_past(entry_count)
     }
 
     /// Moves to the first entry beyond the boundary that follows `entry_count` entries of the block.

@@ -16,6 +16,7 @@ mod block;
 mod builder;
 mod cache;
 mod cursor;
+mod experiment;
 mod extent;
 mod filter;
 mod footer;

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use waybill_vfs::{Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError};
 
-use crate::cache::{BlockCache, FileId};
+use crate::cache::{BlockCache, CachedExtent, FileId};
+use crate::experiment::Experiment;
 use crate::extent::{self, Extent, PAGE_BYTES};
 use crate::footer::{FOOTER_BYTES, Footer};
 use crate::{IoMode, ReadError, SstableInfo};
@@ -26,6 +27,7 @@ pub struct ExtentReader {
     pub info: SstableInfo,
     file_system: SharedFileSystem,
     file_id: FileId,
+    miss_count: AtomicU64,
     /// One bit per page, set once the extent that starts there has been requested. It tells which
     /// extents to admit to the cache, and which to remove from it on drop.
     requested_pages: Box<[AtomicU64]>,
@@ -48,6 +50,7 @@ impl ExtentReader {
             info,
             file_system: file_system.clone(),
             file_id,
+            miss_count: AtomicU64::new(0),
             requested_pages: (0..footer.page_count.div_ceil(64))
                 .map(|_| AtomicU64::new(0))
                 .collect(),
@@ -64,18 +67,27 @@ impl ExtentReader {
     /// An extent is admitted on its second request. Most extents of a short-lived file are
     /// requested at most once, and the page cache holds them anyway.
     pub fn read_cached_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
+        if Experiment::AdmitNone.is_enabled() {
+            return self.read_extent(extent, mode);
+        }
         let word = &self.requested_pages[extent.first_page as usize / 64];
         let mask = 1 << (extent.first_page % 64);
         if word.load(Relaxed) & mask == 0 {
             word.fetch_or(mask, Relaxed);
-            return self.read_extent(extent, mode);
+            if !Experiment::AdmitAll.is_enabled() {
+                return self.read_extent(extent, mode);
+            }
         }
         let key = (self.file_id, extent.first_page);
         if let Some(bytes) = self.cache.extents.get(&key) {
-            return Ok(bytes);
+            return Ok(bytes.0);
         }
         let bytes = self.read_extent(extent, mode)?;
-        self.cache.extents.insert(key, bytes.clone());
+        if !Experiment::AdmitSampled.is_enabled()
+            || self.miss_count.fetch_add(1, Relaxed).is_multiple_of(8)
+        {
+            self.cache.extents.insert(key, CachedExtent(bytes.clone()));
+        }
         Ok(bytes)
     }
 

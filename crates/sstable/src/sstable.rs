@@ -9,6 +9,7 @@ use waybill_vfs::{SharedFileSystem, StorageError};
 
 use crate::block::{Block, EntryHeader};
 use crate::cursor::Cursor;
+use crate::experiment::Experiment;
 use crate::extent::{self, Extent};
 use crate::footer::extend_digest;
 use crate::reader::{ExtentReader, ReadWindow};
@@ -20,6 +21,7 @@ use crate::{BlockCache, HashedKey, IoMode, ReadError, SstableInfo, prefetch_line
 /// The file must stay at its path until then, because its descriptor may be closed and reopened.
 #[derive(Debug)]
 pub struct Sstable {
+    contiguous_filter: std::sync::OnceLock<Vec<u8>>,
     filter: Section,
     index: Section,
     reader: ExtentReader,
@@ -57,6 +59,7 @@ impl Sstable {
     ) -> Result<Self, StorageError> {
         let reader = ExtentReader::open(file_system, path, info, cache)?;
         Ok(Self {
+            contiguous_filter: std::sync::OnceLock::new(),
             filter: Section::new(reader.footer.get_filter_pages()),
             index: Section::new(reader.footer.get_index_pages()),
             reader,
@@ -74,7 +77,7 @@ impl Sstable {
     #[inline]
     pub fn prefetch_filter(&self, key: &HashedKey) {
         let probe = key.get_probe(self.filter.get_page_count());
-        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
+        if let Some(page) = self.get_pinned_filter_page(probe.page_index) {
             prefetch_line(&page[probe.line_offset]);
         }
     }
@@ -83,7 +86,7 @@ impl Sstable {
     #[inline]
     pub fn may_contain(&self, key: &HashedKey, mode: IoMode) -> Result<bool, ReadError> {
         let probe = key.get_probe(self.filter.get_page_count());
-        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
+        if let Some(page) = self.get_pinned_filter_page(probe.page_index) {
             return Ok(probe.is_match(page));
         }
         let page = self.reader.footer.get_filter_pages().start + probe.page_index;
@@ -150,10 +153,32 @@ impl Sstable {
 
     /// Loads the filter and the index, each only if the budget allows pinning it.
     pub fn warm(&self) -> Result<(), StorageError> {
+        if Experiment::ContiguousFilter.is_enabled() {
+            let mut pages =
+                Vec::with_capacity(self.filter.get_page_count() as usize * extent::PAGE_BYTES);
+            for page in self.reader.footer.get_filter_pages() {
+                let result = self
+                    .reader
+                    .read_extent(Extent::from_page(page), IoMode::Blocking);
+                pages.extend_from_slice(&result.map_err(ReadError::into_storage_error)?);
+            }
+            self.contiguous_filter.get_or_init(|| pages);
+        }
         [&self.filter, &self.index]
             .into_iter()
             .try_for_each(|section| section.warm(&self.reader))
             .map_err(ReadError::into_storage_error)
+    }
+
+    #[inline]
+    fn get_pinned_filter_page(&self, page_index: u32) -> Option<&[u8]> {
+        match self.contiguous_filter.get() {
+            Some(pages) => Some(&pages[page_index as usize * extent::PAGE_BYTES..]),
+            None => self
+                .filter
+                .get_pinned_extent(page_index)
+                .map(|page| &page[..]),
+        }
     }
 
     fn find_entry(&self, key: &[u8], mode: IoMode) -> Result<Option<StoredValue>, ReadError> {
