@@ -14,9 +14,8 @@
 
 use std::ops::Range;
 
-use crate::experiment::Experiment;
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
-use crate::prefetch_line;
+use crate::prefetch::prefetch_bytes;
 
 const ENTRY_COUNT_OFFSET: usize = extent::HEADER_BYTES;
 const PREFIX_LENGTH_OFFSET: usize = ENTRY_COUNT_OFFSET + 2;
@@ -26,7 +25,8 @@ const HEADS_OFFSET: usize = ENTRIES_LENGTH_OFFSET + 4;
 const SLOT_BYTES: usize = 6;
 const ENTRY_HEADER_BYTES: usize = 10;
 const TOMBSTONE_FLAG: u16 = 1 << 15;
-const CACHE_LINE_BYTES: usize = 64;
+/// About ten ledger events, the length of a typical scan.
+const SCAN_PREFETCH_BYTES: usize = 1280;
 
 /// A longer block takes no further entry, so a small row never shares a block with a huge one.
 const MAX_SHARED_BLOCK_BYTES: usize = 32 * 1024;
@@ -127,32 +127,21 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Starts loading the bytes that a scan from the entry at `index` reads first.
-    pub fn prefetch_entries(self, index: usize, reverse: bool) {
-        let offset = self.get_entry_offset(index.min(self.entry_count - 1));
-        let bytes = &self.bytes[if reverse {
-            offset.saturating_sub(1280)
+    /// Starts loading the entries that follow the first `entry_count`, or precede if `reverse`.
+    pub fn prefetch_entries(self, entry_count: usize, reverse: bool) {
+        let offset = self.get_entry_offset(entry_count.min(self.entry_count - 1));
+        let range = if reverse {
+            offset.saturating_sub(SCAN_PREFETCH_BYTES)..offset
         } else {
-            offset
-        }..];
-        bytes
-            .iter()
-            .step_by(CACHE_LINE_BYTES)
-            .take(20)
-            .for_each(prefetch_line);
+            offset..self.bytes.len().min(offset + SCAN_PREFETCH_BYTES)
+        };
+        prefetch_bytes(&self.bytes[range]);
     }
 
     /// Returns the number of keys below `key`, counting `key` itself if `is_inclusive`.
     pub fn count_keys_below(self, key: &[u8], is_inclusive: bool) -> usize {
-        // Overlaps the cache misses that the search would otherwise take one after another.
         let entries_offset = self.get_entries_offset();
-        let searched_bytes = &self.bytes[..entries_offset + ENTRY_HEADER_BYTES];
-        if !Experiment::NoHeadPrefetch.is_enabled() {
-            searched_bytes
-                .iter()
-                .step_by(CACHE_LINE_BYTES)
-                .for_each(prefetch_line);
-        }
+        prefetch_bytes(&self.bytes[..entries_offset + ENTRY_HEADER_BYTES]);
 
         let prefix_length = read_u16(self.bytes, PREFIX_LENGTH_OFFSET).into();
         let prefix = &self.bytes[entries_offset + ENTRY_HEADER_BYTES..][..prefix_length];
@@ -162,15 +151,11 @@ impl<'a> Block<'a> {
 
         let head = get_head(&key[prefix_length..]);
         let heads = &self.bytes[HEADS_OFFSET..].as_chunks().0[..self.entry_count];
-        let (mut low, mut high) = if Experiment::NoHeads.is_enabled() {
-            (0, self.entry_count)
-        } else {
-            let low = heads.partition_point(|other| u32::from_le_bytes(*other) < head);
-            let ties = heads[low..]
-                .iter()
-                .take_while(|other| **other == head.to_le_bytes());
-            (low, low + ties.count())
-        };
+        let mut low = heads.partition_point(|other| u32::from_le_bytes(*other) < head);
+        let ties = heads[low..]
+            .iter()
+            .take_while(|other| **other == head.to_le_bytes());
+        let mut high = low + ties.count();
         while low < high {
             let middle = low.midpoint(high);
             let ordering = read_key(self.bytes, self.get_entry_offset(middle)).cmp(key);

@@ -1,7 +1,8 @@
 //! The memory and descriptor budget that all open files share.
 //!
 //! Memory is either reserved by a file, which then pins its index or filter, or belongs to an
-//! evicting cache of extents. The evicting cache shrinks by whatever is reserved.
+//! evicting cache of extents. The evicting cache shrinks by whatever is reserved. Descriptors are
+//! divided likewise: half may be pinned, and the others are evicted.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,8 +15,8 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use waybill_vfs::File;
 
-use crate::experiment::Experiment;
 use crate::extent::PAGE_BYTES;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_bytes};
 
 const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
 const MAX_SHARD_COUNT: u64 = 256;
@@ -34,14 +35,9 @@ pub(crate) type FileId = u64;
 pub(crate) struct CachedExtent(pub Bytes);
 
 impl Clone for CachedExtent {
-    /// Overlaps the cache misses on the header and on the reference count.
+    /// A cache hit clones. Overlaps the CPU cache misses on the header and the reference count.
     fn clone(&self) -> Self {
-        if Experiment::BlockPrefetch.is_enabled() {
-            self.0[..256]
-                .iter()
-                .step_by(64)
-                .for_each(crate::prefetch_line);
-        }
+        prefetch_bytes(&self.0[..4 * CACHE_LINE_BYTES]);
         Self(self.0.clone())
     }
 }
@@ -60,6 +56,9 @@ pub struct BlockCache {
     /// Verified extents by file and first page.
     pub(crate) extents: Cache<(FileId, u32), CachedExtent, ExtentWeighter, FixedState>,
     pub(crate) descriptors: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
+    /// The number of files that hold their own descriptor, outside `descriptors`.
+    pinned_descriptor_count: AtomicU64,
+    pinned_descriptor_limit: u64,
     capacity_bytes: u64,
     /// Written only under `resize_lock`.
     reserved_bytes: AtomicU64,
@@ -76,14 +75,18 @@ impl BlockCache {
     /// Creates a cache that holds `capacity_bytes` and keeps at most `descriptor_limit` files open.
     pub fn with_descriptor_limit(capacity_bytes: u64, descriptor_limit: u64) -> Arc<Self> {
         let page_count = capacity_bytes / PAGE_BYTES as u64;
+        let pinned_descriptor_limit = descriptor_limit / 2;
+        let cached_descriptor_limit = descriptor_limit - pinned_descriptor_limit;
         Arc::new(Self {
             extents: create_cache(capacity_bytes, page_count, MIN_SHARD_BYTES, ExtentWeighter),
             descriptors: create_cache(
-                descriptor_limit,
-                descriptor_limit,
+                cached_descriptor_limit,
+                cached_descriptor_limit,
                 MIN_SHARD_DESCRIPTORS,
                 UnitWeighter,
             ),
+            pinned_descriptor_count: AtomicU64::new(0),
+            pinned_descriptor_limit,
             capacity_bytes,
             reserved_bytes: AtomicU64::new(0),
             resize_lock: Mutex::new(()),
@@ -103,11 +106,23 @@ impl BlockCache {
 
     /// Returns the number of files that the cache keeps open.
     pub fn get_descriptor_count(&self) -> usize {
-        self.descriptors.len()
+        self.descriptors.len() + self.pinned_descriptor_count.load(Relaxed) as usize
     }
 
     pub(crate) fn allocate_file_id(&self) -> FileId {
         self.next_file_id.fetch_add(1, Relaxed)
+    }
+
+    /// Returns whether a file may hold its own descriptor until it calls `unpin_descriptor`.
+    pub(crate) fn try_pin_descriptor(&self) -> bool {
+        let increment = |count| (count < self.pinned_descriptor_limit).then_some(count + 1);
+        self.pinned_descriptor_count
+            .fetch_update(Relaxed, Relaxed, increment)
+            .is_ok()
+    }
+
+    pub(crate) fn unpin_descriptor(&self) {
+        self.pinned_descriptor_count.fetch_sub(1, Relaxed);
     }
 
     /// Takes `length` bytes from the evicting cache, which keeps at least a quarter of the

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use crate::block::{Block, EntryHeader};
-use crate::experiment::Experiment;
 use crate::extent::{self, Extent};
-use crate::reader::{ExtentReader, ReadWindow};
+use crate::reader::ExtentReader;
+use crate::window::ReadWindow;
 use crate::{IoMode, ReadError};
 
 /// A position in a file. After an error, the cursor must be discarded.
@@ -69,9 +69,7 @@ impl<'a> Cursor<'a> {
         self.load_block(extent)?;
         let block = Block::new(&self.block);
         let entry_count = block.count_keys_below(key, includes_key == self.reverse);
-        if Experiment::EntryPrefetch.is_enabled() {
-            block.prefetch_entries(entry_count, self.reverse);
-        }
+        block.prefetch_entries(entry_count, self.reverse);
         self.move_past(entry_count)
     }
 

@@ -16,14 +16,16 @@ mod block;
 mod builder;
 mod cache;
 mod cursor;
-mod experiment;
+mod descriptor;
 mod extent;
 mod filter;
 mod footer;
 mod key_prefix;
+mod prefetch;
 mod reader;
 mod section;
 mod sstable;
+mod window;
 mod writer;
 
 use serde::{Deserialize, Serialize};
@@ -90,17 +92,4 @@ impl ReadError {
             Self::WouldBlock => panic!("a blocking read returned WouldBlock"),
         }
     }
-}
-
-/// Starts loading the cache line of `value` into the CPU cache.
-#[inline]
-fn prefetch_line<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of baseline x86-64, and a prefetch has no effect on memory.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
 }

@@ -66,7 +66,9 @@ impl Section {
         if self.pages.is_empty() || self.try_pin(reader).is_none() {
             return Ok(());
         }
-        reader.read_ahead(self.pages.start, self.get_page_count())?;
+        reader
+            .descriptor
+            .read_ahead(self.pages.start, self.get_page_count())?;
         let mut page = self.pages.start;
         while page < self.pages.end {
             let bytes = self.read_extent(reader, Extent::from_page(page), IoMode::Blocking)?;
@@ -81,7 +83,7 @@ impl Section {
             return Some(slots);
         }
         let length = self.pages.len() * (PAGE_BYTES + size_of::<Slot>());
-        let reservation = reader.cache.try_reserve(length as u64)?;
+        let reservation = reader.descriptor.cache.try_reserve(length as u64)?;
         let create_slots = || self.pages.clone().map(|_| Slot::new()).collect();
         Some(&self.pinned.get_or_init(|| (create_slots(), reservation)).0)
     }

@@ -9,19 +9,20 @@ use waybill_vfs::{SharedFileSystem, StorageError};
 
 use crate::block::{Block, EntryHeader};
 use crate::cursor::Cursor;
-use crate::experiment::Experiment;
+use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::extend_digest;
-use crate::reader::{ExtentReader, ReadWindow};
+use crate::prefetch::prefetch_line;
+use crate::reader::ExtentReader;
 use crate::section::Section;
-use crate::{BlockCache, HashedKey, IoMode, ReadError, SstableInfo, prefetch_line};
+use crate::window::ReadWindow;
+use crate::{BlockCache, HashedKey, IoMode, ReadError, SstableInfo};
 
 /// An open file. Dropping it releases its share of the [`BlockCache`].
 ///
 /// The file must stay at its path until then, because its descriptor may be closed and reopened.
 #[derive(Debug)]
 pub struct Sstable {
-    contiguous_filter: std::sync::OnceLock<Vec<u8>>,
     filter: Section,
     index: Section,
     reader: ExtentReader,
@@ -57,19 +58,18 @@ impl Sstable {
         info: SstableInfo,
         cache: &Arc<BlockCache>,
     ) -> Result<Self, StorageError> {
-        let reader = ExtentReader::open(file_system, path, info, cache)?;
+        let (descriptor, footer) = Descriptor::open(file_system, path, info, cache)?;
         Ok(Self {
-            contiguous_filter: std::sync::OnceLock::new(),
-            filter: Section::new(reader.footer.get_filter_pages()),
-            index: Section::new(reader.footer.get_index_pages()),
-            reader,
+            filter: Section::new(footer.get_filter_pages()),
+            index: Section::new(footer.get_index_pages()),
+            reader: ExtentReader::new(descriptor, footer),
         })
     }
 
     /// Returns the description that the file was opened with.
     #[inline]
     pub fn get_info(&self) -> &SstableInfo {
-        &self.reader.info
+        &self.reader.descriptor.info
     }
 
     /// Starts the memory access of a later filter probe for `key`, so that the probes of several
@@ -77,7 +77,7 @@ impl Sstable {
     #[inline]
     pub fn prefetch_filter(&self, key: &HashedKey) {
         let probe = key.get_probe(self.filter.get_page_count());
-        if let Some(page) = self.get_pinned_filter_page(probe.page_index) {
+        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
             prefetch_line(&page[probe.line_offset]);
         }
     }
@@ -86,7 +86,7 @@ impl Sstable {
     #[inline]
     pub fn may_contain(&self, key: &HashedKey, mode: IoMode) -> Result<bool, ReadError> {
         let probe = key.get_probe(self.filter.get_page_count());
-        if let Some(page) = self.get_pinned_filter_page(probe.page_index) {
+        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
             return Ok(probe.is_match(page));
         }
         let page = self.reader.footer.get_filter_pages().start + probe.page_index;
@@ -130,7 +130,7 @@ impl Sstable {
 
     /// Reads and verifies every byte of the file, bypassing the block cache.
     pub fn verify(&self) -> Result<(), StorageError> {
-        self.reader.reopen_file()?;
+        self.reader.descriptor.reopen_file()?;
         let footer = &self.reader.footer;
         let mut window = ReadWindow::default();
         let (mut page, mut digest) = (0, 0);
@@ -146,39 +146,21 @@ impl Sstable {
                 "extent digest is {digest:#018x}, expected {:#018x}",
                 footer.extent_digest
             );
-            return Err(StorageError::corrupt(&self.reader.path, 0, reason));
+            return Err(StorageError::corrupt(
+                &self.reader.descriptor.path,
+                0,
+                reason,
+            ));
         }
         Ok(())
     }
 
     /// Loads the filter and the index, each only if the budget allows pinning it.
     pub fn warm(&self) -> Result<(), StorageError> {
-        if Experiment::ContiguousFilter.is_enabled() {
-            let mut pages =
-                Vec::with_capacity(self.filter.get_page_count() as usize * extent::PAGE_BYTES);
-            for page in self.reader.footer.get_filter_pages() {
-                let result = self
-                    .reader
-                    .read_extent(Extent::from_page(page), IoMode::Blocking);
-                pages.extend_from_slice(&result.map_err(ReadError::into_storage_error)?);
-            }
-            self.contiguous_filter.get_or_init(|| pages);
-        }
         [&self.filter, &self.index]
             .into_iter()
             .try_for_each(|section| section.warm(&self.reader))
             .map_err(ReadError::into_storage_error)
-    }
-
-    #[inline]
-    fn get_pinned_filter_page(&self, page_index: u32) -> Option<&[u8]> {
-        match self.contiguous_filter.get() {
-            Some(pages) => Some(&pages[page_index as usize * extent::PAGE_BYTES..]),
-            None => self
-                .filter
-                .get_pinned_extent(page_index)
-                .map(|page| &page[..]),
-        }
     }
 
     fn find_entry(&self, key: &[u8], mode: IoMode) -> Result<Option<StoredValue>, ReadError> {

@@ -120,3 +120,14 @@ fn files_beyond_descriptor_limit_are_reopened() {
         assert!(cache.get_descriptor_count() <= 3);
     }
 }
+
+#[test]
+fn reopening_detects_replaced_file() {
+    let fixture = Fixture::with_rows(50, 200);
+    let table = fixture
+        .open(&BlockCache::with_descriptor_limit(0, 0))
+        .unwrap();
+    fixture.overwrite_file(&Fixture::with_rows(50, 199).read_file());
+    let error = get_row(&table, &generate_key(0), Blocking).unwrap_err();
+    assert!(error.to_string().contains("file checksum is"), "{error}");
+}

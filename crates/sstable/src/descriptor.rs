@@ -1,0 +1,166 @@
+//! Access to the bytes of a file within the descriptor budget.
+//!
+//! A file keeps its descriptor if the budget allows. Otherwise the descriptor lives in an evicting
+//! cache, and each reopening checks that the path still names the same file.
+
+use std::borrow::Cow;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use waybill_vfs::{Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError};
+
+use crate::cache::{BlockCache, FileId};
+use crate::extent::Extent;
+use crate::footer::{FOOTER_BYTES, Footer};
+use crate::{IoMode, ReadError, SstableInfo};
+
+#[derive(Debug)]
+pub struct Descriptor {
+    pub path: PathBuf,
+    pub info: SstableInfo,
+    pub cache: Arc<BlockCache>,
+    pub file_id: FileId,
+    file_system: SharedFileSystem,
+    pinned_file: Option<Arc<dyn File>>,
+}
+
+impl Descriptor {
+    /// Opens the file that `info` describes, and returns its verified footer too.
+    pub fn open(
+        file_system: &SharedFileSystem,
+        path: &Path,
+        info: SstableInfo,
+        cache: &Arc<BlockCache>,
+    ) -> Result<(Self, Footer), StorageError> {
+        let (file, footer) = open_file(file_system, path, &info)?;
+        let file_id = cache.allocate_file_id();
+        let pinned_file = if cache.try_pin_descriptor() {
+            Some(file)
+        } else {
+            cache.descriptors.insert(file_id, file);
+            None
+        };
+        let descriptor = Self {
+            path: path.to_owned(),
+            info,
+            cache: cache.clone(),
+            file_id,
+            file_system: file_system.clone(),
+            pinned_file,
+        };
+        Ok((descriptor, footer))
+    }
+
+    /// Opens the path again and checks that it still names the same file.
+    pub fn reopen_file(&self) -> Result<Arc<dyn File>, StorageError> {
+        Ok(open_file(&self.file_system, &self.path, &self.info)?.0)
+    }
+
+    /// Starts reading `page_count` pages into the page cache.
+    pub fn read_ahead(&self, first_page: u32, page_count: u32) -> Result<(), ReadError> {
+        let pages = Extent {
+            first_page,
+            page_count,
+        };
+        let file = self.get_file(IoMode::Blocking)?;
+        let result = file.advise(
+            Advice::WillNeed,
+            pages.get_offset(),
+            pages.get_length() as u64,
+        );
+        Ok(result.context("read ahead in", &self.path)?)
+    }
+
+    /// Replaces the contents of `buffer` with the unverified bytes of `pages`.
+    pub fn read_pages(
+        &self,
+        buffer: &mut Vec<u8>,
+        pages: Extent,
+        mode: IoMode,
+    ) -> Result<(), ReadError> {
+        let file = self.get_file(mode)?;
+        let offset = pages.get_offset();
+        buffer.resize(pages.get_length(), 0);
+        let result = match mode {
+            IoMode::CacheOnly => file.try_read_cached_at(buffer, offset),
+            IoMode::Blocking => file.read_exact_at(buffer, offset).map(|()| true),
+        };
+        let is_complete = classify_result(result, "read", &self.path, offset)?;
+        is_complete.then_some(()).ok_or(ReadError::WouldBlock)
+    }
+
+    fn get_file(&self, mode: IoMode) -> Result<Cow<'_, Arc<dyn File>>, ReadError> {
+        if let Some(file) = &self.pinned_file {
+            return Ok(Cow::Borrowed(file));
+        }
+        if let Some(file) = self.cache.descriptors.get(&self.file_id) {
+            return Ok(Cow::Owned(file));
+        }
+        if mode == IoMode::CacheOnly {
+            return Err(ReadError::WouldBlock);
+        }
+        let file = self.reopen_file()?;
+        self.cache.descriptors.insert(self.file_id, file.clone());
+        Ok(Cow::Owned(file))
+    }
+}
+
+impl Drop for Descriptor {
+    fn drop(&mut self) {
+        if self.pinned_file.is_some() {
+            self.cache.unpin_descriptor();
+        } else {
+            self.cache.descriptors.remove(&self.file_id);
+        }
+    }
+}
+
+fn open_file(
+    file_system: &SharedFileSystem,
+    path: &Path,
+    info: &SstableInfo,
+) -> Result<(Arc<dyn File>, Footer), StorageError> {
+    let file = classify_result(file_system.open(path, OpenMode::Read), "open", path, 0)?;
+    file.advise(Advice::RandomAccess, 0, 0)
+        .context("configure", path)?;
+    let footer = read_footer(file.as_ref(), path, info)?;
+    Ok((file, footer))
+}
+
+fn read_footer(file: &dyn File, path: &Path, info: &SstableInfo) -> Result<Footer, StorageError> {
+    let length = file.get_length().context("access", path)?;
+    if length != info.length {
+        let reason = format!("file length is {length}, expected {}", info.length);
+        return Err(StorageError::corrupt(path, length.min(info.length), reason));
+    }
+    let offset = length.saturating_sub(FOOTER_BYTES as u64);
+    let mut bytes = [0; FOOTER_BYTES];
+    classify_result(file.read_exact_at(&mut bytes, offset), "read", path, offset)?;
+    let footer = Footer::decode(&bytes, path, offset)?;
+    let checksum = footer.compute_file_checksum();
+    if checksum != info.checksum {
+        let reason = format!(
+            "file checksum is {checksum:#018x}, expected {:#018x}",
+            info.checksum
+        );
+        return Err(StorageError::corrupt(path, offset, reason));
+    }
+    Ok(footer)
+}
+
+/// A finished file was synced, so absent bytes are corruption rather than an I/O error.
+fn classify_result<T>(
+    result: io::Result<T>,
+    operation: &'static str,
+    path: &Path,
+    offset: u64,
+) -> Result<T, StorageError> {
+    match result.as_ref().map_err(io::Error::kind) {
+        Err(ErrorKind::NotFound) => Err(StorageError::corrupt(path, offset, "file is missing")),
+        Err(ErrorKind::UnexpectedEof) => {
+            Err(StorageError::corrupt(path, offset, "file is truncated"))
+        }
+        _ => result.context(operation, path),
+    }
+}
