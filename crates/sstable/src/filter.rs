@@ -7,11 +7,15 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::extent::{self, PAGE_BYTES, read_array};
+use crate::prefetch::prefetch_line;
 
 /// Gives about 0.3% false positives.
 const BITS_PER_HASH: usize = 13;
 const LINE_BYTES: usize = 64;
 const LINES_PER_PAGE: usize = PAGE_BYTES / LINE_BYTES - 1;
+const HASHES_PER_CHUNK: usize = 4096;
+/// How many insertions ahead the builder prefetches a line.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// A key or key prefix with its hash, which is the same for all files.
 #[derive(Clone, Copy, Debug)]
@@ -93,23 +97,37 @@ impl Probe {
 /// Collects hashes until their number, and so the size of the filter, is known.
 #[derive(Debug, Default)]
 pub struct FilterBuilder {
-    hashes: Vec<u64>,
+    /// Chunks of fixed size, because a doubling vector would fault in twice the memory.
+    full_chunks: Vec<Vec<u64>>,
+    last_chunk: Vec<u64>,
 }
 
 impl FilterBuilder {
     #[inline]
     pub fn add(&mut self, key: &[u8]) {
-        self.hashes.push(HashedKey::new(key).hash);
+        if self.last_chunk.len() == HASHES_PER_CHUNK {
+            let chunk = Vec::with_capacity(HASHES_PER_CHUNK);
+            self.full_chunks
+                .push(std::mem::replace(&mut self.last_chunk, chunk));
+        }
+        self.last_chunk.push(HashedKey::new(key).hash);
     }
 
     /// Passes the payload of each page of the filter to `write_page`. There is at least one.
     pub fn finish<E>(self, mut write_page: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
-        let bit_count = self.hashes.len() * BITS_PER_HASH;
+        let hash_count = self.full_chunks.len() * HASHES_PER_CHUNK + self.last_chunk.len();
+        let bit_count = hash_count * BITS_PER_HASH;
         let page_count = bit_count.div_ceil(LINES_PER_PAGE * LINE_BYTES * 8).max(1);
         let mut pages = vec![[0; PAGE_BYTES]; page_count];
-        for hash in self.hashes {
-            let probe = Probe::new(hash, page_count as u32);
-            probe.set_bits(&mut pages[probe.page_index as usize]);
+        let get_probe = |hash| Probe::new(hash, page_count as u32);
+        for chunk in self.full_chunks.into_iter().chain([self.last_chunk]) {
+            for (index, &hash) in chunk.iter().enumerate() {
+                if let Some(later) = chunk.get(index + PREFETCH_DISTANCE).copied().map(get_probe) {
+                    prefetch_line(&pages[later.page_index as usize][later.line_offset]);
+                }
+                let probe = get_probe(hash);
+                probe.set_bits(&mut pages[probe.page_index as usize]);
+            }
         }
         pages
             .iter()
