@@ -10,7 +10,9 @@
 //! Invariants:
 //! - An extent is verified each time that it is read from the file, and trusted afterwards.
 //! - The manifest's [`SstableInfo`] identifies the footer, and the footer every extent.
-//! - The memory and the descriptors of open files are charged to their [`BlockCache`].
+//! - The extents and the descriptors that open files retain are charged to their [`BlockCache`].
+//!
+//! `journal/table-format.md` has the alternatives and their measurements.
 
 mod block;
 mod builder;
