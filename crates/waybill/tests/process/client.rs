@@ -1,0 +1,131 @@
+//! A blocking RESP2 client that renders replies as text.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use waybill_client::encode_command;
+
+/// Only bounds a hung test; no test depends on timing.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Polls `condition` until it holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub struct Client(BufReader<TcpStream>);
+
+impl Client {
+    pub fn connect(address: &str) -> Self {
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_nodelay(true).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        Self(BufReader::new(stream))
+    }
+
+    pub fn send_bytes(&mut self, bytes: &[u8]) {
+        self.0.get_mut().write_all(bytes).unwrap();
+    }
+
+    /// Sends commands in one write. Their arguments are separated by spaces.
+    pub fn send(&mut self, commands: &[&str]) {
+        let mut bytes = Vec::new();
+        for command in commands {
+            encode_command(
+                &mut bytes,
+                &command.split(' ').map(str::as_bytes).collect::<Vec<_>>(),
+            );
+        }
+        self.send_bytes(&bytes);
+    }
+
+    /// Returns the next reply, with arrays in `[]` and maps in `{}`, or `EOF`.
+    pub fn receive(&mut self) -> String {
+        let mut line = String::new();
+        if self.0.read_line(&mut line).unwrap_or(0) == 0 {
+            return "EOF".into();
+        }
+        let (marker, text) = line.trim_end().split_at(1);
+        let mut receive_elements = |count: usize| {
+            (0..count)
+                .map(|_| self.receive())
+                .collect::<Vec<_>>()
+                .join(" ")
+        };
+        match (marker, text.parse::<usize>()) {
+            ("*", Ok(length)) => format!("[{}]", receive_elements(length)),
+            ("%", Ok(length)) => format!("{{{}}}", receive_elements(2 * length)),
+            ("$", Ok(length)) => {
+                let mut bytes = vec![0; length + 2];
+                self.0.read_exact(&mut bytes).unwrap();
+                String::from_utf8_lossy(&bytes[..length]).into()
+            }
+            ("$" | "_", _) => "null".into(),
+            _ => text.into(),
+        }
+    }
+
+    pub fn execute(&mut self, command: &str) -> String {
+        self.send(&[command]);
+        self.receive()
+    }
+
+    /// Executes a command that must return an integer.
+    #[track_caller]
+    pub fn execute_for_number(&mut self, command: &str) -> u64 {
+        let reply = self.execute(command);
+        reply
+            .parse()
+            .unwrap_or_else(|_| panic!("expected an integer, got {reply:?}"))
+    }
+
+    pub fn get_info(&mut self, name: &str) -> String {
+        let info = self.execute("INFO");
+        let value = info
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+        value
+            .unwrap_or_else(|| panic!("no field {name} in {info}"))
+            .into()
+    }
+
+    pub fn get_info_number(&mut self, name: &str) -> u64 {
+        self.get_info(name).parse().unwrap()
+    }
+
+    /// Commits `row_count` rows of 1 kB to the table `t`.
+    pub fn put_rows(&mut self, prefix: &str, row_count: usize) -> u64 {
+        self.execute_for_number(&format!("COMMIT - {}", generate_puts(prefix, row_count)))
+    }
+
+    /// Adds `row_count` rows of 1 kB to an import.
+    pub fn add_import_part(&mut self, import_id: u64, part_index: usize, row_count: usize) {
+        let puts = generate_puts(&format!("import/{part_index}-"), row_count);
+        assert_eq!(
+            self.execute(&format!("IMPORT.PART {import_id} {part_index} {puts}")),
+            "OK"
+        );
+    }
+
+    /// Counts the rows of `t` whose key starts with `prefix`.
+    pub fn count_rows(&mut self, prefix: &str) -> usize {
+        let reply = self.execute(&format!("READ SCAN t PREFIX {prefix} LIMIT 1000000"));
+        assert!(reply.starts_with('['), "{reply}");
+        reply.matches(&format!("[{prefix}")).count()
+    }
+}
+
+pub fn generate_puts(prefix: &str, row_count: usize) -> String {
+    let puts =
+        (0..row_count).map(|index| format!("PUT t {prefix}{index:05} 1 s {}", "x".repeat(1000)));
+    puts.collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,141 @@
+//! The commands as a client sees them.
+
+use crate::client::generate_puts;
+use crate::node::Node;
+
+#[test]
+fn pipelined_requests_keep_order_and_see_earlier_writes() {
+    let primary = Node::create_primary(&[]);
+    let mut client = primary.connect();
+    let exchanges = [
+        ("table.create u n int", "3"),
+        ("COMMIT a INCR u k n 1", "4"),
+        ("NONSENSE", "ERR unknown command \"NONSENSE\""),
+        ("COMMIT b INCR u k n 1", "5"),
+        ("PING", "PONG"),
+        ("READ GET u k GET u absent", "[5 [[k 5 [n 2]] null]]"),
+        ("COMMIT.RESOLVE a", "4"),
+        ("IMPORT.BEGIN", "6"),
+        ("IMPORT.PART 6 0 PUT u k 1 n 10 PUT u l 0", "OK"),
+        ("COMMIT c IMPORT 6 1", "8"),
+        ("COMMIT d INCR u k n 1", "9"),
+        (
+            "READ SCAN u REV LIMIT 100 SCAN u AFTER k LIMIT 0",
+            "[9 [[[l 7 []] [k 9 [n 11]]] []]]",
+        ),
+        ("READ GET u k GET v k", "ERR no such table \"v\""),
+        ("TABLE.LIST", "[9 [[t [n INT s TEXT]] [u [n INT]]]]"),
+        ("QUIT", "OK"),
+    ];
+    client.send(&exchanges.map(|exchange| exchange.0));
+    for (request, expected) in exchanges {
+        assert_eq!(client.receive(), expected, "{request}");
+    }
+    assert_eq!(client.receive(), "EOF");
+}
+
+#[test]
+fn resp3_returns_maps() {
+    let primary = Node::create_primary(&[]);
+    let mut client = primary.connect();
+    assert!(client.execute("HELLO 4").starts_with("NOPROTO"));
+    assert!(client.execute("HELLO 3").contains("proto 3"));
+    client.execute("COMMIT - PUT t a 1 s x");
+    assert_eq!(
+        client.execute("READ GET t a GET t b"),
+        "[3 [[a 3 {s x}] null]]"
+    );
+}
+
+#[test]
+fn large_replies_keep_their_position_in_pipeline() {
+    let primary = Node::create_primary(&[]);
+    let mut client = primary.connect();
+    client.put_rows("k", 5000);
+    client.send(&[
+        "READ SCAN t LIMIT 5000",
+        "ECHO between",
+        "READ SCAN t LIMIT 4000",
+        "PING",
+    ]);
+    assert_eq!(client.receive().matches("[k").count(), 5000);
+    assert_eq!(client.receive(), "between");
+    assert_eq!(client.receive().matches("[k").count(), 4000);
+    assert_eq!(client.receive(), "PONG");
+    let reply = client.execute(&format!("READ{}", " SCAN t LIMIT 5000".repeat(14)));
+    assert!(
+        reply.starts_with("ERR the reply exceeds"),
+        "{}",
+        &reply[..40]
+    );
+}
+
+#[test]
+fn oversized_request_is_refused_and_connection_continues() {
+    let primary = Node::create_primary(&[]);
+    let mut client = primary.connect();
+    let reply = client.execute(&format!("COMMIT - {}", generate_puts("k", 17_000)));
+    assert!(
+        reply.starts_with("ERR the request exceeds") && reply.contains("import"),
+        "{reply}"
+    );
+    assert_eq!(client.count_rows("k"), 0);
+}
+
+#[test]
+fn http_request_runs_nothing() {
+    let primary = Node::create_primary(&[]);
+    let mut client = primary.connect();
+    client.send_bytes(
+        b"POST / HTTP/1.1\r\nHost: a\r\n\r\n*3\r\n$10\r\nTABLE.DROP\r\n$1\r\n-\r\n$1\r\nt\r\n",
+    );
+    assert!(client.receive().starts_with("ERR protocol error"));
+    assert_eq!(client.receive(), "EOF");
+    assert!(primary.connect().execute("TABLE.LIST").contains("[t "));
+}
+
+#[test]
+fn snapshot_keeps_its_lsn_across_connections_and_checkpoints() {
+    let primary = Node::create_primary(&[]);
+    let mut client = primary.connect();
+    client.execute("COMMIT - PUT t a 1 n 1");
+    let reply = client.execute("SNAPSHOT.OPEN");
+    let snapshot_id = reply.strip_prefix("[3 ").unwrap().trim_end_matches(']');
+    client.execute("COMMIT - DELETERANGE t a z");
+    client.execute_for_number("DB.CHECKPOINT");
+    let read = format!("READ SNAPSHOT {snapshot_id} GET t a");
+    assert_eq!(primary.connect().execute(&read), "[3 [[a 3 [n 1]]]]");
+    assert_eq!(
+        client.execute(&format!("SNAPSHOT.CLOSE {snapshot_id}")),
+        "OK"
+    );
+    assert!(client.execute(&read).contains("is not open"));
+}
+
+#[test]
+fn follower_waits_for_min_lsn_and_refuses_writes() {
+    let primary = Node::create_primary(&[]);
+    let follower = Node::create_follower(&primary);
+    let (mut reader, mut digest_reader) = (follower.connect(), follower.connect());
+    assert_eq!(
+        reader.execute("COMMIT - DELETE t a"),
+        format!(
+            "READONLY this node is a follower; primary={}",
+            primary.address
+        )
+    );
+    assert!(
+        reader
+            .execute("READ MINLSN 3 TIMEOUT 1 GET t a")
+            .starts_with("TRYAGAIN LSN 3 was not reached")
+    );
+    reader.send(&["READ MINLSN 3 TIMEOUT 100000 GET t a"]);
+    digest_reader.send(&["DB.DIGEST AT 3"]);
+    primary.connect().execute("COMMIT - PUT t a 1 n 1");
+    assert_eq!(reader.receive(), "[3 [[a 3 [n 1]]]]");
+    assert_eq!(
+        digest_reader.receive(),
+        primary.connect().execute("DB.DIGEST")
+    );
+    assert!(reader.execute("DB.DIGEST AT 2").contains("is in the past"));
+}
