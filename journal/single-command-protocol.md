@@ -36,5 +36,7 @@ safe. Conditions alone would report a conflict for a commit that succeeded.
 - The parser is our own, 150 lines. `redis-protocol` and `resp-rs` restart an incomplete frame from
   its beginning and do not bound memory as we need. It accepts no inline commands, which also keeps
   the lines of an HTTP request from running.
-- A reported LSN is always a commit's. An epoch frame counts as an empty commit, so that after a
-  restart `READ` and `INFO` agree.
+- A reported LSN is always a commit's. At first an epoch frame counted as an empty commit, so that
+  `READ` and `INFO` would agree after a restart. The history checker flagged it on its first run: a
+  client cannot tell that LSN from a commit that it never made. Now `applied_lsn` in `INFO` may be
+  above the LSN of a read, and `MINLSN` accepts either.

@@ -59,7 +59,6 @@ impl ServerError {
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
 pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
-    raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -96,19 +95,4 @@ pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
     node.shutdown();
     std::thread::sleep(REPLY_GRACE_PERIOD);
     result
-}
-
-/// The usual soft limit of 1,024 is below the number of connections and files of a busy node.
-fn raise_open_file_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    ) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }

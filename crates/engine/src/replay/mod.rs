@@ -215,7 +215,7 @@ impl Replayer {
         }
     }
 
-    /// An epoch frame aborts all open chains and counts as an empty commit.
+    /// An epoch frame aborts all open chains.
     fn apply_epoch(&mut self, frame: &Frame<'_>) -> Result<(), FormatError> {
         let payload = EpochPayload::decode(frame.payload)?;
         if self.state.epochs.is_empty() {
@@ -229,7 +229,6 @@ impl Replayer {
             .epochs
             .push(Epoch::new(&payload, frame.lsn, self.position.lsn));
         self.state.commit_ids.retention_ms = payload.commit_id_retention_ms;
-        self.state.commit_lsn = frame.lsn;
         self.commit_chunks = None;
         self.imports.clear();
         self.has_changed_imports = true;

@@ -41,7 +41,7 @@ impl Epoch {
 pub struct ReplayState {
     /// The last replayed frame.
     pub position: LogPosition,
-    /// The last commit or epoch frame at or before `position`.
+    /// The last commit frame at or before `position`.
     pub commit_lsn: Lsn,
     pub catalog: Arc<Catalog>,
     pub epochs: Vec<Epoch>,

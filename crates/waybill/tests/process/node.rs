@@ -168,6 +168,7 @@ impl Node {
             .flat_map(|directory| fs::read_dir(directory).unwrap());
         paths
             .map(|entry| entry.unwrap().path())
+            .filter(|path| path.is_file())
             .map(|path| (path.clone(), fs::read(path).unwrap()))
             .collect()
     }
