@@ -70,17 +70,21 @@ struct Arguments {
     /// The least time between two groups on all nodes but the first, which alone is then reported.
     #[arg(long, default_value_t = 0)]
     follower_interval_us: u64,
+    /// A longer group takes several writes, one after the other.
+    #[arg(long, default_value_t = 2 << 20)]
+    max_write_bytes: usize,
 }
 
 struct DurableFile {
     file: File,
     sync: SyncMode,
+    max_write_bytes: usize,
     buffer: AlignedBuffer,
 }
 
 impl DurableFile {
-    fn create(path: &Path, sync: SyncMode, space: SpaceMode, length: u64) -> Result<Self> {
-        let flags = match sync {
+    fn create(path: &Path, arguments: &Arguments, space: SpaceMode, length: u64) -> Result<Self> {
+        let flags = match arguments.sync {
             SyncMode::Direct => libc::O_DIRECT,
             SyncMode::DirectDsync => libc::O_DIRECT | libc::O_DSYNC,
             SyncMode::Buffered => 0,
@@ -89,7 +93,8 @@ impl DurableFile {
         options.write(true).create_new(true).custom_flags(flags);
         let mut this = Self {
             file: options.open(path)?,
-            sync,
+            sync: arguments.sync,
+            max_write_bytes: arguments.max_write_bytes,
             buffer: AlignedBuffer::default(),
         };
         this.buffer.get_slice(MAX_GROUP_BYTES).fill(1);
@@ -105,8 +110,11 @@ impl DurableFile {
         Ok(this)
     }
 
-    fn write_durably(&mut self, offset: u64, length: usize) -> Result<()> {
-        (self.file).write_all_at(self.buffer.get_slice(length), offset)?;
+    fn write_durably(&mut self, mut offset: u64, length: usize) -> Result<()> {
+        for chunk in self.buffer.get_slice(length).chunks(self.max_write_bytes) {
+            self.file.write_all_at(chunk, offset)?;
+            offset += chunk.len() as u64;
+        }
         if self.sync != SyncMode::DirectDsync {
             self.file.sync_data()?;
         }
@@ -129,11 +137,11 @@ struct Samples {
 
 impl Node {
     fn create(arguments: &Arguments, path: &Path) -> Result<Self> {
-        let Arguments { sync, space, .. } = *arguments;
+        let space = arguments.space;
         // The allowance covers 4 KiB of padding for each of 10,000 groups per second.
         let length = (arguments.megabytes_per_second + 41) * 1000 * arguments.duration_ms;
         let create_file = |extension, space, length| {
-            DurableFile::create(&path.with_extension(extension), sync, space, length)
+            DurableFile::create(&path.with_extension(extension), arguments, space, length)
         };
         Ok(Self {
             segment: create_file("segment", space, length)?,
