@@ -14,7 +14,7 @@ use waybill_vfs::{
 use crate::reader::SegmentReader;
 use crate::scanner::ScannedLog;
 use crate::segment::{
-    BLOCK_BYTES, Segment, SegmentHeader, align_down, align_up, format_segment_name, list_segments,
+    BLOCK_BYTES, Segment, SegmentHeader, align_up, format_segment_name, list_segments,
 };
 use crate::spare_pool::SparePool;
 use crate::witness::{WITNESS_FILE_NAME, Witness};
@@ -106,12 +106,14 @@ pub fn open_log(
 
     // Removing the spares comes first because it frees space on a full disk.
     let spares = SparePool::reset(file_system, directory)?;
-    repair_tail(file_system, directory, &mut scanned)?;
+    repair_tail(file_system, &mut scanned)?;
     let (_, end) = scanned.last_at;
     let witness = Witness {
         database_id,
         position: end.position,
     };
+    // This syncs the directory, which also persists the removals of the repair and the name of a
+    // segment that a killed process had just created.
     witness.replace_file(&**file_system, directory)?;
 
     let log = Arc::new(Log::new(
@@ -156,11 +158,7 @@ fn scan_log(
 }
 
 /// Erases everything after the last valid frame and makes the frames above the witness durable.
-fn repair_tail(
-    file_system: &SharedFileSystem,
-    directory: &Path,
-    scanned: &mut ScannedLog,
-) -> Result<()> {
+fn repair_tail(file_system: &SharedFileSystem, scanned: &mut ScannedLog) -> Result<()> {
     let (witnessed_index, witnessed) = scanned.witnessed_at;
     let (last_index, last) = scanned.last_at;
 
@@ -169,10 +167,6 @@ fn repair_tail(
         let path = &segment.path;
         file_system.remove_file(path).context("remove", path)?;
     }
-    // This also persists the name of a segment that a killed process had just created.
-    file_system
-        .sync_directory(directory)
-        .context("sync", directory)?;
 
     // The writer syncs a segment before it creates the next, so only the last can be unsynced.
     let segment = &scanned.segments[last_index];
@@ -198,7 +192,6 @@ fn rewrite_and_truncate(
     start_offset: u64,
     end_offset: u64,
 ) -> Result<()> {
-    debug_assert_eq!(start_offset, align_down(start_offset));
     let path = &segment.path;
     let file = file_system
         .open(path, OpenMode::WriteDirect)

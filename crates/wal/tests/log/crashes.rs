@@ -187,6 +187,26 @@ fn witness_never_regresses_after_its_failed_sync_and_a_second_crash() -> Result 
 }
 
 #[test]
+fn witness_write_that_destroys_its_whole_block_keeps_the_previous_value() -> Result {
+    let (file_system, mut log) = TestLog::create(0);
+    for _ in 0..4 {
+        let acknowledged = log.opened.log.get_durable_position();
+        let before = file_system.read_file(WITNESS_PATH).unwrap();
+        log.commit_groups(1)?;
+        let after = file_system.read_file(WITNESS_PATH).unwrap();
+        let block_offset = if before[..4096] == after[..4096] {
+            4096
+        } else {
+            0
+        };
+        let crashed = file_system.clone_disk();
+        overwrite_file(&crashed, WITNESS_PATH.as_ref(), block_offset, &[0xff; 4096]);
+        assert_eq!(log.recover(&crashed).opened.report.witnessed, acknowledged);
+    }
+    Ok(())
+}
+
+#[test]
 fn first_acknowledgement_in_new_segment_survives_loss_of_unsynced_directory_changes() -> Result {
     let (file_system, mut log) = TestLog::create(0);
     log.commit_groups(4)?;

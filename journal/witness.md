@@ -1,0 +1,59 @@
+# Telling a torn tail from corruption
+
+## Problem
+
+A torn unsynced tail must be trimmed, and a bad checksum in synced history must halt. For the last group, the two can be the same bytes: a sector that never arrived in a zeroed file, and a sector that was acknowledged and later zeroed. No reading of the segment can separate them, so the evidence has to be written after the sync, somewhere else.
+
+## Options
+
+| Option | Syncs before an acknowledgement | What it misreads |
+|---|---|---|
+| Stop at the first bad frame | 1 | Any damage discards all later commits |
+| Halt at any bad frame | 1 | An ordinary power loss stops the node |
+| Later groups name the synced position | 1 | Damage to the last group; a log cut or zeroed at any point; a deleted newest segment |
+| A checksum in each sector (a tear leaves whole old sectors, a flip leaves a bad one) | 1 | A zeroed sector in the last group, a cut log and a deleted segment pass as torn. A write torn inside a sector halts. It also needs known old contents, which costs zero-filling or a generation in each sector |
+| A trailing witness, synced after the acknowledgement | 1 | Everything that the first row misreads, for the groups acknowledged since the last witness. Those are the groups that a crash exposes |
+| **A witness before the acknowledgement** | 2 | Damage to both the last group and a whole witness block; a rollback of the whole disk |
+
+The last row is the only one that keeps the promise against every single fault, so the question was its price. The one-sync options were not built. Their best case is the row "no witness" below, which ignores their own extra work.
+
+## Cost
+
+`sync_strategies` (see `log-io.md` for the method), five nodes on one disk, allocated segments. The figure is the median latency of a group in ms, from the arrival of its oldest byte, for three alternating runs of 1 s. Other jobs kept the load average at 7 to 37 on 32 cores, so the figures are noisy.
+
+| | 5 × 25 MB/s | 5 × 250 MB/s |
+|---|---|---|
+| No witness | 1.7, 1.3, 1.3 | 5.1, 3.1, 3.3 |
+| Witness on a second thread, overlapped with the next group | 2.9, 2.6, 3.3 | 4.7, 5.1, 5.7 |
+| Witness on the writer's thread | 2.9, 2.5, 2.4 | 4.1, 5.3, 5.7 |
+
+The witness costs 1 to 2 ms here. With a single node at 250 MB/s it cost less: 0.9, 0.9, 0.9 ms without it, 1.2, 1.1, 1.6 ms overlapped, and 1.6, 1.9, 1.3 ms serial (measured before the huge page change).
+
+Wrong guess: overlapping was expected to hide most of the second sync. It helps one node. With five nodes it gains nothing measurable, apparently because this virtual disk serves one request at a time and overlapping only adds requests. `WitnessWriter::record` takes any number of groups and can run on either thread, so a caller can choose. Having followers sync less often gains more (`log-io.md`).
+
+## Faults of the witness itself
+
+| Fault | Why it is safe |
+|---|---|
+| A torn write, even one that destroys the whole block | The other block holds the last acknowledged value. The torn value was not yet acknowledged |
+| A flipped bit in the newer block | Its second copy is in another sector. With one copy, the flip would silently lower the witness and leave the last group unprotected |
+| The newer block is zeroed | The older value counts. The frames above it are valid, so they are kept, and the report counts two invalid copies. Halting is not possible here, because a torn write can look the same |
+| Missing, wrong length, or no valid copy | Halt. The file is created by an atomic rename, so no crash produces this |
+| An old or foreign witness | It holds the database id and the running checksum, not only an LSN. A mismatch halts, and so does a value below the start of replay |
+| A failed sync | The writer refuses further work. See below |
+
+After a failed sync and a restart, block A can read as n while the disk still holds n − 2 there, and block B holds the acknowledged n − 1. The natural next step, writing the "older" block B, is wrong: if that write tears, the durable witness falls to n − 2. So recovery never writes a block in place. It replaces the file by a rename, with the value in both blocks, which also repairs damaged copies. Trusting the unsynced n is safe, because it was written only after its group was synced.
+
+## Consequences for recovery
+
+- The valid frames above the witness may exist only in the page cache, and after a failed sync another sync does not write them. Recovery writes them again, syncs, verifies them again, and then witnesses them.
+- The rest of the segment is erased by truncating the file, and later segments are removed, never recycled. Otherwise a follower that receives the same frames again would make the valid frames beyond the trim reappear.
+- Garbage in the padding of the last witnessed block cannot be erased without rewriting a synced block. So the first write after recovery starts a new segment, whose header marks where the old one ends.
+- A recycled segment always has invalid bytes after its end. To avoid reporting a trim at every clean start, its header carries a flag, and only a frame header with a higher LSN then counts as a torn write. The flag affects the report, never the choice between starting and halting.
+
+## Do the tests detect bugs?
+
+Eleven bugs were planted, one at a time: each sync of the writer, the witness, recovery and truncation removed; no rewrite of the tail; no erasure; one witness block instead of two; truncation reported as corruption. Nine failed between 1 and 13 tests. Two passed:
+
+- One witness block. The simulated disk never destroys the old contents of a sector that it does not write, so two copies in one block always survived. A test now overwrites the whole block that a write touched.
+- No directory sync after the repair. It was redundant, because replacing the witness syncs the same directory before anything is served. It was removed.
