@@ -1,4 +1,5 @@
-//! Reads while the writer inserts. Also run under Miri, which detects data races.
+//! Reads while the writer inserts. Miri checks the memory orderings:
+//! `cargo +nightly miri test -p waybill-memtable --test concurrent --test model`.
 
 use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,0 +1,47 @@
+//! The page pool is process-wide, so this test has its own binary.
+
+use std::iter;
+use std::ops::Bound;
+
+use waybill_memtable::{Entry, MemtableWriter, prepare_spare_page};
+
+/// Returns a memtable of about 20 MB whose values consist of `byte`.
+fn fill_memtable(byte: u8) -> MemtableWriter {
+    let mut writer = MemtableWriter::new();
+    for index in 0..20_000u32 {
+        let (key, value) = (&index.to_le_bytes(), Some(&[byte; 1000][..]));
+        writer.insert(Entry {
+            key,
+            version: 1,
+            value,
+            commit_lsn: 1,
+        });
+    }
+    writer
+}
+
+fn count_prepared_pages() -> usize {
+    iter::repeat_with(prepare_spare_page)
+        .take(1000)
+        .take_while(|&did_work| did_work)
+        .count()
+}
+
+#[test]
+fn pages_are_prepared_on_demand_and_recycled() {
+    assert_eq!(count_prepared_pages(), 0);
+    let first = fill_memtable(1);
+    assert_eq!(count_prepared_pages(), 8);
+    drop(fill_memtable(2));
+    assert_eq!(count_prepared_pages(), 0);
+
+    for (writer, byte) in [(first, 1), (fill_memtable(3), 3), (fill_memtable(4), 4)] {
+        let entries = writer.get_memtable().scan(Bound::Unbounded, false, 1);
+        assert_eq!(
+            entries
+                .filter(|entry| entry.value == Some(&[byte; 1000]))
+                .count(),
+            20_000
+        );
+    }
+}
