@@ -10,9 +10,10 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::directory::TableFile;
-use crate::key_range::KeyRange;
+use crate::key::KeyRange;
 use crate::layer::Layer;
-use crate::merge::{Merge, MergePlan};
+use crate::merge::Merge;
+use crate::merge_plan::MergePlan;
 use crate::run::Run;
 use crate::run_builder::RunBuilder;
 use crate::scheduler::{Conditions, Job, Scheduler};
@@ -150,7 +151,7 @@ impl<S> Store<S> {
             .tables
             .values()
             .filter(|table| !table.options.expires);
-        tables.try_for_each(|table| garbage::update_shadow_masks(&table.runs))
+        tables.try_for_each(garbage::update_shadow_masks)
     }
 
     fn run_job(&self, job: &Job) -> Result<bool> {

@@ -8,9 +8,10 @@ use parking_lot::Mutex;
 use waybill_memtable::{Memtable, MemtableWriter};
 use waybill_sstable::KeyPrefix;
 
-use crate::key_range::KeyRange;
+use crate::key::KeyRange;
 use crate::layer::{Layer, LayerSlot};
-use crate::merge::{Merge, MergePlan};
+use crate::merge::Merge;
+use crate::merge_plan::MergePlan;
 use crate::range_tombstones::RangeTombstones;
 use crate::run_builder::RunBuilder;
 use crate::{ReadError, Result, Store, TableId};

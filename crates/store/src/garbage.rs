@@ -3,20 +3,23 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use waybill_sstable::{HashedKey, IoMode, ReadError};
+use waybill_sstable::{IoMode, KeyPrefix, ReadError};
 
 use crate::directory::TableFile;
+use crate::key::LookupKey;
 use crate::run::Run;
+use crate::state::DurableTable;
 use crate::{Result, StoreOptions};
 
 /// A merge is worthwhile if this share of the files that it rewrites is garbage. It then writes at
 /// most one byte for each byte that it frees.
 const MIN_GARBAGE_FRACTION: f64 = 0.5;
 
-/// Looks up the sampled keys of each of `runs` in each newer one, once per pair.
+/// Looks up the sampled keys of each run of `table` in each newer one, once per pair.
 ///
 /// A pair whose lookup failed counts as not shadowed, so that the error is not repeated.
-pub(crate) fn update_shadow_masks(runs: &[Arc<Run>]) -> Result<()> {
+pub(crate) fn update_shadow_masks(table: &DurableTable) -> Result<()> {
+    let runs = &table.runs;
     for (index, older) in runs.iter().enumerate() {
         let newer_runs = &runs[..index];
         let is_current = |id: &u64| newer_runs.iter().any(|run| run.record.id == *id);
@@ -28,7 +31,7 @@ pub(crate) fn update_shadow_masks(runs: &[Arc<Run>]) -> Result<()> {
                 && !older.is_merging()
                 && !older.shadow_masks.lock().contains_key(&newer.record.id)
             {
-                let result = compute_shadow_mask(newer, older);
+                let result = compute_shadow_mask(newer, older, table.options.key_prefix);
                 let mask = *result.as_ref().unwrap_or(&0);
                 older.shadow_masks.lock().insert(newer.record.id, mask);
                 result.map_err(ReadError::into_storage_error)?;
@@ -38,11 +41,13 @@ pub(crate) fn update_shadow_masks(runs: &[Arc<Run>]) -> Result<()> {
     Ok(())
 }
 
-fn compute_shadow_mask(newer: &Run, older: &Run) -> Result<u64, ReadError> {
+fn compute_shadow_mask(newer: &Run, older: &Run, key_prefix: KeyPrefix) -> Result<u64, ReadError> {
     let mut mask = 0;
     for (index, key) in older.record.key_sample.iter_keys().enumerate() {
         let is_shadowed = newer.range_tombstones.find_covering(key).is_some()
-            || newer.get(&HashedKey::new(key), IoMode::Blocking)?.is_some();
+            || newer
+                .get(&LookupKey::new(key_prefix, key), IoMode::Blocking)?
+                .is_some();
         mask |= u64::from(is_shadowed) << index;
     }
     Ok(mask)

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use waybill_memtable::Memtable;
-use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError, StoredValue};
+use waybill_sstable::{IoMode, KeyPrefix, ReadError, StoredValue};
 
 use crate::TableId;
+use crate::key::LookupKey;
 use crate::range_tombstones::RangeTombstones;
 use crate::run::Run;
 
@@ -60,6 +61,13 @@ impl<'a> Row<'a> {
 }
 
 impl Layer {
+    pub fn as_run(&self) -> Option<&Arc<Run>> {
+        match self {
+            Self::Memory(..) => None,
+            Self::Run(run) => Some(run),
+        }
+    }
+
     pub fn get_range_tombstones(&self) -> &RangeTombstones {
         match self {
             Self::Memory(_, range_tombstones) => range_tombstones,
@@ -67,24 +75,24 @@ impl Layer {
         }
     }
 
-    /// Returns what this layer holds for a key at `sequence`, or `None` if older layers decide. A
+    /// Returns what this layer holds for `key` at `sequence`, or `None` if older layers decide. A
     /// range tombstone is reported as a point tombstone with version 0.
     pub fn get(
         &self,
-        hashed_key: &HashedKey,
+        key: &LookupKey,
         sequence: u64,
         mode: IoMode,
     ) -> Result<Option<LayerEntry<'_>>, ReadError> {
-        let key = hashed_key.get_bytes();
-        let fragment = self.get_range_tombstones().find_covering(key);
+        let bytes = key.hashed.get_bytes();
+        let fragment = self.get_range_tombstones().find_covering(bytes);
         let entry = match self {
             Self::Memory(memtable, _) => memtable
-                .get(key, sequence)
+                .get(bytes, sequence)
                 .filter(|entry| {
                     fragment.is_none_or(|fragment| fragment.sequence <= entry.commit_lsn)
                 })
                 .map(|entry| LayerEntry::Memory(entry.version, entry.value)),
-            Self::Run(run) => run.get(hashed_key, mode)?.map(LayerEntry::Stored),
+            Self::Run(run) => run.get(key, mode)?.map(LayerEntry::Stored),
         };
         Ok(entry.or(fragment.map(|_| LayerEntry::Memory(0, None))))
     }
@@ -109,9 +117,6 @@ impl LayerSlot {
 
     /// Returns the run, once the slot is flushed.
     pub fn get_run(&self) -> Option<Arc<Run>> {
-        match &*self.layer.lock() {
-            Layer::Memory(..) => None,
-            Layer::Run(run) => Some(run.clone()),
-        }
+        self.layer.lock().as_run().cloned()
     }
 }

@@ -48,6 +48,17 @@ pub(crate) struct RunRecord {
     /// A file that maps the start of each range tombstone to its end.
     pub range_tombstone_file: Option<Arc<FileRecord>>,
     pub key_sample: KeySample,
+    /// No key has greater bytes after its complete prefix. If these bytes increase with time, as
+    /// event ids do, lookups of new keys and scans of the newest keys skip the older runs.
+    pub max_suffix: Vec<u8>,
+}
+
+impl RunRecord {
+    pub fn include_suffix(&mut self, suffix: &[u8]) {
+        if *suffix > *self.max_suffix {
+            suffix.clone_into(&mut self.max_suffix);
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

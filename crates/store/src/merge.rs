@@ -3,181 +3,15 @@
 //! The stream has the newest entry of each key, point tombstones included, unless a range tombstone
 //! in the merged layers hides it.
 
-use std::ops::Bound;
+use waybill_sstable::{IoMode, ReadError};
 
-use waybill_memtable::{Entry, Scan};
-use waybill_sstable::{HashedKey, IoMode, ReadError};
-
-use crate::key_range::KeyRange;
 use crate::layer::Layer;
+use crate::merge_plan::{Access, MergePlan};
+use crate::merge_source::{MergeEntry, Source};
 use crate::range_tombstones::{Fragment, RangeTombstones};
-use crate::run_cursor::RunCursor;
 
 /// The number of deleted entries after which a scan in [`IoMode::CacheOnly`] returns `WouldBlock`.
 const MAX_CACHE_ONLY_SKIP_COUNT: u64 = 2048;
-
-#[derive(Clone, Copy)]
-pub(crate) struct MergeEntry<'a> {
-    pub key: &'a [u8],
-    pub version: u64,
-    pub value: Option<&'a [u8]>,
-}
-
-/// How files are read.
-#[derive(Clone, Copy)]
-pub(crate) enum Access<'a> {
-    /// Through the block cache, skipping the files whose filter excludes `prefix`.
-    Cached {
-        mode: IoMode,
-        prefix: Option<&'a HashedKey<'a>>,
-    },
-    /// Forwards, in large reads that bypass the block cache.
-    Sequential,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct MergePlan<'a> {
-    pub range: KeyRange<'a>,
-    pub reverse: bool,
-    /// Memtable entries with a higher sequence number are ignored.
-    pub sequence: u64,
-    pub access: Access<'a>,
-}
-
-impl<'a> MergePlan<'a> {
-    /// Returns the plan of a flush or a compaction.
-    pub fn sequential(range: KeyRange<'a>) -> Self {
-        Self {
-            range,
-            reverse: false,
-            sequence: u64::MAX,
-            access: Access::Sequential,
-        }
-    }
-
-    pub fn get_start(&self) -> Bound<&'a [u8]> {
-        match self.reverse {
-            true => self.range.upper.map_or(Bound::Unbounded, Bound::Excluded),
-            false => Bound::Included(self.range.lower),
-        }
-    }
-
-    /// Returns whether a cursor that has moved to `key` is still within the range.
-    fn includes(&self, key: &[u8]) -> bool {
-        match self.reverse {
-            true => key >= self.range.lower,
-            false => self.range.ends_after(key),
-        }
-    }
-
-    /// Returns whether a cursor that has moved to `key` has left `fragment` behind.
-    fn has_passed(&self, fragment: &Fragment, key: &[u8]) -> bool {
-        match self.reverse {
-            true => *key < *fragment.from,
-            false => *key >= *fragment.before,
-        }
-    }
-
-    /// Returns the number of steps that cost about as much as one seek.
-    fn get_seek_cost(&self) -> usize {
-        match self.access {
-            Access::Cached { .. } => 8,
-            Access::Sequential => 8192,
-        }
-    }
-}
-
-enum LayerCursor<'a> {
-    Memory(Box<Scan<'a>>, Option<Entry<'a>>),
-    Run(RunCursor<'a>),
-}
-
-/// The position of a merge in one layer.
-struct Source<'a> {
-    layer_index: usize,
-    /// The plan of the merge, narrowed to the keys that this layer can still contribute.
-    plan: MergePlan<'a>,
-    cursor: LayerCursor<'a>,
-}
-
-impl<'a> Source<'a> {
-    /// Returns `None` if the layer has no entry in the range of `plan`.
-    fn open(
-        layers: &'a [Layer],
-        layer_index: usize,
-        mut plan: MergePlan<'a>,
-    ) -> Result<Option<Self>, ReadError> {
-        let layer = &layers[layer_index];
-        if let Layer::Run(run) = layer {
-            plan.range.lower = plan.range.lower.max(&run.record.start_key);
-        }
-        if plan.range.is_empty() {
-            return Ok(None);
-        }
-        let cursor = match layer {
-            Layer::Memory(memtable, _) => {
-                let mut scan = memtable.scan(plan.get_start(), plan.reverse, plan.sequence);
-                let entry = scan.next();
-                LayerCursor::Memory(Box::new(scan), entry)
-            }
-            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &plan)?),
-        };
-        let source = Self {
-            layer_index,
-            plan,
-            cursor,
-        };
-        Ok(source.is_valid().then_some(source))
-    }
-
-    fn get_entry(&self) -> Option<MergeEntry<'_>> {
-        match &self.cursor {
-            LayerCursor::Memory(_, entry) => entry.as_ref().map(|entry| MergeEntry {
-                key: entry.key,
-                version: entry.version,
-                value: entry.value,
-            }),
-            LayerCursor::Run(cursor) => cursor.get_entry(),
-        }
-    }
-
-    fn get_key(&self) -> &[u8] {
-        self.get_entry().expect("the source is valid").key
-    }
-
-    fn is_valid(&self) -> bool {
-        self.get_entry()
-            .is_some_and(|entry| self.plan.includes(entry.key))
-    }
-
-    /// Moves to the next entry. Returns whether there is one.
-    fn advance(&mut self) -> Result<bool, ReadError> {
-        match &mut self.cursor {
-            LayerCursor::Memory(scan, entry) => *entry = scan.next(),
-            LayerCursor::Run(cursor) => cursor.advance(&self.plan)?,
-        }
-        Ok(self.is_valid())
-    }
-
-    /// Moves to the first entry past `fragment`. Returns whether there is one.
-    fn skip(&mut self, layers: &'a [Layer], fragment: &'a Fragment) -> Result<bool, ReadError> {
-        for _ in 0..self.plan.get_seek_cost() {
-            if !self.advance()? {
-                return Ok(false);
-            }
-            if self.plan.has_passed(fragment, self.get_key()) {
-                return Ok(true);
-            }
-        }
-        let mut plan = self.plan;
-        match plan.reverse {
-            true => plan.range.upper = Some(&fragment.from),
-            false => plan.range.lower = &fragment.before,
-        }
-        let source = Self::open(layers, self.layer_index, plan)?;
-        Ok(source.map(|source| *self = source).is_some())
-    }
-}
 
 /// The position of a merge in the range tombstones of one layer.
 struct FragmentCursor<'a> {
@@ -209,6 +43,9 @@ pub(crate) struct Merge<'a> {
     sources: Vec<Source<'a>>,
     /// The indexes of the valid sources, sorted so that the last one has the current entry.
     order: Vec<usize>,
+    /// The runs of a reverse prefix scan that are not yet open, as their maximum suffix and layer
+    /// index, sorted. A run is opened once the scan descends to that suffix.
+    deferred_runs: Vec<(&'a [u8], usize)>,
     fragment_cursors: Vec<FragmentCursor<'a>>,
     skip_count: u64,
 }
@@ -221,9 +58,15 @@ impl<'a> Merge<'a> {
             plan,
             sources: Vec::new(),
             order: Vec::new(),
+            deferred_runs: Vec::new(),
             fragment_cursors: Vec::new(),
             skip_count: 0,
         };
+        if let Some(prefix) = plan.get_prefix() {
+            let runs = layers.iter().filter_map(Layer::as_run);
+            let files = runs.filter_map(|run| run.files.get(run.find_file_index(plan.range.lower)));
+            files.for_each(|file| file.sstable.prefetch_filter(prefix));
+        }
         for (layer_index, layer) in layers.iter().enumerate() {
             let range_tombstones = layer.get_range_tombstones();
             if !range_tombstones.is_empty() {
@@ -233,11 +76,16 @@ impl<'a> Merge<'a> {
                     nearest: None,
                 });
             }
-            if let Some(source) = Source::open(layers, layer_index, plan)? {
-                merge.sources.push(source);
-                merge.enqueue_source(merge.sources.len() - 1);
+            match (layer, plan.get_prefix()) {
+                (Layer::Run(run), Some(_)) if plan.reverse => {
+                    merge
+                        .deferred_runs
+                        .push((&run.record.max_suffix, layer_index));
+                }
+                _ => merge.open_source(layer_index)?,
             }
         }
+        merge.deferred_runs.sort_unstable();
         merge.skip_hidden_entries()?;
         Ok(merge)
     }
@@ -272,6 +120,34 @@ impl<'a> Merge<'a> {
         }
     }
 
+    fn open_source(&mut self, layer_index: usize) -> Result<(), ReadError> {
+        if let Some(source) = Source::open(self.layers, layer_index, self.plan)? {
+            self.sources.push(source);
+            self.enqueue_source(self.sources.len() - 1);
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the source with the next entry, after opening each deferred run that
+    /// could have that entry.
+    fn find_next_source(&mut self) -> Result<Option<usize>, ReadError> {
+        while let Some(&(max_suffix, layer_index)) = self.deferred_runs.last() {
+            let prefix_length = self
+                .plan
+                .get_prefix()
+                .map_or(0, |prefix| prefix.get_bytes().len());
+            if self
+                .get_entry()
+                .is_some_and(|entry| entry.key[prefix_length..] > *max_suffix)
+            {
+                break;
+            }
+            self.deferred_runs.pop();
+            self.open_source(layer_index)?;
+        }
+        Ok(self.order.last().copied())
+    }
+
     fn advance_source(&mut self, index: usize) -> Result<(), ReadError> {
         if self.sources[index].advance()? {
             self.enqueue_source(index);
@@ -295,7 +171,7 @@ impl<'a> Merge<'a> {
     }
 
     fn skip_hidden_entries(&mut self) -> Result<(), ReadError> {
-        while let Some(&index) = self.order.last()
+        while let Some(index) = self.find_next_source()?
             && let Some((layer_index, fragment)) = self.find_hiding_fragment(index)
         {
             self.count_skipped_entry()?;
@@ -321,9 +197,8 @@ impl<'a> Merge<'a> {
             .take_while(|cursor| cursor.layer_index <= source.layer_index)
             .find_map(|cursor| {
                 let fragment = cursor.find_covering(&self.plan, source.get_key())?;
-                let is_hidden = cursor.layer_index < source.layer_index
-                    || matches!(&source.cursor, LayerCursor::Memory(_, Some(entry))
-                        if entry.commit_lsn < fragment.sequence);
+                let is_hidden =
+                    cursor.layer_index < source.layer_index || source.is_older_than(fragment);
                 is_hidden.then_some((cursor.layer_index, fragment))
             })
     }

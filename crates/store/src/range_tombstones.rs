@@ -119,3 +119,33 @@ impl RangeTombstones {
         fragment
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn reports_newest_tombstone_of_each_key_and_leaves_clones_unchanged() {
+        let mut random = SmallRng::seed_from_u64(0);
+        let (mut tombstones, mut model) = (RangeTombstones::default(), [None; 64]);
+        let mut snapshots = Vec::new();
+        for index in 0..500 {
+            let from = random.random_range(0..56);
+            let (before, sequence) = (from + random.random_range(0..8), index / 3);
+            tombstones.insert(&[from], &[before], sequence);
+            model[from.into()..before.into()].fill(Some(sequence));
+            snapshots.push((tombstones.clone(), model));
+        }
+        for (tombstones, model) in snapshots {
+            for (key, expected) in (0..).zip(model) {
+                let fragment = tombstones.find_covering(&[key]);
+                assert_eq!(fragment.map(|fragment| fragment.sequence), expected);
+            }
+            let memory_bytes = tombstones.iter().map(Fragment::get_memory_bytes).sum();
+            assert_eq!(tombstones.get_memory_bytes(), memory_bytes);
+        }
+    }
+}

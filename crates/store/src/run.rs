@@ -5,10 +5,11 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use waybill_sstable::{HashedKey, ReadError, StoredValue};
+use waybill_sstable::{ReadError, StoredValue};
 use waybill_vfs::StorageError;
 
 use crate::directory::{Directory, TableFile};
+use crate::key::LookupKey;
 use crate::manifest::{FileRecord, RunRecord};
 use crate::range_tombstones::RangeTombstones;
 use crate::{IoMode, Result};
@@ -108,16 +109,25 @@ impl Run {
         (file.get_first_key() <= last_key).then_some(file)
     }
 
-    /// Returns the row or point tombstone of a key.
-    pub fn get(
-        &self,
-        hashed_key: &HashedKey,
-        mode: IoMode,
-    ) -> Result<Option<StoredValue>, ReadError> {
-        let key = hashed_key.get_bytes();
-        match self.find_file(key, key) {
-            Some(file) if *key >= *self.record.start_key => file.sstable.get(hashed_key, mode),
-            _ => Ok(None),
+    /// Returns the row or point tombstone of `key`.
+    pub fn get(&self, key: &LookupKey, mode: IoMode) -> Result<Option<StoredValue>, ReadError> {
+        match self.find_candidate_file(key) {
+            Some(file) => file.sstable.get(&key.hashed, mode),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the only file that can have `key`.
+    pub fn find_candidate_file(&self, key: &LookupKey) -> Option<&Arc<TableFile>> {
+        let (record, bytes) = (&self.record, key.hashed.get_bytes());
+        let is_excluded = key
+            .suffix
+            .is_some_and(|suffix| *suffix > *record.max_suffix)
+            || *bytes < *record.start_key;
+        if is_excluded {
+            None
+        } else {
+            self.find_file(bytes, bytes)
         }
     }
 

@@ -6,17 +6,21 @@ use waybill_sstable::{KeyPrefix, SstableBuilder};
 
 use crate::Result;
 use crate::directory::{Directory, FileGuard, TableFile};
+use crate::key::get_suffix;
 use crate::manifest::{FileRecord, RunRecord};
-use crate::merge::MergeEntry;
+use crate::merge_source::MergeEntry;
 use crate::range_tombstones::RangeTombstones;
 use crate::run::Run;
 
 /// The approximate size of a stored entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 12;
+/// Bounds the key hashes that the builder of a file holds for its filter.
+const MAX_FILE_ENTRY_COUNT: u64 = 2 << 20;
 
 struct FileBuilder {
     sstable: SstableBuilder,
     max_version: u64,
+    entry_count: u64,
     guard: FileGuard,
 }
 
@@ -27,6 +31,7 @@ impl FileBuilder {
         Ok(Self {
             sstable: SstableBuilder::create(&directory.file_system, &path, key_prefix)?,
             max_version: 0,
+            entry_count: 0,
             guard,
         })
     }
@@ -92,10 +97,15 @@ impl<'a> RunBuilder<'a> {
         };
         file.sstable.add(entry.key, entry.version, entry.value)?;
         file.max_version = file.max_version.max(entry.version);
+        if let Some(suffix) = get_suffix(self.key_prefix, entry.key) {
+            self.record.include_suffix(suffix);
+        }
         let entry_bytes =
             entry.key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
         self.record.key_sample.add(entry.key, entry_bytes as u64);
-        if file.sstable.get_length() >= self.file_bytes {
+        file.entry_count += 1;
+        if file.sstable.get_length() >= self.file_bytes || file.entry_count == MAX_FILE_ENTRY_COUNT
+        {
             self.finish_file()?;
         }
         Ok(())
@@ -107,6 +117,7 @@ impl<'a> RunBuilder<'a> {
         self.record
             .key_sample
             .add_range(&source.record.key_sample, first_key, last_key);
+        self.record.include_suffix(&source.record.max_suffix);
         self.finish_file()?;
         self.files.push(file.clone());
         Ok(())

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use waybill_sstable::{Cursor, ReadError};
 
 use crate::directory::TableFile;
-use crate::merge::{Access, MergeEntry, MergePlan};
+use crate::merge_plan::{Access, MergePlan};
+use crate::merge_source::MergeEntry;
 use crate::run::Run;
 
 pub(crate) struct RunCursor<'a> {

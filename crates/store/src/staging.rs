@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use waybill_sstable::{HashedKey, IoMode, ReadError};
+use waybill_sstable::{IoMode, ReadError};
 
 use crate::TableId;
 use crate::flush::OpenMemtable;
+use crate::key::LookupKey;
 use crate::layer::LayerSlot;
 
 /// The memtable of each table that a staging currently fills. The writer also refers to these, in
@@ -47,10 +48,10 @@ impl StagedView {
         key: &[u8],
         mode: IoMode,
     ) -> Result<Option<StagedRow>, ReadError> {
-        let hashed_key = HashedKey::new(key);
         let slots = self.get_slots();
         for slot in slots.iter().rev().filter(|slot| slot.table == table) {
-            if let Some(entry) = slot.get_layer().get(&hashed_key, u64::MAX, mode)? {
+            let key = LookupKey::new(slot.key_prefix, key);
+            if let Some(entry) = slot.get_layer().get(&key, u64::MAX, mode)? {
                 let value = entry.get_value().map(<[u8]>::to_vec);
                 return Ok(Some((entry.get_version(), value)));
             }

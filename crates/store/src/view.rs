@@ -6,9 +6,10 @@ use std::sync::Arc;
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 
 use crate::TableId;
-use crate::key_range::KeyRange;
+use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
-use crate::merge::{Access, Merge, MergePlan};
+use crate::merge::Merge;
+use crate::merge_plan::{Access, MergePlan};
 
 #[derive(Clone)]
 pub(crate) struct TableView {
@@ -51,9 +52,15 @@ impl<S> View<S> {
         let Some(table) = self.find_table(table) else {
             return Ok(None);
         };
-        let hashed_key = HashedKey::new(key);
-        for layer in table.layers.iter() {
-            if let Some(entry) = layer.get(&hashed_key, self.sequence, mode)? {
+        let key = LookupKey::new(table.key_prefix, key);
+        for (index, layer) in table.layers.iter().enumerate() {
+            // Most hot keys are in the newest layer. For the others, the filters' cache misses overlap.
+            if index == 1 {
+                let runs = table.layers[1..].iter().filter_map(Layer::as_run);
+                let files = runs.filter_map(|run| run.find_candidate_file(&key));
+                files.for_each(|file| file.sstable.prefetch_filter(&key.hashed));
+            }
+            if let Some(entry) = layer.get(&key, self.sequence, mode)? {
                 return Ok(Row::from_entry(entry));
             }
         }

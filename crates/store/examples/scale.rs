@@ -1,0 +1,131 @@
+//! Times a store with 10,000 files and with 500,000 range tombstones.
+//!
+//! `cargo run --release -p waybill-store --example scale -- DIR`, where `DIR` does not exist.
+
+use std::error::Error;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use waybill_store::{
+    IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId, TableOptions,
+    create_store, read_checkpoint,
+};
+use waybill_vfs::{OsFileSystem, SharedFileSystem};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+const TABLE: TableId = 1;
+const ROW_COUNT: u64 = 1_000_000;
+
+fn format_key(index: u64) -> String {
+    format!("SP{index:016X}/{index:016x}")
+}
+
+/// Prints the mean wall time of `count` calls of `run`.
+fn measure(name: &str, count: u64, run: impl FnMut(u64) -> Result) -> Result {
+    let start = Instant::now();
+    (0..count).try_for_each(run)?;
+    let time_us = start.elapsed().as_secs_f64() * 1e6 / count as f64;
+    println!("{name:<48} {time_us:12.2} us");
+    Ok(())
+}
+
+fn open_store(directory: &Path) -> Result<(Arc<Store<()>>, StoreWriter<()>)> {
+    let file_system: SharedFileSystem = Arc::new(OsFileSystem);
+    let checkpoint = read_checkpoint(&file_system, directory)?;
+    let options = StoreOptions {
+        file_bytes: 32 << 10,
+        ..StoreOptions::default()
+    };
+    Ok(Store::open(
+        &file_system,
+        directory,
+        checkpoint,
+        Arc::new(()),
+        options,
+    )?)
+}
+
+fn complete_checkpoint(store: &Store<()>, writer: &mut StoreWriter<()>) -> Result {
+    writer.begin_checkpoint(Vec::new());
+    while store.run_flush()? {}
+    Ok(())
+}
+
+fn measure_reads(store: &Store<()>, state: &str) -> Result {
+    let view = store.get_view();
+    let choose_key = |index| format_key(index * 7919 % 20_000 * 50 + 1);
+    measure(&format!("get, {state}"), 200_000, |index| {
+        assert!(
+            view.get(TABLE, choose_key(index).as_bytes(), IoMode::Blocking)?
+                .is_some()
+        );
+        Ok(())
+    })?;
+    measure(&format!("scan of all rows, {state}"), 3, |_| {
+        let visit = |_: &[u8], _, _: &[u8]| ControlFlow::Continue(());
+        Ok(view.scan(TABLE, b"", None, false, IoMode::Blocking, visit)?)
+    })
+}
+
+fn main() -> Result {
+    let directory = PathBuf::from(std::env::args_os().nth(1).ok_or("expected a directory")?);
+    std::fs::create_dir(&directory)?;
+    create_store(&(Arc::new(OsFileSystem) as _), &directory, &[])?;
+    let (store, mut writer) = open_store(&directory)?;
+    let options = TableOptions {
+        key_prefix: KeyPrefix::Delimiter,
+        expires: false,
+    };
+    writer.create_table(TABLE, options);
+    for index in 0..ROW_COUNT {
+        writer.write_rows(&[RowWrite {
+            table: TABLE,
+            key: format_key(index).as_bytes(),
+            value: Some(&[7; 240]),
+            version: 1,
+            commit_lsn: 1,
+        }]);
+    }
+    let schema = Arc::new(());
+    writer.publish(1, &schema);
+    complete_checkpoint(&store, &mut writer)?;
+
+    let checkpoint = store.get_checkpoint();
+    let (file_count, length) = (checkpoint.get_files().len(), checkpoint.encode().len());
+    println!("{file_count} files, manifest of {length} bytes");
+    measure("checkpoint without new rows", 20, |_| {
+        complete_checkpoint(&store, &mut writer)
+    })?;
+    measure("open and close", 3, |_| open_store(&directory).map(drop))?;
+    measure("publish", 100_000, |_| {
+        writer.publish(1, &schema);
+        Ok(())
+    })?;
+    measure_reads(&store, "no tombstones")?;
+
+    measure(
+        "range delete of one row, and publish",
+        ROW_COUNT / 2,
+        |index| {
+            let (lsn, start) = (index + 2, index * 7919 % (ROW_COUNT / 2) * 2);
+            let (from, before) = (format_key(start), format_key(start + 1));
+            writer.delete_range(TABLE, from.as_bytes(), before.as_bytes(), lsn);
+            writer.publish(lsn, &schema);
+            Ok(())
+        },
+    )?;
+    measure_reads(&store, "500,000 range tombstones")?;
+    measure("checkpoint of the tombstones", 1, |_| {
+        complete_checkpoint(&store, &mut writer)
+    })?;
+    measure("open and close with the tombstones", 3, |_| {
+        open_store(&directory).map(drop)
+    })?;
+    Ok(std::fs::remove_dir_all(directory)?)
+}

@@ -1,0 +1,80 @@
+//! The parameters of a merge: its range, its direction and how it reads files.
+
+use std::ops::Bound;
+
+use waybill_sstable::{HashedKey, IoMode};
+
+use crate::key::KeyRange;
+use crate::range_tombstones::Fragment;
+
+/// How files are read.
+#[derive(Clone, Copy)]
+pub(crate) enum Access<'a> {
+    /// Through the block cache, skipping the files whose filter excludes `prefix`.
+    Cached {
+        mode: IoMode,
+        prefix: Option<&'a HashedKey<'a>>,
+    },
+    /// Forwards, in large reads that bypass the block cache.
+    Sequential,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct MergePlan<'a> {
+    pub range: KeyRange<'a>,
+    pub reverse: bool,
+    /// Memtable entries with a higher sequence number are ignored.
+    pub sequence: u64,
+    pub access: Access<'a>,
+}
+
+impl<'a> MergePlan<'a> {
+    /// Returns the plan of a flush or a compaction.
+    pub fn sequential(range: KeyRange<'a>) -> Self {
+        Self {
+            range,
+            reverse: false,
+            sequence: u64::MAX,
+            access: Access::Sequential,
+        }
+    }
+
+    pub fn get_start(&self) -> Bound<&'a [u8]> {
+        match self.reverse {
+            true => self.range.upper.map_or(Bound::Unbounded, Bound::Excluded),
+            false => Bound::Included(self.range.lower),
+        }
+    }
+
+    /// Returns the complete prefix that all keys in the range share, if it is known.
+    pub fn get_prefix(&self) -> Option<&'a HashedKey<'a>> {
+        match self.access {
+            Access::Cached { prefix, .. } => prefix,
+            Access::Sequential => None,
+        }
+    }
+
+    /// Returns whether a cursor that has moved to `key` is still within the range.
+    pub fn includes(&self, key: &[u8]) -> bool {
+        match self.reverse {
+            true => key >= self.range.lower,
+            false => self.range.ends_after(key),
+        }
+    }
+
+    /// Returns whether a cursor that has moved to `key` has left `fragment` behind.
+    pub fn has_passed(&self, fragment: &Fragment, key: &[u8]) -> bool {
+        match self.reverse {
+            true => *key < *fragment.from,
+            false => *key >= *fragment.before,
+        }
+    }
+
+    /// Returns the number of steps that cost about as much as one seek.
+    pub fn get_seek_cost(&self) -> usize {
+        match self.access {
+            Access::Cached { .. } => 8,
+            Access::Sequential => 8192,
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! A cursor over the entries of one layer, whether it is a memtable or a run.
+
+use waybill_memtable::{Entry, Scan};
+use waybill_sstable::ReadError;
+
+use crate::layer::Layer;
+use crate::merge_plan::MergePlan;
+use crate::range_tombstones::Fragment;
+use crate::run_cursor::RunCursor;
+
+#[derive(Clone, Copy)]
+pub(crate) struct MergeEntry<'a> {
+    pub key: &'a [u8],
+    pub version: u64,
+    pub value: Option<&'a [u8]>,
+}
+
+enum LayerCursor<'a> {
+    Memory(Box<Scan<'a>>, Option<Entry<'a>>),
+    Run(RunCursor<'a>),
+}
+
+/// The position of a merge in one layer.
+pub(crate) struct Source<'a> {
+    pub layer_index: usize,
+    /// The plan of the merge, narrowed to the keys that this layer can still contribute.
+    plan: MergePlan<'a>,
+    cursor: LayerCursor<'a>,
+}
+
+impl<'a> Source<'a> {
+    /// Returns `None` if the layer has no entry in the range of `plan`.
+    pub fn open(
+        layers: &'a [Layer],
+        layer_index: usize,
+        mut plan: MergePlan<'a>,
+    ) -> Result<Option<Self>, ReadError> {
+        let layer = &layers[layer_index];
+        if let Layer::Run(run) = layer {
+            plan.range.lower = plan.range.lower.max(&run.record.start_key);
+        }
+        if plan.range.is_empty() {
+            return Ok(None);
+        }
+        let cursor = match layer {
+            Layer::Memory(memtable, _) => {
+                let mut scan = memtable.scan(plan.get_start(), plan.reverse, plan.sequence);
+                let entry = scan.next();
+                LayerCursor::Memory(Box::new(scan), entry)
+            }
+            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &plan)?),
+        };
+        let source = Self {
+            layer_index,
+            plan,
+            cursor,
+        };
+        Ok(source.is_valid().then_some(source))
+    }
+
+    pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
+        match &self.cursor {
+            LayerCursor::Memory(_, entry) => entry.as_ref().map(|entry| MergeEntry {
+                key: entry.key,
+                version: entry.version,
+                value: entry.value,
+            }),
+            LayerCursor::Run(cursor) => cursor.get_entry(),
+        }
+    }
+
+    pub fn get_key(&self) -> &[u8] {
+        self.get_entry().expect("the source is valid").key
+    }
+
+    /// Returns whether `fragment`, which covers the entry and is in the same layer, is newer.
+    pub fn is_older_than(&self, fragment: &Fragment) -> bool {
+        matches!(&self.cursor, LayerCursor::Memory(_, Some(entry)) if entry.commit_lsn < fragment.sequence)
+    }
+
+    fn is_valid(&self) -> bool {
+        self.get_entry()
+            .is_some_and(|entry| self.plan.includes(entry.key))
+    }
+
+    /// Moves to the next entry. Returns whether there is one.
+    pub fn advance(&mut self) -> Result<bool, ReadError> {
+        match &mut self.cursor {
+            LayerCursor::Memory(scan, entry) => *entry = scan.next(),
+            LayerCursor::Run(cursor) => cursor.advance(&self.plan)?,
+        }
+        Ok(self.is_valid())
+    }
+
+    /// Moves to the first entry past `fragment`. Returns whether there is one.
+    pub fn skip(&mut self, layers: &'a [Layer], fragment: &'a Fragment) -> Result<bool, ReadError> {
+        for _ in 0..self.plan.get_seek_cost() {
+            if !self.advance()? {
+                return Ok(false);
+            }
+            if self.plan.has_passed(fragment, self.get_key()) {
+                return Ok(true);
+            }
+        }
+        let mut plan = self.plan;
+        match plan.reverse {
+            true => plan.range.upper = Some(&fragment.from),
+            false => plan.range.lower = &fragment.before,
+        }
+        let source = Self::open(layers, self.layer_index, plan)?;
+        Ok(source.map(|source| *self = source).is_some())
+    }
+}
