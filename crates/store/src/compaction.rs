@@ -195,7 +195,7 @@ impl<S> Store<S> {
         let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
         let mut movable_files =
             list_movable_files(inputs, job.is_bottom, &self.options).into_iter();
-        let mut position = inputs[0].record.start_key.clone();
+        let mut position = inputs[0].record.start_key.clone().unwrap_or_default();
         let next_key = 'step: loop {
             let movable_file = movable_files.next();
             let plan = MergePlan::sequential(KeyRange {

@@ -122,7 +122,7 @@ pub(crate) fn classify_files<'a>(
             let hides_rows =
                 |other: &Arc<Run>| other.range_tombstones.overlaps(first_key, last_key);
             let is_movable = file.get_length() >= min_length
-                && *first_key >= *run.record.start_key
+                && !run.is_trimmed(first_key)
                 && !(is_bottom && file.record.info.tombstone_count > 0)
                 && !newer.iter().chain(older).any(has_rows)
                 && !newer.iter().any(hides_rows);

@@ -40,7 +40,7 @@ pub(crate) struct RunRecord {
     pub origin: u64,
     /// Rows below this key are ignored: an unfinished merge has moved them to its output. The range
     /// tombstones stay in force until that merge ends.
-    pub start_key: Vec<u8>,
+    pub start_key: Option<Vec<u8>>,
     /// If not 0, this run is the output of an unfinished merge of that many following runs.
     pub merge_input_count: usize,
     /// In key order, with disjoint key ranges.

@@ -57,7 +57,8 @@ impl<'a> MergePlan<'a> {
     /// Returns whether a cursor that has moved to `key` is still within the range.
     pub fn includes(&self, key: &[u8]) -> bool {
         match self.reverse {
-            true => key >= self.range.lower,
+            // `memcmp` takes over 100 ns on the dangling pointer of an empty slice.
+            true => self.range.lower.is_empty() || key >= self.range.lower,
             false => self.range.ends_after(key),
         }
     }

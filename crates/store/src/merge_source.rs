@@ -36,8 +36,10 @@ impl<'a> Source<'a> {
         mut plan: MergePlan<'a>,
     ) -> Result<Option<Self>, ReadError> {
         let layer = &layers[layer_index];
-        if let Layer::Run(run) = layer {
-            plan.range.lower = plan.range.lower.max(&run.record.start_key);
+        if let Layer::Run(run) = layer
+            && let Some(start_key) = &run.record.start_key
+        {
+            plan.range.lower = plan.range.lower.max(start_key);
         }
         if plan.range.is_empty() {
             return Ok(None);

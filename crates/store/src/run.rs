@@ -87,7 +87,7 @@ impl Run {
 
     /// Returns whether this is the output or an input of an unfinished merge.
     pub fn is_merging(&self) -> bool {
-        self.record.merge_input_count > 0 || !self.record.start_key.is_empty()
+        self.record.merge_input_count > 0 || self.record.start_key.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -96,6 +96,14 @@ impl Run {
 
     pub fn iter_files(&self) -> impl Iterator<Item = &Arc<TableFile>> {
         self.files.iter().chain(&self.range_tombstone_file)
+    }
+
+    /// Returns whether an unfinished merge has taken over `key`.
+    pub fn is_trimmed(&self, key: &[u8]) -> bool {
+        self.record
+            .start_key
+            .as_deref()
+            .is_some_and(|start_key| key < start_key)
     }
 
     /// Returns the index of the first file that ends at or after `key`.
@@ -119,11 +127,11 @@ impl Run {
 
     /// Returns the only file that can have `key`.
     pub fn find_candidate_file(&self, key: &LookupKey) -> Option<&Arc<TableFile>> {
-        let (record, bytes) = (&self.record, key.hashed.get_bytes());
+        let bytes = key.hashed.get_bytes();
         let is_excluded = key
             .suffix
-            .is_some_and(|suffix| *suffix > *record.max_suffix)
-            || *bytes < *record.start_key;
+            .is_some_and(|suffix| *suffix > *self.record.max_suffix)
+            || self.is_trimmed(bytes);
         if is_excluded {
             None
         } else {
@@ -135,7 +143,7 @@ impl Run {
     /// rows.
     pub fn trim_start(&self, start_key: &[u8]) -> Arc<Self> {
         let record = RunRecord {
-            start_key: start_key.to_vec(),
+            start_key: Some(start_key.to_vec()),
             ..RunRecord::clone(&self.record)
         };
         let files = self.files[self.find_file_index(start_key)..].to_vec();
