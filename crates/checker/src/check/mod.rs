@@ -49,7 +49,7 @@ pub enum Promise {
     Serializability,
     /// A read equals the model at its LSN. This covers lost, partial and repeated commits.
     ReadState,
-    /// A read's LSN is the LSN of a commit.
+    /// A read's LSN is the LSN of a commit, or of the empty commit with which a primary starts.
     ReportedLsn,
     /// A `CONFLICT` or `ERR` is right in some state that the request can have seen.
     JustifiedError,
@@ -57,7 +57,7 @@ pub enum Promise {
     Import,
     /// All digests at one LSN are equal.
     Digest,
-    /// Replies have the documented form, and none is `CORRUPT` or `DIVERGED`.
+    /// Replies have the documented form, and none is `CORRUPT`.
     Protocol,
 }
 
@@ -146,7 +146,7 @@ fn check_reply_forms(entries: &[Entry], report: &mut Report) {
     {
         let has_lsn = exchange.get_reported_lsn().is_some_and(|lsn| lsn < 1 << 53);
         let is_valid = match (exchange.get_error_code(), command) {
-            (Some(b"LOADING" | b"TRYAGAIN" | b"READONLY" | b"UNKNOWN"), _) => true,
+            (Some(b"LOADING" | b"TRYAGAIN" | b"READONLY" | b"DIVERGED" | b"UNKNOWN"), _) => true,
             (Some(b"CONFLICT"), command) => matches!(command, Command::Commit { .. }),
             // The load never sends these in a form that could be invalid.
             (

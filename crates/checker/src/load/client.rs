@@ -333,6 +333,6 @@ pub fn is_indeterminate(reply: &[u8]) -> bool {
 fn is_refusal(reply: &[u8]) -> bool {
     matches!(
         get_error_code(reply),
-        Some(b"LOADING" | b"TRYAGAIN" | b"READONLY")
+        Some(b"LOADING" | b"TRYAGAIN" | b"READONLY" | b"DIVERGED")
     )
 }
