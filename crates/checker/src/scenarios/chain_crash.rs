@@ -3,10 +3,12 @@
 //! The history check shows that no node ever had part of an import and that no small commit was
 //! lost. In addition, the followers must drop a broken chain without re-seeding.
 
+use std::slice;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use waybill_faultfs::FaultFileSystem;
@@ -100,8 +102,8 @@ fn crash_during_import(
     let (mut primary, mut follower) = (cluster.nodes[0].lock(), cluster.nodes[1].lock());
     let file_system = primary.disk.get_file_system().cloned();
     let mut crash = || crash_nodes(&mut [&mut primary, &mut follower], true, random);
-    let was_acknowledged = match point {
-        CrashPoint::FirstPart | CrashPoint::MiddlePart => crash().map(|()| false)?,
+    let reply = match point {
+        CrashPoint::FirstPart | CrashPoint::MiddlePart => crash().map(|()| Bytes::new())?,
         CrashPoint::UnsyncedCommitFrame => {
             crash_during_commit(&mut client, &commit, file_system, 0, crash)?
         }
@@ -109,10 +111,14 @@ fn crash_during_import(
             crash_during_commit(&mut client, &commit, file_system, 1, crash)?
         }
         CrashPoint::Acknowledgement => {
-            client
-                .execute_commit(&commit)
-                .context("the import failed without a fault")?;
-            crash().map(|()| true)?
+            let reply = client
+                .execute_pipeline(slice::from_ref(&commit.request))
+                .remove(0);
+            ensure!(
+                reply.starts_with(b":"),
+                "the import failed without a fault: {reply:?}"
+            );
+            crash().map(|()| reply)?
         }
     };
     let crash_time = recorder.get_elapsed();
@@ -121,7 +127,8 @@ fn crash_during_import(
     primary.wait_until_serving()?;
     let restart_time = recorder.get_elapsed() - crash_time;
 
-    let lsn = client.execute_commit(&commit);
+    let was_acknowledged = reply.starts_with(b":");
+    let lsn = client.resolve_commits(slice::from_ref(&commit), vec![reply])[0];
     ensure!(
         lsn.is_none() || sent_count == part_count,
         "an import survived a restart of the primary"
@@ -139,14 +146,14 @@ fn crash_during_import(
 }
 
 /// Sends `commit`, and calls `crash` once `sync_count` consecutive syncs have finished after its
-/// frame was written. Returns whether it was acknowledged. Without FUSE, the timing is arbitrary.
+/// frame was written. Returns its reply, if any. Without FUSE, the timing is arbitrary.
 fn crash_during_commit(
     client: &mut Client,
     commit: &Commit,
     file_system: Option<FaultFileSystem>,
     sync_count: u32,
     crash: impl FnOnce() -> Result<()>,
-) -> Result<bool> {
+) -> Result<Bytes> {
     const SYNC_DELAY: Duration = Duration::from_millis(200);
     // Lets the primary finish staging, without which it does not log the commit frame.
     thread::sleep(Duration::from_millis(500));
@@ -155,7 +162,7 @@ fn crash_during_commit(
         .as_ref()
         .map(|file_system| file_system.hold_syncs("/wal"));
     thread::scope(|scope| {
-        let sender = scope.spawn(|| client.execute_pipeline(std::slice::from_ref(&commit.request)));
+        let sender = scope.spawn(|| client.execute_pipeline(slice::from_ref(&commit.request)));
         if let Some(file_system) = &file_system {
             thread::sleep(Duration::from_millis(50));
             file_system.delay_syncs("/wal", SYNC_DELAY);
@@ -163,6 +170,6 @@ fn crash_during_commit(
             thread::sleep(SYNC_DELAY * sync_count + SYNC_DELAY / 2);
         }
         crash()?;
-        Ok(join_thread(sender)[0].starts_with(b":"))
+        Ok(join_thread(sender).remove(0))
     })
 }

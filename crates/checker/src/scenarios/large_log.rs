@@ -16,14 +16,13 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::cluster::{CORRUPTION_STATUS, Cluster, Frame, Node, copy_directory};
 use crate::connection::{Connection, Info, wait_until};
 use crate::load::{RECOVERY_TIMEOUT, generate_text, join_thread};
-use crate::resp::{Request, Value, format_message, get_reported_lsn, parse_number};
+use crate::resp::{Request, Value, format_message, parse_number};
 use crate::run::RunArguments;
 
 const LOG_BYTES: f64 = 20e9;
@@ -36,7 +35,7 @@ const KEY_COUNT: u64 = 100_000;
 /// What a node holds.
 #[derive(Debug, PartialEq)]
 struct State {
-    digest: Bytes,
+    digest: String,
     commit_count: u64,
 }
 
@@ -122,7 +121,7 @@ fn write_log(
         "the counter is {} after {commit_count} commits",
         state.commit_count
     );
-    let state_lsn = get_reported_lsn(&state.digest).context("the digest has no LSN")?;
+    let state_lsn = Info::fetch(primary.address)?.get_number("applied_lsn")?;
 
     let mut early_witness = Vec::new();
     for path in list_files(&primary.disk.get_data_directory().join("wal"))?.into_keys() {
@@ -212,9 +211,13 @@ fn read_state(node: &Node) -> Result<State> {
     let reply = Value::parse(&reply)?;
     let [row] = reply.as_tuple::<2>()?[1].as_tuple()?;
     let [_column, count] = row.as_tuple::<3>()?[2].as_tuple()?;
+    let digest = connection.execute_command("DB.DIGEST")?;
     Ok(State {
         commit_count: parse_number(count.as_bytes()?)?,
-        digest: connection.execute_command("DB.DIGEST")?,
+        digest: Value::parse(&digest)?.as_tuple::<2>()?[1]
+            .as_bytes()?
+            .escape_ascii()
+            .to_string(),
     })
 }
 
