@@ -85,7 +85,10 @@ pub(crate) fn recover(
         return Err(StorageError::corrupt(&log_directory, 0, reason));
     }
     if let Some(torn_tail) = &log.report.torn_tail {
-        tracing::warn!(?torn_tail, last_lsn, "trimmed an unsynced log tail");
+        tracing::warn!(%torn_tail, last_lsn, "trimmed an unsynced log tail");
+    }
+    if let copy_count @ 1.. = log.report.invalid_witness_copy_count {
+        tracing::warn!(copy_count, "the witness file had torn or damaged copies");
     }
     tracing::info!(
         checkpoint_lsn,
