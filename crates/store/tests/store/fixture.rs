@@ -33,8 +33,9 @@ pub fn create_options() -> StoreOptions {
     }
 }
 
+/// Keys share their first 16 bytes in groups of 1,000, which the search for a file must handle.
 pub fn format_key(index: u64) -> Vec<u8> {
-    format!("{index:08}").into_bytes()
+    format!("{index:019}").into_bytes()
 }
 
 pub fn scan_rows<S>(

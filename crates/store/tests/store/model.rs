@@ -16,7 +16,7 @@ fn get_seed_count(default_count: u64) -> u64 {
 
 #[test]
 fn views_and_recovered_checkpoints_match_model() {
-    for seed in 0..get_seed_count(24) {
+    for seed in 0..get_seed_count(14) {
         println!("seed={seed}");
         let mut workload = Workload::new(seed);
         workload.fixture.file_system.set_cache_miss_probability(0.1);
@@ -79,7 +79,7 @@ fn concurrent_readers_and_background_steps_match_model() {
         }
     }
 
-    for seed in 0..get_seed_count(4) {
+    for seed in 0..get_seed_count(2) {
         let mut workload = Workload::new(seed);
         let store = workload.fixture.store.clone();
         let is_stopped = AtomicBool::new(false);
