@@ -1,4 +1,4 @@
-//! Times a store with 10,000 files and with 500,000 range tombstones.
+//! Times a store with about 9,000 files and with 500,000 range tombstones.
 //!
 //! `cargo run --release -p waybill-store --example scale -- DIR`, where `DIR` does not exist.
 
@@ -31,7 +31,7 @@ fn measure(name: &str, count: u64, run: impl FnMut(u64) -> Result) -> Result {
     let start = Instant::now();
     (0..count).try_for_each(run)?;
     let time_us = start.elapsed().as_secs_f64() * 1e6 / count as f64;
-    println!("{name:<48} {time_us:12.2} us");
+    println!("{name:<50} {time_us:12.2} us");
     Ok(())
 }
 
@@ -67,6 +67,18 @@ fn measure_reads(store: &Store<()>, state: &str) -> Result {
         );
         Ok(())
     })?;
+    let keys: Vec<_> = (0..20_000)
+        .map(|index| choose_key(index).replace('/', "-"))
+        .collect();
+    measure(
+        &format!("get of an absent key, {state}"),
+        200_000,
+        |index| {
+            let key = keys[index as usize % keys.len()].as_bytes();
+            assert!(view.get(TABLE, key, IoMode::Blocking)?.is_none());
+            Ok(())
+        },
+    )?;
     measure(&format!("scan of all rows, {state}"), 3, |_| {
         let visit = |_: &[u8], _, _: &[u8]| ControlFlow::Continue(());
         Ok(view.scan(TABLE, b"", None, false, IoMode::Blocking, visit)?)

@@ -121,12 +121,12 @@ pub(crate) fn classify_files<'a>(
             let has_rows = |other: &Arc<Run>| other.find_file(first_key, last_key).is_some();
             let hides_rows =
                 |other: &Arc<Run>| other.range_tombstones.overlaps(first_key, last_key);
-            let is_movable = file.get_length() >= min_length
-                && !run.is_trimmed(first_key)
-                && !(is_bottom && file.record.info.tombstone_count > 0)
-                && !newer.iter().chain(older).any(has_rows)
-                && !newer.iter().any(hides_rows);
-            (&**run, file, is_movable)
+            let must_rewrite = file.get_length() < min_length
+                || run.is_trimmed(first_key)
+                || (is_bottom && file.record.info.tombstone_count > 0)
+                || newer.iter().chain(older).any(has_rows)
+                || newer.iter().any(hides_rows);
+            (&**run, file, !must_rewrite)
         })
     })
 }
