@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 
 use crate::Entry;
 use crate::arena::Allocator;
-use crate::key::{get_common_prefix_length, get_head};
+use crate::key::get_common_prefix_length;
 use crate::node::{Item, MAX_LEVEL_COUNT, Node, NodeView, Prefix, Tree};
 use crate::permutation::SLOT_COUNT;
 use crate::record::Record;
@@ -68,10 +68,7 @@ impl<'a> Inserter<'a> {
         let current_hint = leaf_hint.filter(|leaf| !leaf.is_retired());
         let Some(leaf) = current_hint.or_else(|| self.tree.find_leaf(entry.key)) else {
             let record = Record::create(&mut self.allocator, entry, None);
-            self.create_root(&[Item {
-                record,
-                child: None,
-            }]);
+            self.create_root(&[Item::from_record(record)]);
             return true;
         };
         let leaf = leaf.load();
@@ -83,10 +80,7 @@ impl<'a> Inserter<'a> {
             }
             Err(rank) => {
                 let record = Record::create(&mut self.allocator, entry, None);
-                let item = Item {
-                    record,
-                    child: None,
-                };
+                let item = Item::from_record(record);
                 if !leaf.try_splice(rank..rank, &[item]) {
                     self.insert_by_rebuilding(rank, item);
                 }
@@ -114,26 +108,17 @@ impl<'a> Inserter<'a> {
             }
             replacements = self.rebuild_node(&path, parent, ranks, &replacements);
         }
-        match replacements[..] {
-            [
-                Item {
-                    child: Some(root), ..
-                },
-            ] => self.tree.store_root(root),
+        match replacements[0].child {
+            Some(root) if replacements.len() == 1 => self.tree.store_root(root),
             _ => self.create_root(&replacements),
         }
     }
 
     fn create_root(&mut self, items: &[Item<'a>]) {
         let prefix = choose_prefix(Fences::default(), items);
-        let get_item_head =
-            |index: usize| get_head(items[index].record.get_key(), prefix.length.into());
-        self.tree.store_root(Node::create(
-            &mut self.allocator,
-            prefix,
-            items,
-            get_item_head,
-        ));
+        let get_item_head = |index: usize| items[index].get_head(prefix);
+        let root = Node::create(&mut self.allocator, prefix, items, get_item_head);
+        self.tree.store_root(root);
     }
 
     /// Retires `view`'s node, and copies it with `new_items` instead of the items at `ranks`.
@@ -154,36 +139,18 @@ impl<'a> Inserter<'a> {
             Some(offset) => Some(ranks.end + offset.checked_sub(new_items.len())?),
         };
 
-        let split_index = if items.len() <= MAX_UNSPLIT_ITEM_COUNT {
-            items.len()
-        } else if ranks.end == view.get_length() && view.is_last_item_newest() {
-            items.len() - ASCENDING_SPLIT_ITEM_COUNT
-        } else {
-            items.len() / 2
-        };
-        // A prefix also holds for any part of the range. Finding a longer one costs a cache miss
-        // per fence and record, so that waits until heads fail to distinguish keys.
-        let prefixes = if view.get_prefix().needs_check || view.has_equal_heads() {
-            let Fences { lower, upper } = Fences::find(path);
-            let separator = items.get(split_index).map(|item| item.record);
-            [lower, separator, upper]
-                .into_iter()
-                .flatten()
-                .for_each(Record::prefetch);
-            [(lower, separator.or(upper)), (separator, upper)]
-                .map(|(lower, upper)| choose_prefix(Fences { lower, upper }, &items))
-        } else {
-            [view.get_prefix(); 2]
-        };
+        let is_ascending = ranks.end == view.get_length() && view.is_last_item_newest();
+        let split_index = choose_split_index(items.len(), is_ascending);
+        let parts = [0..split_index, split_index..items.len()];
+        let prefixes = choose_split_prefixes(path, view, &items, split_index);
 
         let mut replacements = Replacements::new();
-        for (indexes, prefix) in [0..split_index, split_index..items.len()]
-            .into_iter()
-            .zip(prefixes)
-        {
+        for (indexes, prefix) in parts.into_iter().zip(prefixes) {
             let part = &items[indexes.clone()];
-            let Some(first) = part.first() else { break };
-            first.record.prefetch();
+            let Some(&Item { record, .. }) = part.first() else {
+                break;
+            };
+            record.prefetch();
             // Reusing heads avoids a cache miss per record.
             let can_reuse_heads = prefix.length == view.get_prefix().length;
             if !can_reuse_heads {
@@ -191,40 +158,66 @@ impl<'a> Inserter<'a> {
             }
             let get_item_head = |index: usize| match get_old_rank(indexes.start + index) {
                 Some(rank) if can_reuse_heads => view.get_head(rank),
-                _ => get_head(part[index].record.get_key(), prefix.length.into()),
+                _ => part[index].get_head(prefix),
             };
-            replacements.push(Item {
-                record: first.record,
-                child: Some(Node::create(
-                    &mut self.allocator,
-                    prefix,
-                    part,
-                    get_item_head,
-                )),
-            });
+            let node = Node::create(&mut self.allocator, prefix, part, get_item_head);
+            let child = Some(node);
+            replacements.push(Item { record, child });
         }
         replacements
     }
 }
 
+/// Returns the number of items for the left node, which is all of them if no split is needed.
+fn choose_split_index(item_count: usize, is_ascending: bool) -> usize {
+    if item_count <= MAX_UNSPLIT_ITEM_COUNT {
+        item_count
+    } else if is_ascending {
+        item_count - ASCENDING_SPLIT_ITEM_COUNT
+    } else {
+        item_count / 2
+    }
+}
+
+/// Chooses the prefixes of the two nodes that divide `items` and replace `view`'s node.
+fn choose_split_prefixes<'a>(
+    path: &Path<'a>,
+    view: NodeView<'a>,
+    items: &[Item<'a>],
+    split_index: usize,
+) -> [Prefix; 2] {
+    // An unchecked prefix also holds for any part of the range. Finding a longer one costs a cache
+    // miss per fence and record, so that waits until the heads fail to distinguish keys.
+    if !view.get_prefix().needs_check && !view.has_equal_heads() {
+        return [view.get_prefix(); 2];
+    }
+    let Fences { lower, upper } = Fences::find(path);
+    let separator = items.get(split_index).map(|item| item.record);
+    for record in [lower, separator, upper].into_iter().flatten() {
+        record.prefetch();
+    }
+    [(lower, separator.or(upper)), (separator, upper)]
+        .map(|(lower, upper)| choose_prefix(Fences { lower, upper }, items))
+}
+
 /// Chooses the prefix of a node that holds some of the sorted `items`.
 ///
 /// The first and last node of each level lack a fence. They take a checked prefix from `items`,
-/// since otherwise all their heads would be equal whenever a table's keys have a long common prefix.
+/// since otherwise their heads would all be equal in a table whose keys have a long common prefix.
 fn choose_prefix(fences: Fences<'_>, items: &[Item<'_>]) -> Prefix {
-    let (first, last, is_fenced) = match (fences.lower, fences.upper) {
-        (Some(lower), Some(upper)) => (lower, upper, true),
-        _ => (items[0].record, items[items.len() - 1].record, false),
-    };
-    let margin_bytes = if is_fenced {
-        0
+    let (length, needs_check) = if let (Some(lower), Some(upper)) = (fences.lower, fences.upper) {
+        (
+            get_common_prefix_length(lower.get_key(), upper.get_key()),
+            false,
+        )
     } else {
-        CHECKED_PREFIX_MARGIN_BYTES
+        let [first, last] = [0, items.len() - 1].map(|index| items[index].record.get_key());
+        let length =
+            get_common_prefix_length(first, last).saturating_sub(CHECKED_PREFIX_MARGIN_BYTES);
+        (length, length > 0)
     };
-    let length =
-        get_common_prefix_length(first.get_key(), last.get_key()).saturating_sub(margin_bytes);
     Prefix {
         length: length as u16,
-        needs_check: !is_fenced && length > 0,
+        needs_check,
     }
 }

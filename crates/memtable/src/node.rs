@@ -1,5 +1,8 @@
 //! B+tree nodes that one thread changes while others read them.
 //!
+//! A node holds its items in *slots*, in the order written. Its permutation maps *ranks* (key
+//! order) to slots. Beside each item is its key's *head*, so most comparisons read no record.
+//!
 //! Invariants:
 //! - A slot is written once, before a release store of the permutation publishes it. The exception
 //!   is a leaf's record pointer, which is replaced by a newer record with the same key.
@@ -67,6 +70,21 @@ struct Branch {
 pub(crate) struct Item<'a> {
     pub(crate) record: Record<'a>,
     pub(crate) child: Option<Node<'a>>,
+}
+
+impl<'a> Item<'a> {
+    /// Returns an item for a leaf.
+    pub(crate) fn from_record(record: Record<'a>) -> Self {
+        Self {
+            record,
+            child: None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_head(self, prefix: Prefix) -> u64 {
+        get_head(self.record.get_key(), prefix.length.into())
+    }
 }
 
 /// The root pointer and the arena that it points into.
@@ -395,7 +413,7 @@ impl<'a> NodeView<'a> {
             .rev()
             .fold(self.permutation, Permutation::remove);
         for (index, &item) in items.iter().enumerate() {
-            let head = get_head(item.record.get_key(), self.get_prefix().length.into());
+            let head = item.get_head(self.get_prefix());
             self.node.write_slot(first_slot + index, head, item);
             permutation = permutation.insert(ranks.start + index, first_slot + index);
         }
