@@ -216,20 +216,24 @@ fn lock_directory(file_system: &dyn FileSystem, path: &Path) -> Result<Directory
     }
 }
 
-/// Creates `path` with its missing ancestors, and makes the entry of each durable.
+/// Creates `path` with its missing ancestors, and makes the entry of each durable. That includes
+/// the existing ones, which an interrupted earlier call may have created.
 fn create_directory_durably(file_system: &dyn FileSystem, path: &Path) -> Result<(), StorageError> {
-    let parent = match path.parent() {
-        None => return Ok(()),
-        Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
-        Some(parent) => parent,
-    };
-    if !file_system.exists(parent).context("access", parent)? {
-        create_directory_durably(file_system, parent)?;
-    }
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     file_system.create_directory(path).context("create", path)?;
-    match file_system.sync_directory(parent) {
-        // An administrator can provide `path` inside a directory that this user cannot open.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
-        result => result.context("sync", parent),
+    for ancestor in path.ancestors().skip(1) {
+        let is_current = ancestor.as_os_str().is_empty();
+        let ancestor = if is_current { Path::new(".") } else { ancestor };
+        match file_system.sync_directory(ancestor) {
+            // An administrator can provide `path` below a directory that this user cannot open, or
+            // whose read-only file system has no sync. No call has created an entry in it.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    PermissionDenied | InvalidInput | ReadOnlyFilesystem
+                ) => {}
+            result => result.context("sync", ancestor)?,
+        }
     }
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use waybill_faultfs::FaultFileSystem;
+use waybill_faultfs::{FaultFileSystem, Survival};
 use waybill_replication::{NodeError, State, initialize_node, read_database_id};
 use waybill_wal::DatabaseId;
 
@@ -148,4 +148,21 @@ fn copy_of_primary_stays_primary_until_upstream_accepts_it() {
     cluster.machines[copy].options.follow = None;
     cluster.restart_node(copy, None);
     cluster.wait_for_state(copy, State::Serving);
+}
+
+#[test]
+fn repeated_initialization_syncs_ancestors_that_a_killed_attempt_created() {
+    let directory = Path::new("/var/lib/data");
+    let initialize =
+        |disk: &FaultFileSystem| initialize_node(&disk.to_shared(), directory, &Default::default());
+    for step_index in 0..8 {
+        let disk = FaultFileSystem::with_seed(0);
+        disk.fail_from_step(step_index);
+        assert!(initialize(&disk).is_err());
+        let disk = disk.simulate_kill();
+        let database_id = initialize(&disk).unwrap();
+        let disk = disk.simulate_power_loss_with(Survival::Nothing);
+        let stored_id = read_database_id(&disk.to_shared(), directory);
+        assert_eq!(stored_id.ok(), Some(database_id), "step_index={step_index}");
+    }
 }
