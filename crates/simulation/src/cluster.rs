@@ -1,0 +1,181 @@
+//! The machines and clients of one run, and the scheduler that interleaves their steps.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use waybill_engine::{Database, compute_digest};
+use waybill_replication::State;
+
+use crate::node::Machine;
+use crate::reads::check_whole_view;
+use crate::violation::{ensure, violation};
+use crate::workload::{Client, Importer};
+use crate::world::World;
+use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings};
+
+/// A machine is scheduled this many times as often as all clients together.
+const MACHINE_WEIGHT: usize = 4;
+/// The simulated time within which a cluster without faults must make the awaited progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// The number of steps between two evaluations of an awaited condition.
+const POLL_INTERVAL_STEPS: u64 = 50;
+
+/// A simulated cluster under load. It injects no fault by itself.
+pub struct Cluster {
+    pub(crate) world: World,
+    pub(crate) machines: Vec<Machine>,
+    clients: Vec<Client>,
+    importers: Vec<Importer>,
+    /// Whether clients create new requests. They always complete their earlier ones.
+    is_under_load: bool,
+}
+
+impl Cluster {
+    /// Creates the machines, with empty disks. Each starts its node at its first step.
+    pub fn new(settings: Settings) -> Self {
+        let mut world = World::new(settings.clone());
+        Self {
+            machines: (0..settings.upstreams.len())
+                .map(|index| Machine::new(&mut world, index))
+                .collect(),
+            clients: (0..settings.client_count)
+                .map(|_| Client::default())
+                .collect(),
+            importers: (0..settings.importer_count)
+                .map(|_| Importer::default())
+                .collect(),
+            is_under_load: true,
+            world,
+        }
+    }
+
+    /// Runs `step_count` steps of randomly chosen machines and clients.
+    pub fn run_steps(&mut self, step_count: u64) -> Result {
+        self.world.report.counters.add("steps", step_count);
+        (0..step_count).try_for_each(|_| self.run_step())
+    }
+
+    /// Runs steps until `condition` holds. `description` names it if it never does.
+    pub fn run_until(
+        &mut self,
+        description: &str,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result {
+        let deadline = self.world.get_time() + PROGRESS_TIMEOUT;
+        while !condition(self) {
+            ensure!(
+                self.world.get_time() < deadline,
+                Convergence,
+                "waited {PROGRESS_TIMEOUT:?} until {description}; {}",
+                self.describe_nodes()
+            );
+            self.run_steps(POLL_INTERVAL_STEPS)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the process of a node at once.
+    pub fn crash_node(&mut self, index: NodeIndex, kind: CrashKind) -> Result {
+        self.machines[index].crash(&mut self.world, kind)
+    }
+
+    /// Assigns one of `faults` to each of the next starts of a node.
+    pub fn plan_faults(&mut self, index: NodeIndex, faults: impl IntoIterator<Item = DiskFault>) {
+        self.machines[index].planned_faults.extend(faults);
+    }
+
+    /// Returns the database of a node, if it is open.
+    pub fn get_database(&self, index: NodeIndex) -> Option<Arc<Database>> {
+        self.machines[index].get_database()
+    }
+
+    /// Returns the state of a node, if its process is running.
+    pub fn get_state(&self, index: NodeIndex) -> Option<State> {
+        self.machines[index].get_status().map(|status| status.state)
+    }
+
+    /// Stops the load, and waits until all requests are answered and all nodes serve all frames.
+    pub fn wait_for_convergence(&mut self) -> Result {
+        let was_under_load = std::mem::replace(&mut self.is_under_load, false);
+        self.run_until("all nodes have converged", |cluster| {
+            let last = cluster.world.model.get_last_entry().position;
+            cluster.clients.iter().all(Client::is_idle)
+                && cluster.importers.iter().all(Importer::is_idle)
+                && (0..cluster.machines.len()).all(|index| {
+                    cluster.get_state(index) == Some(State::Serving)
+                        && cluster.get_database(index).is_some_and(|database| {
+                            database.get_appended_position() == last
+                                && database.get_applied_lsn() == last.lsn
+                        })
+                })
+        })?;
+        self.is_under_load = was_under_load;
+        Ok(())
+    }
+
+    /// Ends all faults, and checks that the cluster commits again and converges on the model.
+    pub fn finish(&mut self) -> Result<Report> {
+        self.world.network.heal();
+        self.machines.iter_mut().for_each(Machine::clear_faults);
+        let initial_lsn = self.world.model.get_last_entry().position.lsn;
+        self.run_until("a new commit is acknowledged", |cluster| {
+            cluster.world.model.get_acknowledged_lsn(Duration::MAX) > initial_lsn
+        })?;
+        self.wait_for_convergence()?;
+        let mut digests = Vec::new();
+        for database in self.machines.iter().filter_map(Machine::get_database) {
+            let view = database.get_view();
+            check_whole_view(&view, &self.world.model)
+                .map_err(|error| violation!(Convergence, "{error}"))?;
+            digests
+                .push(compute_digest(&view).map_err(|error| violation!(NoFalseError, "{error}"))?);
+        }
+        ensure!(
+            digests.iter().all(|&digest| digest == digests[0]),
+            Convergence,
+            "the digests differ: {digests:x?}"
+        );
+        Ok(self.world.report.clone())
+    }
+
+    fn run_step(&mut self) -> Result {
+        let world = &mut self.world;
+        let step_time = world.settings.max_step_time.mul_f64(world.random.random());
+        world.advance_time(step_time / self.machines.len() as u32);
+        let choice = world
+            .random
+            .random_range(0..=self.machines.len() * MACHINE_WEIGHT);
+        if let Some(machine) = self.machines.get_mut(choice / MACHINE_WEIGHT) {
+            return machine.run_step(world);
+        }
+        let primary =
+            (self.machines.iter()).find_map(|machine| machine.get_node()?.get_writable().ok());
+        let index = world
+            .random
+            .random_range(0..self.clients.len() + self.importers.len());
+        match index.checked_sub(self.clients.len()) {
+            None => self.clients[index].run_step(world, primary.as_ref(), self.is_under_load),
+            Some(index) => {
+                self.importers[index].run_step(world, primary.as_ref(), self.is_under_load)
+            }
+        }
+    }
+
+    fn describe_nodes(&self) -> String {
+        let mut description = format!(
+            "the history ends at {}",
+            self.world.model.get_last_entry().position
+        );
+        for machine in &self.machines {
+            let status = machine
+                .get_status()
+                .map(|status| (status.state, status.progress, status.last_error));
+            description += &format!(
+                "; node {}: {:?}, {status:?}",
+                machine.index, machine.progress
+            );
+        }
+        description
+    }
+}

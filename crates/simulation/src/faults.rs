@@ -1,0 +1,320 @@
+//! Injects random faults into a cluster.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::IndexedRandom;
+use waybill_faultfs::{FaultFileSystem, Operation};
+use waybill_replication::NodeId;
+use waybill_wal::Lsn;
+
+use crate::network::StreamFault;
+use crate::node::{Progress, create_disk};
+use crate::world::World;
+use crate::{Cluster, CrashKind, DiskFault, NodeIndex, Result};
+
+/// The operations that fail with `EIO`. Syncs are the most frequent because they lose data.
+pub const FAILING_OPERATIONS: [Operation; 10] = [
+    Operation::SyncFile,
+    Operation::SyncDirectory,
+    Operation::Write,
+    Operation::Read,
+    Operation::Rename,
+    Operation::Remove,
+    Operation::Create,
+    Operation::Open,
+    Operation::SetLength,
+    Operation::List,
+];
+
+type InjectFault = fn(&mut FaultInjector, &mut Cluster, NodeIndex) -> Result;
+
+/// Each kind of fault with the limit on its weight.
+const FAULTS: [(InjectFault, u64); 11] = [
+    (FaultInjector::inject_crash, 128),
+    (FaultInjector::inject_cluster_power_loss, 8),
+    (FaultInjector::inject_io_error, 32),
+    (FaultInjector::inject_full_disk, 8),
+    (FaultInjector::inject_pause, 8),
+    (FaultInjector::inject_partition, 16),
+    (FaultInjector::inject_stream_fault, 64),
+    (FaultInjector::inject_time_jump, 4),
+    (FaultInjector::take_backup, 8),
+    (FaultInjector::restore_backup, 8),
+    (FaultInjector::inject_empty_disk, 4),
+];
+
+/// An earlier state of a node's disk.
+struct Backup {
+    disk: FaultFileSystem,
+    /// No later frame is on the disk.
+    appended_lsn: Lsn,
+    /// The followers that the disk remembers.
+    follower_ids: Vec<NodeId>,
+}
+
+/// Chooses faults, with a mix that differs for each run and often leaves some kinds out.
+pub struct FaultInjector {
+    weights: WeightedIndex<u64>,
+    backups: Vec<Option<Backup>>,
+}
+
+impl FaultInjector {
+    pub fn new(cluster: &mut Cluster) -> Self {
+        let world = &mut cluster.world;
+        let mut weights = FAULTS.map(|(_, limit)| world.choose_size(0..limit));
+        weights[0] += 8;
+        Self {
+            weights: WeightedIndex::new(weights).expect("the first weight is positive"),
+            backups: cluster.machines.iter().map(|_| None).collect(),
+        }
+    }
+
+    /// Runs the cluster for a random number of steps and then injects one fault.
+    pub fn run_until_fault(&mut self, cluster: &mut Cluster) -> Result {
+        let interval_steps = u64::from(cluster.world.settings.fault_interval_steps);
+        let step_count = cluster.world.random.random_range(0..2 * interval_steps);
+        cluster.run_steps(step_count)?;
+        let index = cluster.world.random.random_range(0..cluster.machines.len());
+        let (inject_fault, _) = FAULTS[self.weights.sample(&mut cluster.world.random)];
+        inject_fault(self, cluster, index)
+    }
+
+    fn inject_crash(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let (world, machine) = (&mut cluster.world, &mut cluster.machines[index]);
+        // Further crashes strike the recovery from this one, or the work that follows it.
+        while world.choose_one_in(2) {
+            machine.planned_faults.push_back(choose_disk_fault(world));
+        }
+        let kind = choose_crash_kind(world);
+        if !world.choose_one_in(4) {
+            machine.inject_fault(DiskFault::Crash {
+                kind,
+                skip_count: world.choose_size(0..64),
+            });
+            return Ok(());
+        }
+        machine.suspended_until = world.choose_deadline(1000);
+        machine.crash(world, kind)
+    }
+
+    fn inject_cluster_power_loss(&mut self, cluster: &mut Cluster, _: NodeIndex) -> Result {
+        (0..cluster.machines.len())
+            .try_for_each(|index| cluster.crash_node(index, CrashKind::PowerLoss))
+    }
+
+    fn inject_io_error(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let (world, machine) = (&mut cluster.world, &mut cluster.machines[index]);
+        machine.inject_fault(choose_io_error(world));
+        // The damage of a failed sync shows only at the next power loss.
+        if world.random.random() {
+            let skip_count = world.choose_size(8..256);
+            machine.planned_faults.push_back(DiskFault::Crash {
+                kind: CrashKind::PowerLoss,
+                skip_count,
+            });
+        }
+        Ok(())
+    }
+
+    fn inject_full_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let (world, machine) = (&mut cluster.world, &mut cluster.machines[index]);
+        let capacity_bytes = machine.disk.get_used_bytes() + world.choose_size(1 << 10..512 << 10);
+        machine.disk.set_capacity(Some(capacity_bytes));
+        machine.disk_full_until = Some(world.choose_deadline(2000));
+        world.record_event(
+            "full disks",
+            format_args!("node {index}, {capacity_bytes} bytes"),
+        );
+        Ok(())
+    }
+
+    fn inject_pause(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let deadline = cluster.world.choose_deadline(2000);
+        cluster.machines[index].suspended_until = deadline;
+        cluster
+            .world
+            .record_event("pauses", format_args!("node {index} until {deadline:?}"));
+        Ok(())
+    }
+
+    /// Blocks a random subset of the routes from and to a node.
+    fn inject_partition(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let world = &mut cluster.world;
+        let deadline = world.choose_deadline(3000);
+        for other in 0..cluster.machines.len() {
+            for (from, to) in [(index, other), (other, index)] {
+                if !world.choose_one_in(3) {
+                    world.network.block_route(from, to, deadline);
+                }
+            }
+        }
+        world.record_event(
+            "partitions",
+            format_args!("node {index} until {deadline:?}"),
+        );
+        Ok(())
+    }
+
+    fn inject_stream_fault(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let world = &mut cluster.world;
+        let fault = match world.random.random_range(0..5) {
+            0 | 1 => StreamFault::Cut,
+            2 | 3 => StreamFault::FlipBit(world.random.random_range(0..8)),
+            _ => StreamFault::DelayUntil(world.choose_deadline(1000)),
+        };
+        let offset = world.choose_size(0..64 << 10) as usize;
+        world
+            .network
+            .inject_fault(index, offset, fault, &mut world.random);
+        Ok(())
+    }
+
+    fn inject_time_jump(&mut self, cluster: &mut Cluster, _: NodeIndex) -> Result {
+        let duration = Duration::from_millis(cluster.world.choose_size(100..10_000));
+        cluster.world.advance_time(duration);
+        cluster
+            .world
+            .record_event("time jumps", format_args!("{duration:?}"));
+        Ok(())
+    }
+
+    fn take_backup(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let machine = &cluster.machines[index];
+        if let Some((status, database)) = machine.get_status().zip(machine.get_database()) {
+            let disk = machine.disk.clone_disk();
+            disk.set_capacity(None);
+            self.backups[index] = Some(Backup {
+                disk,
+                appended_lsn: database.get_appended_position().lsn,
+                follower_ids: status
+                    .followers
+                    .iter()
+                    .map(|follower| follower.peer.node_id)
+                    .collect(),
+            });
+        }
+        Ok(())
+    }
+
+    fn restore_backup(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let upstreams = &cluster.world.settings.upstreams;
+        if upstreams[index].is_some() {
+            // A copy of any node's directory, or a block-level snapshot of its own, starts a follower.
+            let source_index = cluster.world.random.random_range(0..self.backups.len());
+            let disk = match (&self.backups[source_index], &self.backups[index]) {
+                (_, Some(backup)) if cluster.world.random.random() => backup.disk.clone_disk(),
+                (Some(backup), _) => backup.disk.copy_disk(),
+                _ => return Ok(()),
+            };
+            return cluster
+                .replace_disk(index, disk, "old disks on a follower")
+                .map(drop);
+        }
+        // An asynchronous primary can know that it is outdated only from a follower that is ahead.
+        let backup = self.backups[index].as_ref().filter(|backup| {
+            cluster.machines.iter().any(|machine| {
+                upstreams[machine.index] == Some(index)
+                    && machine.progress.durable_lsn > backup.appended_lsn
+                    && machine
+                        .get_status()
+                        .is_some_and(|status| backup.follower_ids.contains(&status.node_id))
+            })
+        });
+        match backup {
+            Some(backup) => run_on_outdated_disk(
+                cluster,
+                index,
+                backup.disk.copy_disk(),
+                "old disks on the primary",
+            ),
+            None => Ok(()),
+        }
+    }
+
+    fn inject_empty_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let disk = create_disk(&mut cluster.world);
+        if cluster.world.settings.upstreams[index].is_some() {
+            cluster
+                .replace_disk(index, disk, "empty disks on a follower")
+                .map(drop)
+        } else if cluster.machines[index].progress.durable_lsn > 0 {
+            run_on_outdated_disk(cluster, index, disk, "empty disks on the primary")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Cluster {
+    /// Stops a node and gives it `disk`. Returns the previous disk and what it is known to hold.
+    pub(crate) fn replace_disk(
+        &mut self,
+        index: NodeIndex,
+        disk: FaultFileSystem,
+        event_name: &'static str,
+    ) -> Result<(FaultFileSystem, Progress)> {
+        let machine = &mut self.machines[index];
+        machine.crash(&mut self.world, CrashKind::Kill)?;
+        machine.disk.set_capacity(None);
+        self.world
+            .record_event(event_name, format_args!("node {index}"));
+        Ok((
+            std::mem::replace(&mut machine.disk, disk),
+            std::mem::take(&mut machine.progress),
+        ))
+    }
+}
+
+/// Runs the primary on `disk`, also across a restart, and then returns its current disk to it.
+fn run_on_outdated_disk(
+    cluster: &mut Cluster,
+    index: NodeIndex,
+    disk: FaultFileSystem,
+    event_name: &'static str,
+) -> Result {
+    let (current_disk, progress) = cluster.replace_disk(index, disk, event_name)?;
+    cluster.machines[index].must_refuse_service = true;
+    cluster.world.outdated_primary_time = Some(Duration::MAX);
+    for _ in 0..2 {
+        let (step_count, kind) = (
+            cluster.world.choose_size(100..4000),
+            choose_crash_kind(&mut cluster.world),
+        );
+        cluster.run_steps(step_count)?;
+        cluster.crash_node(index, kind)?;
+    }
+    cluster.world.outdated_primary_time = Some(cluster.world.get_time());
+    let machine = &mut cluster.machines[index];
+    (machine.disk, machine.progress, machine.must_refuse_service) = (current_disk, progress, false);
+    Ok(())
+}
+
+fn choose_crash_kind(world: &mut World) -> CrashKind {
+    *[CrashKind::Kill, CrashKind::PowerLoss, CrashKind::PowerLoss]
+        .choose(&mut world.random)
+        .expect("the array is not empty")
+}
+
+fn choose_io_error(world: &mut World) -> DiskFault {
+    let operation =
+        FAILING_OPERATIONS[world.choose_size(0..FAILING_OPERATIONS.len() as u64) as usize];
+    DiskFault::Error {
+        operation,
+        skip_count: world.choose_size(0..16),
+    }
+}
+
+/// Returns a fault for the first steps of a process.
+pub fn choose_disk_fault(world: &mut World) -> DiskFault {
+    if world.choose_one_in(5) {
+        return choose_io_error(world);
+    }
+    let skip_count = world.choose_size(16..512);
+    DiskFault::Crash {
+        kind: choose_crash_kind(world),
+        skip_count: world.random.random_range(0..skip_count),
+    }
+}

@@ -1,0 +1,88 @@
+//! Runs many simulations on many threads.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, ValueEnum};
+use waybill_simulation::{
+    Counters, Failure, Settings, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Mode {
+    /// A random cluster and workload under random faults.
+    Random,
+    /// A kill, a power loss and an I/O error at every I/O step of a small scenario.
+    DiskFaults,
+    /// Every bit flip of a small data directory.
+    BitFlips,
+}
+
+/// Simulates Waybill clusters under faults. Stops at the first violation, with exit status 1.
+#[derive(Parser)]
+struct Options {
+    /// What to run for each seed.
+    #[arg(value_enum, default_value = "random")]
+    mode: Mode,
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    seed_count: u64,
+    /// The number of threads. The default is the number of cores.
+    #[arg(long)]
+    threads: Option<std::num::NonZeroUsize>,
+    /// Prints the settings and every event of a random run.
+    #[arg(long, conflicts_with = "seed_count")]
+    trace: bool,
+}
+
+fn run_simulations(options: &Options) -> Result<Counters, Failure> {
+    let threads = options
+        .threads
+        .or_else(|| std::thread::available_parallelism().ok());
+    let thread_count = threads.map_or(1, usize::from);
+    let mut seeds = options.seed..options.seed.saturating_add(options.seed_count);
+    let mut run_sweeps = |run_sweep: fn(u64, u64, usize) -> Result<Counters, Failure>| {
+        seeds.try_fold(Counters::default(), |mut total, seed| {
+            total.merge(&run_sweep(seed, 1, thread_count)?);
+            Ok(total)
+        })
+    };
+    match options.mode {
+        Mode::DiskFaults => run_sweeps(sweep_disk_faults),
+        Mode::BitFlips => run_sweeps(sweep_bit_flips),
+        Mode::Random => run_cases(seeds, thread_count, |seed| {
+            let settings = Settings {
+                prints_trace: options.trace,
+                ..Settings::from_seed(seed)
+            };
+            if options.trace {
+                println!("{settings:?}");
+            }
+            run_seed(settings).map(|report| report.counters)
+        }),
+    }
+}
+
+fn main() -> ExitCode {
+    let (options, start_time) = (Options::parse(), Instant::now());
+    match run_simulations(&options) {
+        Ok(counters) => {
+            println!(
+                "{counters}no violation in {} seeds, {:.1?}",
+                options.seed_count,
+                start_time.elapsed()
+            );
+            ExitCode::SUCCESS
+        }
+        Err(failure) => {
+            eprintln!("{failure}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The meaning of each request, on persistent maps. Shares no logic with the engine.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use imbl::{OrdMap, OrdSet};
+use waybill_protocol::ErrorCode;
+use waybill_wal::Lsn;
+
+use super::request::{
+    Action, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, RequestIndex, Value,
+    format_tag,
+};
+
+/// One image of a row.
+#[derive(Debug)]
+pub struct Row {
+    pub columns: BTreeMap<String, Value>,
+    /// The lowest and highest possible version. The model does not know which frame of a chain
+    /// carries the row, so the first read fixes the version for all later reads on all nodes.
+    pub version_bounds: Cell<(Lsn, Lsn)>,
+}
+
+/// A table at one LSN.
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub column_names: Vec<String>,
+    pub rows: OrdMap<String, Rc<Row>>,
+}
+
+/// The database at one LSN. Cloning it takes constant time.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub tables: OrdMap<String, Table>,
+    pub open_imports: OrdSet<Lsn>,
+}
+
+impl State {
+    /// Returns the state after `request`, whose frames have the LSNs `first_lsn..=commit_lsn`.
+    pub fn execute(
+        &self,
+        index: RequestIndex,
+        request: &Request,
+        (first_lsn, commit_lsn): (Lsn, Lsn),
+    ) -> Result<Self, ErrorCode> {
+        let mut state = self.clone();
+        let tag = format_tag(index);
+        let is_valid = match request {
+            Request::Commit {
+                import, operations, ..
+            } => {
+                if let Some(import) = import {
+                    state
+                        .open_imports
+                        .remove(&import.id)
+                        .ok_or(ErrorCode::Invalid)?;
+                    for part in import.parts.iter() {
+                        state.execute_operations(part, (import.id + 1, commit_lsn - 1))?;
+                    }
+                }
+                state.execute_operations(operations, (first_lsn, commit_lsn))?;
+                true
+            }
+            Request::CreateTable { table, .. } => {
+                let column_names = vec![NUMBER_COLUMN.to_owned(), DATA_COLUMN.to_owned(), tag];
+                let definition = Table {
+                    column_names,
+                    rows: OrdMap::new(),
+                };
+                state.tables.insert(table.clone(), definition).is_none()
+            }
+            Request::AddColumn { table } => {
+                let column_names = &mut state.get_table(table)?.column_names;
+                let is_new = !column_names.contains(&tag);
+                column_names.push(tag);
+                is_new
+            }
+            Request::DropTable { table } => state.tables.remove(table).is_some(),
+        };
+        is_valid.then_some(state).ok_or(ErrorCode::Invalid)
+    }
+
+    /// Returns whether all tables and columns that `operations` name exist.
+    pub fn can_bind(&self, operations: &[Operation]) -> bool {
+        operations.iter().all(|operation| {
+            self.tables.get(&operation.table).is_some_and(|table| {
+                let mut columns = operation.action.get_columns().into_iter().flatten();
+                columns.all(|(name, _)| table.column_names.contains(name))
+            })
+        })
+    }
+
+    fn get_table(&mut self, name: &str) -> Result<&mut Table, ErrorCode> {
+        self.tables.get_mut(name).ok_or(ErrorCode::Invalid)
+    }
+
+    fn execute_operations(
+        &mut self,
+        operations: &[Operation],
+        version_bounds: (Lsn, Lsn),
+    ) -> Result<(), ErrorCode> {
+        let require = |condition: bool| condition.then_some(()).ok_or(ErrorCode::Conflict);
+        let mut operations = operations.iter();
+        while let Some(Operation { table, key, action }) = operations.next() {
+            let rows = &mut self.get_table(table)?.rows;
+            let row = rows.get(key).cloned();
+            let number = row
+                .as_ref()
+                .and_then(|row| match row.columns.get(NUMBER_COLUMN) {
+                    Some(Value::Integer(number)) => Some(*number),
+                    _ => None,
+                });
+            let mut write_row = |base: Option<&Rc<Row>>, patch: &Columns| {
+                let mut columns = base.map(|row| row.columns.clone()).unwrap_or_default();
+                columns.extend(patch.iter().cloned());
+                rows.insert(
+                    key.clone(),
+                    Rc::new(Row {
+                        columns,
+                        version_bounds: version_bounds.into(),
+                    }),
+                );
+            };
+            match action {
+                Action::Put(columns) => write_row(None, columns),
+                Action::Insert(columns) => {
+                    require(row.is_none())?;
+                    write_row(None, columns);
+                }
+                Action::Update(columns) => {
+                    require(row.is_some())?;
+                    write_row(row.as_ref(), columns);
+                }
+                Action::Increment(delta) => {
+                    let sum = Value::Integer(number.unwrap_or(0) + delta);
+                    write_row(row.as_ref(), &vec![(NUMBER_COLUMN.to_owned(), sum)]);
+                }
+                Action::Delete => drop(rows.remove(key)),
+                Action::DeleteRange { before } => {
+                    let keys = rows.range(key.clone()..).map(|(key, _)| key.clone());
+                    for key in keys.take_while(|key| key < before).collect::<Vec<_>>() {
+                        rows.remove(&key);
+                    }
+                }
+                Action::Check(None) => require(row.is_some())?,
+                // A client learns a version only from a read, which has fixed it.
+                &Action::Check(Some(version)) => {
+                    require(
+                        row.map_or((0, 0), |row| row.version_bounds.get()) == (version, version),
+                    )?;
+                }
+                Action::RequireAtLeast(operand) => {
+                    require(number.is_some_and(|number| number >= *operand))?
+                }
+                Action::IfBelow(operand) => {
+                    if number.is_none_or(|number| number >= *operand) {
+                        operations.next();
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,347 @@
+//! A machine: a disk, and the process that runs on it between two crashes.
+
+mod follower_driver;
+mod observer;
+mod process;
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use waybill_engine::Database;
+use waybill_faultfs::{Fault, FaultFileSystem, Operation};
+use waybill_replication::{
+    NodeError, NodeId, NodeState, NodeStatus, State, initialize_node_with_ids,
+};
+use waybill_vfs::StorageError;
+
+use crate::bit_flips::check_random_bit_flip;
+use crate::reads::ReadFailure;
+use crate::settings::DATA_DIRECTORY;
+use crate::violation::{ensure, violation};
+use crate::world::World;
+use crate::{NodeIndex, Result};
+pub(crate) use observer::Progress;
+use observer::{Observer, check_witness};
+use process::{Process, StepError, Task};
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CrashKind {
+    /// Unsynced changes stay readable and unsynced. Peers see the connections close.
+    Kill,
+    /// Any subset of the unsynced changes is lost. Peers see silence.
+    PowerLoss,
+}
+
+/// A fault that strikes at a later I/O step of a process.
+#[derive(Clone, Copy, Debug)]
+pub enum DiskFault {
+    /// The machine crashes after `skip_count` further steps.
+    Crash {
+        /// How the process ends.
+        kind: CrashKind,
+        /// The number of steps that still succeed.
+        skip_count: u64,
+    },
+    /// One operation fails with `EIO`.
+    Error {
+        /// The class of the failing operation.
+        operation: Operation,
+        /// The number of operations of that class that still succeed.
+        skip_count: u64,
+    },
+}
+
+/// A simulated machine.
+pub(crate) struct Machine {
+    pub index: NodeIndex,
+    pub disk: FaultFileSystem,
+    pub progress: Progress,
+    /// Whether the disk is an outdated one of the primary, from which the node must not serve.
+    pub must_refuse_service: bool,
+    /// Each start takes one of these faults.
+    pub planned_faults: VecDeque<DiskFault>,
+    /// The machine takes no step before this time.
+    pub suspended_until: Duration,
+    /// The disk has a limited capacity until this time.
+    pub disk_full_until: Option<Duration>,
+    running: Option<(Process, Observer)>,
+    /// The index of the I/O step at which the machine crashes.
+    crash_point: Option<(u64, CrashKind)>,
+    /// Whether `waybill init` has yet to succeed on this machine.
+    needs_initialization: bool,
+}
+
+impl Machine {
+    pub fn new(world: &mut World, index: NodeIndex) -> Self {
+        Self {
+            index,
+            disk: create_disk(world),
+            progress: Progress::default(),
+            must_refuse_service: false,
+            planned_faults: VecDeque::new(),
+            suspended_until: Duration::ZERO,
+            disk_full_until: None,
+            running: None,
+            crash_point: None,
+            needs_initialization: world.settings.upstreams[index].is_none(),
+        }
+    }
+
+    pub fn get_node(&self) -> Option<&Arc<NodeState>> {
+        self.running.as_ref().map(|(process, _)| &process.node)
+    }
+
+    pub fn get_database(&self) -> Option<Arc<Database>> {
+        self.get_node()?.get_database()
+    }
+
+    pub fn get_status(&self) -> Option<NodeStatus> {
+        let (process, _) = self.running.as_ref()?;
+        Some(process.node.get_status(process.get_time()))
+    }
+
+    pub fn inject_fault(&mut self, fault: DiskFault) {
+        match fault {
+            DiskFault::Crash { .. } if self.has_reached_crash_point() => {}
+            DiskFault::Crash { kind, skip_count } => {
+                let step_index = self.disk.get_step_count() + skip_count;
+                self.disk.fail_from_step(step_index);
+                self.crash_point = Some((step_index, kind));
+            }
+            DiskFault::Error {
+                operation,
+                skip_count,
+            } => {
+                self.disk
+                    .inject_fault(Fault::new(operation, "").with_skip_count(skip_count));
+            }
+        }
+    }
+
+    /// Cancels all faults that have not struck yet.
+    pub fn clear_faults(&mut self) {
+        if !self.has_reached_crash_point() {
+            self.crash_point = None;
+            self.disk.clear_faults();
+        }
+        self.planned_faults.clear();
+        self.suspended_until = Duration::ZERO;
+        self.disk_full_until = self.disk_full_until.map(|_| Duration::ZERO);
+    }
+
+    /// Ends the process, if there is one. The machine starts a new one at its next step.
+    pub fn crash(&mut self, world: &mut World, kind: CrashKind) -> Result {
+        let (index, state) = (
+            self.index,
+            self.running.as_ref().map(|(_, observer)| observer.state),
+        );
+        // A switch to a seed replaces the log, and recovery continues an interrupted switch.
+        let has_own_log =
+            state.is_some_and(|state| !matches!(state, State::Recovering | State::Reseeding));
+        let name;
+        (self.disk, name) = match kind {
+            CrashKind::Kill => (self.disk.simulate_kill(), "crashes by kill"),
+            CrashKind::PowerLoss => {
+                world.network.silence_connections(index);
+                (self.disk.simulate_power_loss(), "crashes by power loss")
+            }
+        };
+        world.record_event(
+            "crashes",
+            format_args!(
+                "node {index}, {kind:?} in state {state:?}, {:?}",
+                self.crash_point
+            ),
+        );
+        world.report.counters.add(name, 1);
+        let name = match state {
+            None if self.needs_initialization => "crashes during initialization",
+            None | Some(State::Recovering) => "crashes before recovery ends",
+            Some(State::Reseeding) => "crashes during a seed",
+            Some(_) => "crashes after recovery",
+        };
+        world.report.counters.add(name, 1);
+        let reseed_count = self.get_status().map_or(0, |status| status.reseed_count);
+        world
+            .report
+            .counters
+            .add("re-seeds completed before a crash", reseed_count);
+        world.network.stop_listening(index);
+        (self.running, self.crash_point) = (None, None);
+        if has_own_log && self.progress.durable_lsn > 0 && !self.must_refuse_service {
+            check_witness(&self.disk, index, self.progress)?;
+            if world.choose_one_in(8) {
+                check_random_bit_flip(world, self)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the process or runs one of its tasks, and checks the result.
+    pub fn run_step(&mut self, world: &mut World) -> Result {
+        let now = world.get_time();
+        if now < self.suspended_until {
+            return Ok(());
+        }
+        if self
+            .disk_full_until
+            .take_if(|deadline| now >= *deadline)
+            .is_some()
+        {
+            self.disk.set_capacity(None);
+        }
+        let result = match &mut self.running {
+            None => self
+                .start_process(world)
+                .map(|()| true)
+                .map_err(StepError::Fatal),
+            Some((process, observer)) => match process.choose_task(world) {
+                Task::Reader => {
+                    match process
+                        .node
+                        .get_readable()
+                        .map(|database| observer.run_reader(world, &database))
+                    {
+                        Ok(Ok(())) | Err(_) => Ok(false),
+                        Ok(Err(ReadFailure::Violation(violation))) => return Err(violation),
+                        Ok(Err(ReadFailure::Storage(error))) => Err(StepError::Transient(error)),
+                    }
+                }
+                task => process.run_task(world, task),
+            },
+        };
+        let must_exit = matches!(result, Err(StepError::Fatal(_)));
+        match result {
+            Ok(false) => {}
+            Ok(true) => self.observe_process(world)?,
+            Err(StepError::Transient(error) | StepError::Fatal(NodeError::Storage(error))) => {
+                self.check_error(world, &error)?;
+            }
+            Err(StepError::Fatal(NodeError::NotInitialized(_))) if self.must_refuse_service => {
+                ensure!(
+                    self.disk.list_files().is_empty(),
+                    OutdatedDiskRefused,
+                    "the primary has written to an empty disk"
+                );
+                self.suspended_until = world.choose_deadline(100);
+            }
+            Err(StepError::Fatal(error)) => {
+                return Err(violation!(
+                    NoFalseError,
+                    "node {} exits: {error}",
+                    self.index
+                ));
+            }
+        }
+        match self.crash_point {
+            Some((_, kind)) if self.has_reached_crash_point() => self.crash(world, kind),
+            _ if must_exit => {
+                self.suspended_until = self.suspended_until.max(world.choose_deadline(50));
+                self.crash(world, CrashKind::Kill)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn has_reached_crash_point(&self) -> bool {
+        self.crash_point
+            .is_some_and(|(step_index, _)| self.disk.get_step_count() > step_index)
+    }
+
+    fn start_process(&mut self, world: &mut World) -> Result<(), NodeError> {
+        if let Some(fault) = self.planned_faults.pop_front() {
+            self.inject_fault(fault);
+        }
+        let file_system = self.disk.to_shared();
+        if self.needs_initialization {
+            let (node_id, settings) = (NodeId(world.random.random()), &world.settings);
+            let (directory, database_id) = (Path::new(DATA_DIRECTORY), settings.get_database_id());
+            match initialize_node_with_ids(
+                &file_system,
+                directory,
+                &settings.database,
+                database_id,
+                node_id,
+            ) {
+                // An earlier attempt completed the directory before it crashed.
+                Ok(()) | Err(NodeError::AlreadyInitialized(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let process = Process::start(world, self.index, file_system)?;
+        self.needs_initialization = false;
+        self.running = Some((process, Observer::new(world, self.index)));
+        Ok(())
+    }
+
+    fn observe_process(&mut self, world: &mut World) -> Result {
+        world.record_value(self.disk.get_step_count());
+        while !self.has_reached_crash_point() {
+            let (process, observer) = self.running.as_mut().expect("the process has taken a step");
+            let node = &process.node;
+            if self.must_refuse_service {
+                ensure!(
+                    node.get_readable().is_err(),
+                    OutdatedDiskRefused,
+                    "the primary serves from an old disk"
+                );
+                break;
+            }
+            let result = node.get_database().map_or(Ok(()), |database| {
+                observer.check_database(world, &database, node.get_role(), &mut self.progress)
+            });
+            match result {
+                Ok(()) => {
+                    return observer.check_status(
+                        world,
+                        &node.get_status(process.get_time()),
+                        self.progress,
+                    );
+                }
+                Err(ReadFailure::Violation(violation)) => return Err(violation),
+                // An injected error has struck a read of the observer, which must not fall behind.
+                Err(ReadFailure::Storage(error)) => self.check_error(world, &error)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that an injected fault explains `error`. No fault explains a corruption verdict.
+    fn check_error(&self, world: &mut World, error: &StorageError) -> Result {
+        let (name, is_explained) = match error.get_io_kind() {
+            _ if self.has_reached_crash_point() => {
+                ("steps interrupted by a crash", !error.is_corruption())
+            }
+            Some(ErrorKind::StorageFull) => (
+                "steps failed by a full disk",
+                self.disk_full_until.is_some(),
+            ),
+            Some(
+                ErrorKind::NotFound
+                | ErrorKind::AlreadyExists
+                | ErrorKind::UnexpectedEof
+                | ErrorKind::InvalidInput,
+            )
+            | None => ("", false),
+            Some(_) => (
+                "steps failed by an I/O error",
+                self.disk.get_injected_failure_count() > 0,
+            ),
+        };
+        ensure!(is_explained, NoFalseError, "node {}: {error}", self.index);
+        world.record_event(name, format_args!("node {}: {error}", self.index));
+        Ok(())
+    }
+}
+
+/// Returns an empty disk.
+pub(crate) fn create_disk(world: &mut World) -> FaultFileSystem {
+    let disk = FaultFileSystem::with_seed(world.random.random());
+    disk.set_cache_miss_probability(0.2);
+    disk
+}

@@ -1,0 +1,260 @@
+//! The checks that run after each step of a node.
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use waybill_engine::{Database, LOG_DIRECTORY_NAME, View};
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::{NodeStatus, Role, State};
+use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
+
+use crate::reads::{ReadFailure, check_random_read, check_whole_view};
+use crate::settings::DATA_DIRECTORY;
+use crate::violation::{ensure, violation};
+use crate::world::World;
+use crate::{NodeIndex, Result};
+
+const READ_BATCH_BYTES: usize = 1 << 20;
+
+/// What a node has revealed about its disk. It outlives crashes, but not a change of the disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub durable_lsn: Lsn,
+    applied_lsn: Lsn,
+}
+
+/// Watches one process.
+pub struct Observer {
+    index: NodeIndex,
+    /// The database that was last compared with the model in full.
+    checked_database: Weak<Database>,
+    /// Feeds the model from the log of the primary.
+    cursor: Option<LogCursor>,
+    /// A snapshot that a client keeps open across checkpoints and compactions.
+    snapshot: Option<Arc<View>>,
+    start_time: Duration,
+    /// The result of the last call of [`Self::check_status`].
+    pub state: State,
+}
+
+impl Observer {
+    pub fn new(world: &World, index: NodeIndex) -> Self {
+        Self {
+            index,
+            checked_database: Weak::new(),
+            cursor: None,
+            snapshot: None,
+            start_time: world.get_time(),
+            state: State::Recovering,
+        }
+    }
+
+    /// Checks the positions of `database`, and all of its rows if it was just opened.
+    pub fn check_database(
+        &mut self,
+        world: &mut World,
+        database: &Arc<Database>,
+        role: Role,
+        progress: &mut Progress,
+    ) -> Result<(), ReadFailure> {
+        let durable = database.get_log().get_durable_position();
+        if durable.lsn < progress.durable_lsn {
+            let (index, expected) = (self.index, progress.durable_lsn);
+            return Err(violation!(
+                Durability,
+                "node {index} ends at {durable}, but had reported LSN {expected} as durable"
+            )
+            .into());
+        }
+        if role == Role::Primary {
+            self.extend_history(world, database)?;
+        }
+        self.check_positions(world, database, role, progress)?;
+        if let Some(error) = database.get_corruption() {
+            return Err(ReadFailure::Storage(error));
+        }
+        if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
+            world.record_event(
+                "databases opened",
+                format_args!("node {} at {durable}", self.index),
+            );
+            // A re-seed ends the snapshots of the previous database.
+            self.snapshot = None;
+            self.checked_database = Arc::downgrade(database);
+            check_whole_view(&database.get_view(), &world.model)?;
+        }
+        Ok(())
+    }
+
+    /// Appends the primary's new durable frames to the model.
+    fn extend_history(
+        &mut self,
+        world: &mut World,
+        database: &Database,
+    ) -> Result<(), ReadFailure> {
+        let (log, last) = (database.get_log(), world.model.get_last_entry().position);
+        let cursor =
+            match &mut self.cursor {
+                Some(cursor) => cursor,
+                None => {
+                    let cursor = log.open_cursor(last.lsn).map_err(ReadFailure::Storage)?;
+                    let cursor = cursor.filter(|cursor| cursor.get_position() == last);
+                    self.cursor.insert(cursor.ok_or_else(|| {
+                        violation!(Durability, "the primary's log has lost {last}")
+                    })?)
+                }
+            };
+        while cursor.get_position().lsn < log.get_durable_position().lsn {
+            let batch = cursor
+                .read_batch(READ_BATCH_BYTES)
+                .map_err(|error| match error {
+                    CursorError::Storage(error) => ReadFailure::Storage(error),
+                    CursorError::Truncated => {
+                        violation!(Durability, "frames after {last} were truncated at once").into()
+                    }
+                })?;
+            for frame in batch.iter() {
+                let now = world.get_time();
+                let name = world.model.append_frame(&frame, now)?;
+                world.record_event(name, format_args!("LSN {}", frame.lsn));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_positions(
+        &self,
+        world: &mut World,
+        database: &Database,
+        role: Role,
+        progress: &mut Progress,
+    ) -> Result {
+        let (index, model) = (self.index, &world.model);
+        let (appended, durable) = (
+            database.get_appended_position(),
+            database.get_log().get_durable_position(),
+        );
+        let (applied_lsn, view_lsn) = (database.get_applied_lsn(), database.load_view().get_lsn());
+        ensure!(
+            model.contains_position(durable)
+                && (role == Role::Primary || model.contains_position(appended)),
+            FollowerPrefix,
+            "node {index} holds {appended}; the primary's durable log ends at {}",
+            model.get_last_entry().position
+        );
+        ensure!(
+            applied_lsn <= durable.lsn,
+            WitnessedBeforeExposure,
+            "node {index} has applied LSN {applied_lsn} with durable {durable}"
+        );
+        let expected_lsn = model.get_entry(applied_lsn).map(|entry| entry.commit_lsn);
+        ensure!(
+            expected_lsn == Some(view_lsn),
+            ViewEqualsModel,
+            "node {index} has applied LSN {applied_lsn} and reports LSN {view_lsn}, expected {expected_lsn:?}"
+        );
+        ensure!(
+            applied_lsn >= progress.applied_lsn,
+            Freshness,
+            "node {index} is back at LSN {applied_lsn} after {progress:?}"
+        );
+        *progress = Progress {
+            durable_lsn: durable.lsn,
+            applied_lsn,
+        };
+        world.record_value(appended.checksum ^ applied_lsn);
+        Ok(())
+    }
+
+    pub fn check_status(
+        &mut self,
+        world: &mut World,
+        status: &NodeStatus,
+        progress: Progress,
+    ) -> Result {
+        let (index, applied_lsn) = (self.index, progress.applied_lsn);
+        // A follower that is ahead of an outdated primary halts until it meets the current one.
+        let may_halt = world.outdated_primary_time >= Some(self.start_time);
+        ensure!(
+            status.state != State::Halted || may_halt,
+            NoFalseError,
+            "node {index} has halted: {:?}",
+            status.last_error
+        );
+        if status.state != self.state {
+            let name = if status.state == State::Reseeding {
+                "seeds started"
+            } else {
+                "other state changes"
+            };
+            world.record_event(
+                name,
+                format_args!("node {index} is {:?} at LSN {applied_lsn}", status.state),
+            );
+            self.state = status.state;
+        }
+        if status.state != State::Serving {
+            return Ok(());
+        }
+        let required_lsn = world
+            .model
+            .get_acknowledged_lsn(world.get_time().saturating_sub(status.lag));
+        ensure!(
+            applied_lsn >= required_lsn,
+            Freshness,
+            "node {index} reports a lag of {:?} at LSN {applied_lsn}, but LSN {required_lsn} was acknowledged earlier",
+            status.lag
+        );
+        // A follower of a relay has caught up when it has reached that relay.
+        let start_lsn = world.model.get_acknowledged_lsn(self.start_time);
+        let upstreams = &world.settings.upstreams;
+        let follows_relay = upstreams[index].is_some_and(|upstream| upstreams[upstream].is_some());
+        ensure!(
+            follows_relay || applied_lsn >= start_lsn,
+            Freshness,
+            "node {index} serves at LSN {applied_lsn}, but LSN {start_lsn} was acknowledged before its start"
+        );
+        Ok(())
+    }
+
+    /// Acts as a client that reads from `database`.
+    pub fn run_reader(
+        &mut self,
+        world: &mut World,
+        database: &Database,
+    ) -> Result<(), ReadFailure> {
+        if world.choose_one_in(100) {
+            drop(database.request_checkpoint());
+        }
+        if world.choose_one_in(20) {
+            self.snapshot = world.choose_one_in(2).then(|| database.get_view());
+        }
+        let snapshot = self.snapshot.clone().filter(|_| world.choose_one_in(2));
+        let view = snapshot.unwrap_or_else(|| database.get_view());
+        world.report.counters.add("reads checked", 1);
+        match world.choose_one_in(16) {
+            true => check_whole_view(&view, &world.model),
+            false => check_random_read(&view, world),
+        }
+    }
+}
+
+/// Checks that the witness on the disk of a crashed node covers what the node has revealed.
+pub fn check_witness(disk: &FaultFileSystem, index: NodeIndex, progress: Progress) -> Result {
+    let directory = Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME);
+    let scanner = LogScanner::open(&disk.to_shared(), &directory, progress.durable_lsn + 1)
+        .map_err(|error| {
+            violation!(
+                Durability,
+                "the log of node {index} is unreadable after a crash: {error}"
+            )
+        })?;
+    let witnessed = scanner.get_report().witnessed;
+    ensure!(
+        witnessed.lsn >= progress.durable_lsn,
+        WitnessedBeforeExposure,
+        "the witness of node {index} holds {witnessed} after a crash, with {progress:?}"
+    );
+    Ok(())
+}

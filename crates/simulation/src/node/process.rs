@@ -1,0 +1,188 @@
+//! One run of a node's process. Each of its threads is a task, and one step runs one task once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use waybill_engine::{Clock, Stage};
+use waybill_replication::{NodeError, NodeState, Sender, SenderStep, StageDriver};
+use waybill_store::IoMode;
+use waybill_vfs::{SharedFileSystem, StorageError};
+
+use super::follower_driver::FollowerDriver;
+use crate::NodeIndex;
+use crate::network::Socket;
+use crate::world::World;
+
+/// A thread of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    Stage(Stage),
+    /// Recovery, and then the duty of the node's role.
+    Supervisor,
+    SeedJob,
+    Senders,
+    /// A client's read or checkpoint request.
+    Reader,
+}
+
+/// Each task with the limit on its scheduling weight.
+const TASKS: [(Task, u64); 12] = [
+    (Task::Stage(Stage::Sequence), 32),
+    (Task::Stage(Stage::Write), 32),
+    (Task::Stage(Stage::Witness), 32),
+    (Task::Stage(Stage::Apply), 64),
+    (Task::Stage(Stage::Flush), 16),
+    (Task::Stage(Stage::Compact), 16),
+    (Task::Stage(Stage::Maintain), 8),
+    (Task::Stage(Stage::Scrub), 2),
+    (Task::Supervisor, 64),
+    (Task::SeedJob, 32),
+    (Task::Senders, 64),
+    (Task::Reader, 8),
+];
+
+enum Duty {
+    Recovery,
+    StartupCheck,
+    Follower(Box<FollowerDriver>),
+}
+
+/// A failed step.
+pub enum StepError {
+    /// The process must exit.
+    Fatal(NodeError),
+    /// The step will be retried.
+    Transient(StorageError),
+}
+
+/// The production state machines of a node.
+pub struct Process {
+    pub node: Arc<NodeState>,
+    index: NodeIndex,
+    clock: Arc<dyn Clock>,
+    duty: Duty,
+    senders: Vec<(Sender, Socket)>,
+    /// Differs for each process, so that each queue between two tasks grows long in some of them.
+    task_weights: WeightedIndex<u64>,
+}
+
+impl Process {
+    pub fn start(
+        world: &mut World,
+        index: NodeIndex,
+        file_system: SharedFileSystem,
+    ) -> Result<Self, NodeError> {
+        let (options, clock) = (world.settings.get_node_options(index), world.create_clock());
+        let node = NodeState::open(
+            file_system,
+            options,
+            clock.clone(),
+            StageDriver::Caller,
+            world.random.random(),
+        )?;
+        world.network.start_listening(index);
+        let weights = TASKS.map(|(_, limit)| world.choose_size((limit / 16).max(1)..limit));
+        Ok(Self {
+            node,
+            index,
+            clock,
+            duty: Duty::Recovery,
+            senders: Vec::new(),
+            task_weights: WeightedIndex::new(weights).expect("all weights are positive"),
+        })
+    }
+
+    /// Returns the time on the clock of the node.
+    pub fn get_time(&self) -> Duration {
+        self.clock.get_monotonic_time()
+    }
+
+    pub fn choose_task(&self, world: &mut World) -> Task {
+        TASKS[self.task_weights.sample(&mut world.random)].0
+    }
+
+    /// Runs one step of `task`. Returns `false` if the step has certainly changed nothing.
+    pub fn run_task(&mut self, world: &mut World, task: Task) -> Result<bool, StepError> {
+        match (task, &mut self.duty) {
+            (Task::Stage(stage), _) => self.run_stage(world, stage),
+            (Task::Supervisor, _) => self
+                .run_supervisor(world)
+                .map(|()| true)
+                .map_err(StepError::Fatal),
+            (Task::SeedJob, Duty::Follower(driver)) => Ok(driver.run_job(world)),
+            (Task::Senders, _) => Ok(self.run_senders(world)),
+            (Task::SeedJob | Task::Reader, _) => Ok(false),
+        }
+    }
+
+    fn run_stage(&self, world: &mut World, stage: Stage) -> Result<bool, StepError> {
+        let Some(database) = self.node.get_database() else {
+            return Ok(false);
+        };
+        let has_worked = database.run_stage(stage).map_err(|error| {
+            match database.subscribe_failure().borrow().is_some() {
+                true => StepError::Fatal(error.into()),
+                false => StepError::Transient(error),
+            }
+        })?;
+        match stage {
+            Stage::Flush if has_worked => {
+                world.record_event("flushes", format_args!("node {}", self.index))
+            }
+            Stage::Compact if has_worked => {
+                world.record_event("compactions", format_args!("node {}", self.index))
+            }
+            _ => {}
+        }
+        Ok(has_worked)
+    }
+
+    fn run_supervisor(&mut self, world: &mut World) -> Result<(), NodeError> {
+        let now = self.get_time();
+        match &mut self.duty {
+            Duty::Recovery => {
+                self.node.recover()?;
+                self.duty = match world.settings.get_node_options(self.index).follow {
+                    Some(address) => Duty::Follower(Box::new(FollowerDriver::new(
+                        self.index,
+                        self.node.clone(),
+                        address,
+                    ))),
+                    None => Duty::StartupCheck,
+                };
+            }
+            Duty::StartupCheck => drop(self.node.poll_startup_check(now)),
+            Duty::Follower(driver) => driver.run_step(world, now)?,
+        }
+        Ok(())
+    }
+
+    /// Output is sent in the step after the poll that queued it, so a crash in that poll loses it.
+    fn run_senders(&mut self, world: &mut World) -> bool {
+        let now = self.get_time();
+        while let Some(socket) = world.network.accept(self.index) {
+            self.senders
+                .push((Sender::new(self.node.clone(), now), socket));
+        }
+        self.senders.retain_mut(|(sender, socket)| {
+            if world.choose_one_in(4) {
+                return true;
+            }
+            if socket.transfer(&mut sender.channel, true, world).is_err() {
+                return false;
+            }
+            let step = match sender.poll(now, IoMode::CacheOnly) {
+                SenderStep::AccessDisk => sender.poll(now, IoMode::Blocking),
+                step => step,
+            };
+            if step == SenderStep::Close {
+                socket.send(&mut sender.channel, world);
+            }
+            step != SenderStep::Close
+        });
+        !self.senders.is_empty()
+    }
+}

@@ -1,0 +1,115 @@
+//! The configuration of one run.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_engine::DatabaseOptions;
+use waybill_replication::{NodeOptions, ReplicationTimings};
+use waybill_wal::{DatabaseId, LogOptions};
+
+use crate::NodeIndex;
+use crate::network::format_address;
+use crate::world::choose_log_uniform;
+
+pub(crate) const DATA_DIRECTORY: &str = "/var/data";
+
+/// The configuration of one run. All sizes are tiny, so that a few hundred commits cause segment
+/// rotations, truncations, checkpoints, compactions, spills and re-seeds.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Decides every random choice of the run.
+    pub seed: u64,
+    /// The configured upstream of each node. The primary has none.
+    pub upstreams: Vec<Option<NodeIndex>>,
+    /// The options of every node's database.
+    pub database: DatabaseOptions,
+    /// Whether followers serve reads before they have caught up.
+    pub allows_stale_reads: bool,
+    /// The number of clients that send commits and schema changes.
+    pub client_count: usize,
+    /// The number of clients that send imports.
+    pub importer_count: usize,
+    /// The number of distinct keys in a table.
+    pub key_count: u64,
+    /// The limit on the length of an ordinary value.
+    pub max_value_bytes: u64,
+    /// One in this many commits exceeds a frame.
+    pub chained_commit_interval: u32,
+    /// The limit on the simulated time of one step.
+    pub max_step_time: Duration,
+    /// The limit on the one-way delay of a healthy connection.
+    pub max_network_delay: Duration,
+    /// The mean number of steps between two random faults.
+    pub fault_interval_steps: u32,
+    /// Whether each event is printed to standard output.
+    pub prints_trace: bool,
+}
+
+impl Settings {
+    /// Derives all settings from `seed`.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let upstreams = (0..random.random_range(1..=4))
+            .map(|index| (index > 0).then(|| random.random_range(0..index)))
+            .collect();
+        let mut choose_size = |range: Range<u64>| choose_log_uniform(random, range);
+        let database = DatabaseOptions {
+            memory_limit_bytes: choose_size(64 << 10..16 << 20),
+            log_retention_bytes: choose_size(1 << 10..4 << 20),
+            checkpoint_interval_bytes: choose_size(1 << 10..512 << 10),
+            disk_reserve_bytes: choose_size(1 << 10..256 << 10),
+            commit_id_retention: Duration::from_millis(choose_size(200..60_000)),
+            import_timeout: Duration::from_millis(choose_size(50..5_000)),
+            import_log_limit_bytes: choose_size(128 << 10..16 << 20),
+            scrub_interval: Duration::from_millis(choose_size(100..5_000)),
+            log: LogOptions {
+                segment_size_bytes: choose_size(8 << 10..256 << 10),
+                tail_cache_bytes: choose_size(256..1 << 20) as usize,
+            },
+        };
+        Self {
+            seed,
+            upstreams,
+            database,
+            client_count: choose_size(1..6) as usize,
+            importer_count: choose_size(0..4) as usize,
+            key_count: choose_size(8..512),
+            max_value_bytes: choose_size(8..2048),
+            chained_commit_interval: choose_size(30..1000) as u32,
+            max_step_time: Duration::from_micros(choose_size(100..1000)),
+            max_network_delay: Duration::from_micros(choose_size(10..5000)),
+            fault_interval_steps: choose_size(200..4000) as u32,
+            allows_stale_reads: random.random_ratio(1, 4),
+            prints_trace: false,
+        }
+    }
+
+    pub(crate) fn get_database_id(&self) -> DatabaseId {
+        DatabaseId(u128::from(self.seed) + 1)
+    }
+
+    pub(crate) fn get_node_options(&self, index: NodeIndex) -> NodeOptions {
+        NodeOptions {
+            data_directory: PathBuf::from(DATA_DIRECTORY),
+            advertise_address: format_address(index),
+            follow: self.upstreams[index].map(format_address),
+            allow_stale_reads: self.allows_stale_reads,
+            database: self.database.clone(),
+            // About a tenth of the defaults, so that a run spends few steps on waiting.
+            timings: ReplicationTimings {
+                heartbeat_interval: Duration::from_millis(10),
+                reconnect_interval: Duration::from_millis(5),
+                fallback_delay: Duration::from_millis(20),
+                probe_interval: Duration::from_millis(100),
+                upstream_timeout: Duration::from_millis(300),
+                follower_timeout: Duration::from_secs(1),
+                startup_wait: Duration::from_millis(50),
+                ..ReplicationTimings::default()
+            },
+            ..NodeOptions::default()
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The properties that the simulation checks.
+
+/// A property of the database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Check {
+    /// A frame that a node has reported as durable is in its log after every crash.
+    Durability,
+    /// A node acknowledges, exposes or ships a frame only once its witness covers it.
+    WitnessedBeforeExposure,
+    /// A follower holds only frames of the primary's durable log.
+    FollowerPrefix,
+    /// A request commits at most once, and never after its rejection or `COMMIT.RESOLVE`.
+    ExactlyOnce,
+    /// Each commit and each reply agrees with a serial execution in log order.
+    Serializability,
+    /// A view has the LSN of a commit, and exactly the model's tables, rows and versions there.
+    ViewEqualsModel,
+    /// A node's LSN never decreases, and a follower is at least as recent as it claims.
+    Freshness,
+    /// A node reports an error or halts only if an injected fault explains it.
+    NoFalseError,
+    /// A primary serves nothing from an old or empty disk.
+    OutdatedDiskRefused,
+    /// Damage yields exactly the right data, or a corruption error that changes no file.
+    DamageDetected,
+    /// Once the faults stop, the cluster accepts commits and all nodes reach the same state.
+    Convergence,
+}
+
+/// A failed check.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{check:?} violated: {detail}")]
+pub struct Violation {
+    /// The violated property.
+    pub check: Check,
+    /// The observed and the expected values.
+    pub detail: String,
+}
+
+/// Creates a [`Violation`] from the name of a [`Check`] and a format string.
+macro_rules! violation {
+    ($check:ident, $($detail:tt)+) => {
+        $crate::Violation { check: $crate::Check::$check, detail: format!($($detail)+) }
+    };
+}
+
+/// Returns a [`Violation`] unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $check:ident, $($detail:tt)+) => {
+        if !$condition {
+            return Err($crate::violation::violation!($check, $($detail)+));
+        }
+    };
+}
+
+pub(crate) use {ensure, violation};

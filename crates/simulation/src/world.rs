@@ -1,0 +1,155 @@
+//! What all simulated actors share: randomness, time, the network, the model and the trace.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_engine::Clock;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Settings;
+use crate::model::Model;
+use crate::network::Network;
+
+/// How often each kind of event occurred. Shows which paths a run has reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Counters(BTreeMap<&'static str, u64>);
+
+impl Counters {
+    /// Returns the count of the event called `name`.
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn add(&mut self, name: &'static str, count: u64) {
+        *self.0.entry(name).or_default() += count;
+    }
+
+    /// Adds the counts of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        for (name, count) in &other.0 {
+            self.add(name, *count);
+        }
+    }
+}
+
+impl fmt::Display for Counters {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.0.iter()).try_for_each(|(name, count)| writeln!(formatter, "{count:>14} {name}"))
+    }
+}
+
+/// The summary of a run without a violation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// A hash of all events, I/O step counts and log positions, in order.
+    pub trace_hash: u64,
+    /// The events of the run.
+    pub counters: Counters,
+}
+
+/// The state outside the machines and clients.
+pub(crate) struct World {
+    pub settings: Settings,
+    pub random: SmallRng,
+    pub network: Network,
+    pub model: Model,
+    pub report: Report,
+    /// The last time at which the primary ran on an outdated disk; `MAX` while it does.
+    pub outdated_primary_time: Option<Duration>,
+    time_us: Arc<AtomicU64>,
+}
+
+impl World {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(xxh3_64(&settings.seed.to_le_bytes())),
+            network: Network::new(&settings),
+            model: Model::new(&settings),
+            report: Report {
+                trace_hash: 0,
+                counters: Counters::default(),
+            },
+            outdated_primary_time: None,
+            time_us: Arc::default(),
+            settings,
+        }
+    }
+
+    /// Returns the time since the start of the run. No node sees this clock.
+    pub fn get_time(&self) -> Duration {
+        Duration::from_micros(self.time_us.load(Relaxed))
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.time_us.fetch_add(duration.as_micros() as u64, Relaxed);
+    }
+
+    /// Returns a clock with the rate of [`Self::get_time`] and an origin of its own.
+    pub fn create_clock(&mut self) -> Arc<dyn Clock> {
+        let offset_us = self.random.random_range(0..100_000_000);
+        Arc::new(OffsetClock {
+            time_us: self.time_us.clone(),
+            offset_us,
+        })
+    }
+
+    /// Returns `true` once in `count` calls on average.
+    pub fn choose_one_in(&mut self, count: u32) -> bool {
+        self.random.random_ratio(1, count)
+    }
+
+    /// See [`choose_log_uniform`].
+    pub fn choose_size(&mut self, range: Range<u64>) -> u64 {
+        choose_log_uniform(&mut self.random, range)
+    }
+
+    /// Returns a time between 1 ms and `limit_ms` from now.
+    pub fn choose_deadline(&mut self, limit_ms: u64) -> Duration {
+        self.get_time() + Duration::from_millis(self.choose_size(1..limit_ms))
+    }
+
+    /// Adds `value` to the trace hash.
+    pub fn record_value(&mut self, value: u64) {
+        self.report.trace_hash = xxh3_64_with_seed(&value.to_le_bytes(), self.report.trace_hash);
+    }
+
+    /// Counts an event and adds it to the trace. `detail` is formatted only if the trace is printed.
+    pub fn record_event(&mut self, name: &'static str, detail: fmt::Arguments<'_>) {
+        self.report.counters.add(name, 1);
+        self.record_value(xxh3_64_with_seed(
+            name.as_bytes(),
+            self.time_us.load(Relaxed),
+        ));
+        if self.settings.prints_trace {
+            println!("{:10.6} {name}: {detail}", self.get_time().as_secs_f64());
+        }
+    }
+}
+
+/// Returns a value in `range` with each order of magnitude equally likely.
+pub(crate) fn choose_log_uniform(random: &mut SmallRng, range: Range<u64>) -> u64 {
+    let exponent = random.random_range((range.start + 1).ilog2()..=range.end.ilog2());
+    let (start, end) = ((1 << exponent) - 1, (2 << exponent) - 1);
+    random.random_range(range.start.max(start)..range.end.min(end))
+}
+
+struct OffsetClock {
+    time_us: Arc<AtomicU64>,
+    offset_us: u64,
+}
+
+impl Clock for OffsetClock {
+    fn get_monotonic_time(&self) -> Duration {
+        Duration::from_micros(self.time_us.load(Relaxed) + self.offset_us)
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.get_monotonic_time()
+    }
+}

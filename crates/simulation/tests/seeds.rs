@@ -1,0 +1,66 @@
+//! The quick share of the simulation. The binary runs the same code for more seeds.
+
+use waybill_simulation::{Settings, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults};
+
+const THREAD_COUNT: usize = 2;
+
+#[test]
+fn random_faults_violate_no_check() {
+    let run_case = |seed| run_seed(Settings::from_seed(seed)).map(|report| report.counters);
+    let counters = run_cases(0..100, THREAD_COUNT, run_case).unwrap();
+    // A change that makes the runs miss one of these paths would leave it unchecked.
+    for name in [
+        "commits of an import",
+        "commits of several frames",
+        "compactions",
+        "crashes before recovery ends",
+        "crashes during a seed",
+        "crashes during initialization",
+        "disk bit flips that halt recovery",
+        "epochs that abort a chain",
+        "re-seeds completed before a crash",
+        "replies: conflict",
+        "replies: deduplicated",
+        "replies: fenced",
+        "steps failed by a full disk",
+        "steps failed by an I/O error",
+        "stream bit flips",
+        "stream cuts",
+    ] {
+        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
+    }
+}
+
+#[test]
+fn seed_determines_trace() {
+    let run = |seed| run_seed(Settings::from_seed(seed)).unwrap();
+    for seed in 1..6 {
+        let report = run(seed);
+        // Another thread has other addresses and other keys for its hash maps.
+        assert_eq!(
+            report,
+            std::thread::spawn(move || run(seed)).join().unwrap(),
+            "seed={seed}"
+        );
+        assert_ne!(report.trace_hash, run(0).trace_hash, "seed={seed}");
+    }
+}
+
+#[test]
+fn fault_at_sampled_io_steps_violates_no_check() {
+    let counters = sweep_disk_faults(0, 7, THREAD_COUNT).unwrap();
+    assert!(counters.get_count("sweep cases") > 100, "{counters}");
+}
+
+#[test]
+fn sampled_bit_flips_are_detected_or_harmless() {
+    let counters = sweep_bit_flips(0, 97, THREAD_COUNT).unwrap();
+    assert!(
+        counters.get_count("disk bit flips that halt recovery") > 0,
+        "{counters}"
+    );
+    assert!(
+        counters.get_count("disk bit flips with all data right") > 0,
+        "{counters}"
+    );
+}
