@@ -69,8 +69,8 @@ pub(crate) struct EventLoop<T: Traffic> {
     timer: OwnedFd,
     timer_deadline: Option<Instant>,
     links: Vec<Link<T>>,
-    /// The link index of each free slot, longest free first.
-    free_slots: VecDeque<usize>,
+    /// The link index of each free slot and the time since when it is free, earliest first.
+    free_slots: VecDeque<(usize, Instant)>,
     slot_count: usize,
     /// Links that have new output.
     unflushed_links: Vec<usize>,
@@ -103,13 +103,16 @@ impl<T: Traffic> EventLoop<T> {
             });
         }
         let slot_count = links.len() * assignment.depth as usize;
+        let slots = (0..links.len())
+            .cycle()
+            .zip(std::iter::repeat_n(Instant::now(), slot_count));
         Ok(Self {
             traffic,
             rng: SmallRng::from_rng(&mut rand::rng()),
             poll,
             timer,
             timer_deadline: None,
-            free_slots: (0..links.len()).cycle().take(slot_count).collect(),
+            free_slots: slots.collect(),
             slot_count,
             links,
             unflushed_links: Vec::new(),
@@ -135,7 +138,7 @@ impl<T: Traffic> EventLoop<T> {
         let stop_time = Instant::now();
         if let Some(due_time) = self.get_next_due_time().filter(|&time| time < stop_time) {
             // A backlog of unsent requests must not escape the latency limits.
-            self.statistics.lock().record_latency(stop_time - due_time);
+            self.statistics.lock().latency.record(stop_time - due_time);
         }
         while self.free_slots.len() < self.slot_count {
             if stop_time.elapsed() > DRAIN_TIMEOUT {
@@ -157,10 +160,12 @@ impl<T: Traffic> EventLoop<T> {
 
     fn issue_due_requests(&mut self) {
         let now = Instant::now();
+        let mut statistics = self.statistics.lock();
         while let due_time = self.get_next_due_time().unwrap_or(now)
             && due_time <= now
-            && let Some(link_index) = self.free_slots.pop_front()
+            && let Some((link_index, freed_at)) = self.free_slots.pop_front()
         {
+            statistics.send_delay.record(now - due_time.max(freed_at));
             let link = &mut self.links[link_index];
             // If output remains, the link is either listed or waiting to become writable.
             if link.pipeline.output.is_empty() {
@@ -170,6 +175,7 @@ impl<T: Traffic> EventLoop<T> {
             link.pipeline.add_request(request, due_time);
             self.issued_count += 1;
         }
+        drop(statistics);
         for position in 0..self.unflushed_links.len() {
             self.flush_link(self.unflushed_links[position]);
         }
@@ -240,7 +246,10 @@ impl<T: Traffic> EventLoop<T> {
             }
         };
         let answered_count = initial_count - link.pipeline.get_unanswered_count();
-        (self.free_slots).extend(std::iter::repeat_n(link_index, answered_count));
+        (self.free_slots).extend(std::iter::repeat_n(
+            (link_index, Instant::now()),
+            answered_count,
+        ));
         if let Err(cause) = result {
             self.disconnect_link(link_index, &cause);
         }

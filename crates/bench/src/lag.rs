@@ -87,7 +87,9 @@ async fn watch_follower(
             read_at = Instant::now();
         }
         let mut statistics = statistics.lock();
-        statistics.record_latency(read_at.saturating_duration_since(heartbeat.acknowledged_at));
+        statistics
+            .latency
+            .record(read_at.saturating_duration_since(heartbeat.acknowledged_at));
         match result {
             Ok(sequence) if sequence >= heartbeat.sequence => visible_sequence = sequence,
             Ok(sequence) => statistics.wrong_answers.record(format!(

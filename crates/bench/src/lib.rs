@@ -29,4 +29,4 @@ pub use load::{Load, LoadStatistics, Topology};
 pub use options::{BenchOptions, LoadOptions, Mix, Rate};
 pub use report::Verdict;
 pub use run::run_benchmark;
-pub use statistics::{EventSet, Failures, Percentiles, Statistics};
+pub use statistics::{Durations, EventSet, Failures, Percentiles, Statistics};

@@ -116,7 +116,9 @@ impl<T: Traffic> Pipeline<T> {
             let mut reader = ReplyReader::new(remaining);
             match traffic.check_reply(request, self.previous_lsn, &mut reader, statistics) {
                 Ok(lsn) => {
-                    statistics.record_latency(now.saturating_duration_since(*due_time));
+                    statistics
+                        .latency
+                        .record(now.saturating_duration_since(*due_time));
                     statistics.success_count += 1;
                     self.previous_lsn = if self.resent_count == 0 { lsn } else { 0 };
                     remaining = reader.remaining;
@@ -218,7 +220,7 @@ mod tests {
             assert_eq!(fixture.pipeline.get_unanswered_count(), 0);
             assert_eq!(fixture.statistics.committed_events.count, 2);
             assert_eq!(fixture.statistics.wrong_answers.count, 3);
-            assert_eq!(fixture.statistics.get_percentiles().max, 2.0);
+            assert_eq!(fixture.statistics.latency.get_percentiles().max, 2.0);
         }
     }
 

@@ -33,13 +33,15 @@ pub enum Verdict {
 pub(crate) struct TrafficReport {
     rate: u64,
     latency_ms: Percentiles,
+    send_delay_ms: Percentiles,
 }
 
 impl TrafficReport {
     fn new(statistics: &Statistics, duration: Duration) -> Self {
         Self {
             rate: (statistics.success_count as f64 / duration.as_secs_f64()).round() as u64,
-            latency_ms: statistics.get_percentiles(),
+            latency_ms: statistics.latency.get_percentiles(),
+            send_delay_ms: statistics.send_delay.get_percentiles(),
         }
     }
 }
@@ -73,7 +75,7 @@ impl PeriodReport {
             reads: TrafficReport::new(reads, duration),
             mean_events_per_read: reads.returned_event_count as f64
                 / reads.success_count.max(1) as f64,
-            lag_ms: statistics.lag.get_percentiles(),
+            lag_ms: statistics.lag.latency.get_percentiles(),
             error_count: statistics.get_errors().count,
             wrong_answer_count: statistics.get_wrong_answers().count,
         }
@@ -164,8 +166,15 @@ impl fmt::Display for Summary {
         self.figures.write_figures(formatter)?;
         writeln!(
             formatter,
-            "\n\nTimes are in ms. A read returned {:.1} events on average. The generator used {:.1} cores.",
-            self.figures.mean_events_per_read, self.generator_cores
+            "\n\nTimes are in ms. A read returned {:.1} events on average.",
+            self.figures.mean_events_per_read
+        )?;
+        writeln!(
+            formatter,
+            "The generator used {:.1} cores; at p99 it delayed commits by {:.2} ms and reads by {:.2} ms.",
+            self.generator_cores,
+            self.figures.commits.send_delay_ms.p99,
+            self.figures.reads.send_delay_ms.p99
         )?;
         for (kind, failures) in [
             ("errors", &self.errors),
@@ -178,8 +187,8 @@ impl fmt::Display for Summary {
         match self.verdict {
             Verdict::Pass => write!(
                 formatter,
-                "PASS: every window was within the limits, every answer was right, and every \
-                 node's counters match the {} acknowledged commits.",
+                "PASS: no window exceeded a limit (a closed loop has none on latency), every answer \
+                 was right,\nand every node's counters match the {} acknowledged commits.",
                 self.acknowledged_commit_count
             ),
             Verdict::MissedLimits => write!(

@@ -65,10 +65,45 @@ pub struct Percentiles {
     pub max: f64,
 }
 
-/// The results of one kind of request.
+/// A histogram of microseconds with 3 significant digits. Recording never allocates.
 #[derive(Clone, Debug)]
+pub struct Durations(Histogram<u64>);
+
+impl Default for Durations {
+    fn default() -> Self {
+        Self(Histogram::new_with_max(MAX_LATENCY_MICROS, 3).expect("the bounds are valid"))
+    }
+}
+
+impl Durations {
+    /// Returns the distribution of the recorded durations.
+    pub fn get_percentiles(&self) -> Percentiles {
+        let get_millis = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        Percentiles {
+            p50: get_millis(0.5),
+            p99: get_millis(0.99),
+            p999: get_millis(0.999),
+            max: get_millis(1.0),
+        }
+    }
+
+    pub(crate) fn record(&mut self, duration: Duration) {
+        self.0.saturating_record(duration.as_micros() as u64);
+    }
+
+    fn drain_from(&mut self, other: &mut Self) {
+        self.0 += &other.0;
+        other.0.reset();
+    }
+}
+
+/// The results of one kind of request.
+#[derive(Clone, Debug, Default)]
 pub struct Statistics {
-    latency_micros: Histogram<u64>,
+    /// The time from when a request was due until its reply.
+    pub latency: Durations,
+    /// The part of the latency that the generator caused, by sending a request later than it could.
+    pub send_delay: Durations,
     /// Requests whose reply passed all checks.
     pub success_count: u64,
     /// The events of the acknowledged commits.
@@ -81,40 +116,11 @@ pub struct Statistics {
     pub wrong_answers: Failures,
 }
 
-impl Default for Statistics {
-    fn default() -> Self {
-        Self {
-            latency_micros: Histogram::new_with_max(MAX_LATENCY_MICROS, 3)
-                .expect("the bounds are valid"),
-            success_count: 0,
-            committed_events: EventSet::default(),
-            returned_event_count: 0,
-            errors: Failures::default(),
-            wrong_answers: Failures::default(),
-        }
-    }
-}
-
 impl Statistics {
-    /// Returns the distribution of the recorded latencies.
-    pub fn get_percentiles(&self) -> Percentiles {
-        let get_millis = |quantile| self.latency_micros.value_at_quantile(quantile) as f64 / 1e3;
-        Percentiles {
-            p50: get_millis(0.5),
-            p99: get_millis(0.99),
-            p999: get_millis(0.999),
-            max: get_millis(1.0),
-        }
-    }
-
-    pub(crate) fn record_latency(&mut self, latency: Duration) {
-        (self.latency_micros).saturating_record(latency.as_micros() as u64);
-    }
-
-    /// Adds `other` to `self` and resets it, keeping its histogram's memory.
+    /// Adds `other` to `self` and resets it.
     pub(crate) fn drain_from(&mut self, other: &mut Self) {
-        self.latency_micros += &other.latency_micros;
-        other.latency_micros.reset();
+        self.latency.drain_from(&mut other.latency);
+        self.send_delay.drain_from(&mut other.send_delay);
         self.success_count += std::mem::take(&mut other.success_count);
         self.returned_event_count += std::mem::take(&mut other.returned_event_count);
         (self.committed_events).merge(std::mem::take(&mut other.committed_events));

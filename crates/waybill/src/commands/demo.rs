@@ -23,6 +23,8 @@ use crate::runtime::StopSignals;
 use crate::supervisor::{Cluster, ClusterSettings};
 
 const FOLLOWER_COUNT: u16 = 4;
+/// Five nodes with the default limits could exhaust a laptop.
+const SERVE_ARGUMENTS: [&str; 2] = ["--memory-limit=1GiB", "--log-retention=256MiB"];
 const PRELOADED_SHIPMENT_COUNT: u64 = 50_000;
 /// The five nodes and the generator share the machine, so the default rate depends on its size.
 const COMMIT_RATE_PER_CORE: u32 = 1250;
@@ -58,7 +60,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         directory: directory.path().to_owned(),
         follower_count: FOLLOWER_COUNT,
         base_port: 0,
-        serve_arguments: Vec::from(["--memory-limit".into(), "1GiB".into()]),
+        serve_arguments: SERVE_ARGUMENTS.map(Into::into).into(),
     };
     let cluster = Cluster::start(&settings).await?;
     let demo = Demo {
@@ -152,7 +154,7 @@ impl Demo<'_> {
         let restart = async {
             self.cluster.get_primary().kill_and_restart().await?;
             let lsn = primary
-                .commit(Transaction::new().delete("heartbeat", "0"))
+                .commit(Transaction::new().delete("heartbeat", "absent"))
                 .await?;
             anyhow::Ok((lsn, kill_time.elapsed()))
         };
@@ -301,7 +303,7 @@ impl Demo<'_> {
 }
 
 fn format_latency(statistics: &Statistics) -> String {
-    let latency = statistics.get_percentiles();
+    let latency = statistics.latency.get_percentiles();
     format!("p50 {:.1} ms, p99 {:.1} ms", latency.p50, latency.p99)
 }
 
