@@ -24,6 +24,8 @@ pub struct ServerContext {
     pub connection_count: AtomicUsize,
     pub last_connection_id: AtomicU64,
     pub start_time: Instant,
+    /// Random, so that it tells this process from any other, also one on a copy of its directory.
+    pub run_id: u64,
 }
 
 impl ServerContext {
@@ -37,6 +39,7 @@ impl ServerContext {
             connection_count: AtomicUsize::new(0),
             last_connection_id: AtomicU64::new(0),
             start_time: Instant::now(),
+            run_id: rand::random(),
         }
     }
 

@@ -77,6 +77,7 @@ pub fn format_info(context: &ServerContext) -> String {
     fields.extend(context.node.get_status().get_info_fields());
     let server_fields = [
         ("process_id", u64::from(std::process::id())),
+        ("run_id", context.run_id),
         ("uptime_s", context.start_time.elapsed().as_secs()),
         (
             "connection_count",

@@ -42,8 +42,9 @@ impl AddressOptions {
             let answers = join_all(addresses.iter().map(|address| fetch_info(address))).await;
             for (address, info) in addresses.into_iter().zip(answers) {
                 if let Ok(info) = &info {
-                    // One node can have several addresses, such as a name and a number.
-                    if !known_ids.insert(info.get("node_id").unwrap_or(&address).to_owned()) {
+                    // One node can have several addresses, such as a name and a number. Its
+                    // `node_id` would not do: a copy of the primary's directory has the same one.
+                    if !known_ids.insert(info.get("run_id").unwrap_or(&address).to_owned()) {
                         continue;
                     }
                     if !self.no_discovery {
