@@ -116,6 +116,10 @@ impl Database {
     }
 
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {
+        // A read only records the damage that it finds; this logs it.
+        if let Some(error) = self.get_corruption() {
+            self.report_corruption(error);
+        }
         let available_bytes = self
             .file_system
             .get_available_bytes(&self.directory)

@@ -137,9 +137,10 @@ impl Database {
         });
     }
 
-    /// Returns the first damage that was reported since the start.
+    /// Returns the first damage that was reported, or else that a read found, since the start.
     pub fn get_corruption(&self) -> Option<StorageError> {
-        self.background.corruption.lock().clone()
+        let reported = self.background.corruption.lock().clone();
+        reported.or_else(|| self.load_view().get_corruption().cloned())
     }
 
     /// Returns the last I/O error of a background stage.

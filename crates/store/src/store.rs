@@ -110,6 +110,7 @@ impl<S> Store<S> {
                 sequence: 0,
                 schema,
                 tables: state.table_views.clone(),
+                corruption: Arc::default(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
@@ -232,6 +233,7 @@ impl<S> Store<S> {
             sequence,
             schema: schema.clone(),
             tables: state.table_views.clone(),
+            corruption: old_view.corruption.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.
         drop(state);

@@ -1,9 +1,10 @@
 //! Immutable snapshots of all tables.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
+use waybill_vfs::StorageError;
 
 use crate::TableId;
 use crate::key::{KeyRange, LookupKey};
@@ -29,6 +30,8 @@ pub struct View<S> {
     pub(crate) schema: Arc<S>,
     /// Sorted by id.
     pub(crate) tables: Arc<Vec<TableView>>,
+    /// The first damage that a read has found. All views of a store share it.
+    pub(crate) corruption: Arc<OnceLock<StorageError>>,
 }
 
 impl<S> View<S> {
@@ -60,7 +63,8 @@ impl<S> View<S> {
                 let files = runs.filter_map(|run| run.find_candidate_file(&key));
                 files.for_each(|file| file.sstable.prefetch_filter(&key.hashed));
             }
-            if let Some(entry) = layer.get(&key, self.sequence, mode)? {
+            let result = layer.get(&key, self.sequence, mode);
+            if let Some(entry) = result.inspect_err(|error| self.record_error(error))? {
                 return Ok(Row::from_entry(entry));
             }
         }
@@ -95,16 +99,31 @@ impl<S> View<S> {
                 prefix: hashed_prefix.as_ref(),
             },
         };
-        let mut merge = Merge::open(&table.layers, plan)?;
+        let record_error = |error: &ReadError| self.record_error(error);
+        let mut merge = Merge::open(&table.layers, plan).inspect_err(record_error)?;
         while let Some(entry) = merge.get_entry() {
             match entry.value {
                 Some(value) if visit(entry.key, entry.version, value).is_break() => break,
                 Some(_) => {}
                 None => merge.count_skipped_entry()?,
             }
-            merge.advance()?;
+            merge.advance().inspect_err(record_error)?;
         }
         Ok(())
+    }
+
+    /// Returns the first damage that a read through any view of the store has found.
+    pub fn get_corruption(&self) -> Option<&StorageError> {
+        self.corruption.get()
+    }
+
+    #[cold]
+    fn record_error(&self, error: &ReadError) {
+        if let ReadError::Storage(error) = error
+            && error.is_corruption()
+        {
+            self.corruption.get_or_init(|| error.clone());
+        }
     }
 
     pub(crate) fn find_table(&self, id: TableId) -> Option<&TableView> {
