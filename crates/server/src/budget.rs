@@ -4,20 +4,25 @@
 //! handles one request at a time, only a few may receive a large request, and large replies are
 //! refused. Every connection can thus still make progress.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 /// Usage is rounded down to this, so that a connection with small buffers never writes to the
 /// shared counter.
 pub const GRANULARITY_BYTES: usize = 64 << 10;
+/// How often a waiting connection checks the budget. Polling keeps wake-ups out of `resize`.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
     /// Permits to receive a large request while the budget is exceeded.
-    pub large_request_permits: Arc<Semaphore>,
+    large_request_permits: Arc<Semaphore>,
 }
 
 impl MemoryBudget {
@@ -35,6 +40,18 @@ impl MemoryBudget {
 
     pub fn is_exceeded(&self) -> bool {
         self.get_used_bytes() > self.limit_bytes
+    }
+
+    /// Waits until more of a large request may be received: with the returned permit, or without
+    /// one because the budget is no longer exceeded.
+    pub async fn admit_large_request(&self) -> Option<OwnedSemaphorePermit> {
+        let mut permit = pin!(self.large_request_permits.clone().acquire_owned());
+        while self.is_exceeded() {
+            if let Ok(result) = timeout(POLL_INTERVAL, &mut permit).await {
+                return result.ok();
+            }
+        }
+        None
     }
 }
 

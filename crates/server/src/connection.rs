@@ -89,7 +89,7 @@ async fn run_requests(
                 session.end_turn().await?;
                 if input.is_empty() {
                     turn_bytes = 0;
-                    if allocated_bytes > GRANULARITY_BYTES {
+                    if allocated_bytes >= GRANULARITY_BYTES {
                         (input, allocated_bytes) = (BytesMut::new(), 0);
                     }
                 }
@@ -97,14 +97,15 @@ async fn run_requests(
                     && large_request_permit.is_none()
                     && context.budget.is_exceeded()
                 {
-                    let permit = context.budget.large_request_permits.clone().acquire_owned();
-                    large_request_permit = session.transport.wait_for(permit).await?.ok();
+                    let admission = context.budget.admit_large_request();
+                    large_request_permit = session.transport.wait_for(admission).await?;
                 }
                 input.reserve(MIN_RECEIVE_BYTES.max(input.len().min(1 << 20)));
                 allocated_bytes = allocated_bytes.max(input.capacity());
-                let has_input = match large_request_permit {
-                    Some(_) => session.transport.receive_with_timeout(&mut input).await?,
-                    None => session.transport.receive(&mut input).await?,
+                // Without a timeout, a stalled client would hold its share of the budget forever.
+                let has_input = match !input.is_empty() && allocated_bytes >= GRANULARITY_BYTES {
+                    true => session.transport.receive_with_timeout(&mut input).await?,
+                    false => session.transport.receive(&mut input).await?,
                 };
                 if !has_input {
                     return Ok(Disposition::Close);

@@ -21,7 +21,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const MAX_PENDING_WRITE_COUNT: usize = 1024;
 const MAX_PENDING_WRITE_BYTES: usize = 4 << 20;
 const MAX_PENDING_READ_COUNT: usize = 32;
-/// A client that accepts no reply bytes for this long is disconnected.
+/// A client that accepts no reply bytes, or sends no more of a large request, for this long is
+/// disconnected.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout for a stalled client while the memory budget is exceeded.
 const OVERLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,9 +77,22 @@ impl Transport {
         .await
     }
 
-    /// As [`Self::receive`], for a connection that others are waiting for.
+    /// As [`Self::receive`], for a connection whose `input` counts against the memory budget.
     pub async fn receive_with_timeout(&mut self, input: &mut BytesMut) -> io::Result<bool> {
-        timeout(OVERLOAD_STALL_TIMEOUT, self.receive(input)).await?
+        let start_time = Instant::now();
+        loop {
+            if let Ok(result) = timeout(OVERLOAD_STALL_TIMEOUT, self.receive(input)).await {
+                return result;
+            }
+            if is_stall_too_long(start_time, self.reservation.get_budget()) {
+                let request_bytes = input.len();
+                tracing::warn!(
+                    request_bytes,
+                    "disconnecting a client that does not finish its request"
+                );
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
     }
 
     /// Waits for `future`.
@@ -146,8 +160,7 @@ impl Transport {
             )
         });
         while timer.poll_tick(context).is_ready() {
-            if self.reservation.get_budget().is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT
-            {
+            if is_stall_too_long(*start_time, self.reservation.get_budget()) {
                 let backlog_bytes = self.replies.get_backlog_bytes();
                 tracing::warn!(
                     backlog_bytes,
@@ -158,4 +171,9 @@ impl Transport {
         }
         Ok(())
     }
+}
+
+/// Judges a stall that has lasted for at least `OVERLOAD_STALL_TIMEOUT`.
+fn is_stall_too_long(start_time: Instant, budget: &MemoryBudget) -> bool {
+    budget.is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT
 }
