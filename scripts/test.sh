@@ -5,4 +5,5 @@ set -euo pipefail
 source "$(dirname "$0")/toolchain.sh"
 
 install_toolchain
+install_stock_clients
 cargo test --workspace --locked "$@"

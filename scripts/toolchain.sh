@@ -57,6 +57,13 @@ install_toolchain() {
     PATH=$(dirname "$(rustup which cargo)"):$PATH
 }
 
+# Installs the Redis clients that the compatibility tests run, if they are missing.
+install_stock_clients() {
+    has_command valkey-cli || has_command redis-cli || install_package redis-tools valkey valkey redis
+    { python3 -c 'import redis' || /usr/bin/python3 -c 'import redis'; } 2>/dev/null ||
+        install_package python3-redis python3-redis python-redis py3-redis
+}
+
 # Builds the release binary and stores its path in $waybill.
 build_waybill() {
     cargo build --release --locked --package waybill-db

@@ -1,7 +1,17 @@
 //! Tests of the `waybill` binary as real processes, with real sockets and files.
+//! `docs/promises.md` lists which promise each of them checks.
 
-mod client;
-mod node;
+mod chains;
+mod cluster_commands;
+mod harness;
+mod limits;
+mod load_commands;
+mod outdated_disks;
 mod protocol;
 mod recovery;
-mod replication;
+mod rust_client;
+mod stock_clients;
+mod stored_damage;
+mod streaming;
+mod syncing;
+mod wal_commands;

@@ -1,11 +1,10 @@
 //! The commands as a client sees them.
 
-use crate::client::generate_puts;
-use crate::node::Node;
+use crate::harness::{Node, generate_puts};
 
 #[test]
 fn pipelined_requests_keep_order_and_see_earlier_writes() {
-    let primary = Node::create_primary(&[]);
+    let primary = Node::create_primary("");
     let mut client = primary.connect();
     let exchanges = [
         ("table.create u n int", "3"),
@@ -36,7 +35,7 @@ fn pipelined_requests_keep_order_and_see_earlier_writes() {
 
 #[test]
 fn resp3_returns_maps() {
-    let primary = Node::create_primary(&[]);
+    let primary = Node::create_primary("");
     let mut client = primary.connect();
     assert!(client.execute("HELLO 4").starts_with("NOPROTO"));
     assert!(client.execute("HELLO 3").contains("proto 3"));
@@ -49,7 +48,7 @@ fn resp3_returns_maps() {
 
 #[test]
 fn large_replies_keep_their_position_in_pipeline() {
-    let primary = Node::create_primary(&[]);
+    let primary = Node::create_primary("");
     let mut client = primary.connect();
     client.put_rows("k", 5000);
     client.send(&[
@@ -72,7 +71,7 @@ fn large_replies_keep_their_position_in_pipeline() {
 
 #[test]
 fn oversized_request_is_refused_and_connection_continues() {
-    let primary = Node::create_primary(&[]);
+    let primary = Node::create_primary("");
     let mut client = primary.connect();
     let reply = client.execute(&format!("COMMIT - {}", generate_puts("k", 17_000)));
     assert!(
@@ -84,7 +83,7 @@ fn oversized_request_is_refused_and_connection_continues() {
 
 #[test]
 fn http_request_runs_nothing() {
-    let primary = Node::create_primary(&[]);
+    let primary = Node::create_primary("");
     let mut client = primary.connect();
     client.send_bytes(
         b"POST / HTTP/1.1\r\nHost: a\r\n\r\n*3\r\n$10\r\nTABLE.DROP\r\n$1\r\n-\r\n$1\r\nt\r\n",
@@ -96,7 +95,7 @@ fn http_request_runs_nothing() {
 
 #[test]
 fn snapshot_keeps_its_lsn_across_connections_and_checkpoints() {
-    let primary = Node::create_primary(&[]);
+    let primary = Node::create_primary("");
     let mut client = primary.connect();
     client.execute("COMMIT - PUT t a 1 n 1");
     let reply = client.execute("SNAPSHOT.OPEN");
@@ -114,8 +113,8 @@ fn snapshot_keeps_its_lsn_across_connections_and_checkpoints() {
 
 #[test]
 fn follower_waits_for_min_lsn_and_refuses_writes() {
-    let primary = Node::create_primary(&[]);
-    let follower = Node::create_follower(&primary);
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
     let (mut reader, mut digest_reader) = (follower.connect(), follower.connect());
     assert_eq!(
         reader.execute("COMMIT - DELETE t a"),

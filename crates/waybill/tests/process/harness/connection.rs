@@ -1,30 +1,15 @@
 //! A blocking RESP2 client that renders replies as text.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::time::{Duration, Instant};
 
 use waybill_client::encode_command;
 
-/// Only bounds a hung test; no test depends on timing.
-const TIMEOUT: Duration = Duration::from_secs(120);
+use super::{TIMEOUT, wait_until};
 
-/// Polls `condition` until it holds.
-#[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timeout waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
+pub struct Connection(BufReader<TcpStream>);
 
-pub struct Client(BufReader<TcpStream>);
-
-impl Client {
+impl Connection {
     pub fn connect(address: &str) -> Self {
         let stream = TcpStream::connect(address).unwrap();
         stream.set_nodelay(true).unwrap();
@@ -38,14 +23,15 @@ impl Client {
 
     /// Sends commands in one write. Their arguments are separated by spaces.
     pub fn send(&mut self, commands: &[&str]) {
-        let mut bytes = Vec::new();
-        for command in commands {
-            encode_command(
-                &mut bytes,
-                &command.split(' ').map(str::as_bytes).collect::<Vec<_>>(),
-            );
-        }
-        self.send_bytes(&bytes);
+        self.send_bytes(&encode_commands(commands));
+    }
+
+    /// Returns whether [`Self::receive`] would find a reply or the end of the stream.
+    pub fn has_reply(&mut self) -> bool {
+        self.0.get_ref().set_nonblocking(true).unwrap();
+        let error_kind = self.0.fill_buf().err().map(|error| error.kind());
+        self.0.get_ref().set_nonblocking(false).unwrap();
+        error_kind != Some(ErrorKind::WouldBlock)
     }
 
     /// Returns the next reply, with arrays in `[]` and maps in `{}`, or `EOF`.
@@ -116,12 +102,37 @@ impl Client {
         );
     }
 
+    /// Writes and checkpoints until the log no longer holds `lsn`.
+    pub fn truncate_log_past(&mut self, lsn: u64) {
+        wait_until("the log is truncated", || {
+            self.put_rows("filler/", 1000);
+            self.execute_for_number("DB.CHECKPOINT");
+            self.get_info_number("first_retained_lsn") > lsn
+        });
+    }
+
+    #[track_caller]
+    pub fn get_digest(&mut self) -> String {
+        let digest = self.execute("DB.DIGEST");
+        assert!(digest.starts_with('['), "{digest}");
+        digest
+    }
+
     /// Counts the rows of `t` whose key starts with `prefix`.
     pub fn count_rows(&mut self, prefix: &str) -> usize {
         let reply = self.execute(&format!("READ SCAN t PREFIX {prefix} LIMIT 1000000"));
         assert!(reply.starts_with('['), "{reply}");
         reply.matches(&format!("[{prefix}")).count()
     }
+}
+
+pub fn encode_commands(commands: &[&str]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for command in commands {
+        let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+        encode_command(&mut bytes, &arguments);
+    }
+    bytes
 }
 
 pub fn generate_puts(prefix: &str, row_count: usize) -> String {

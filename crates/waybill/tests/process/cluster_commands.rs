@@ -4,9 +4,9 @@ use rustix::process::Signal;
 use tempfile::tempdir;
 
 use crate::harness::{
-    TestCluster, build_command, is_running, run_command, run_in_directory, send_signal, wait_until,
+    Load, Node, TestCluster, build_command, dump_frames, is_running, run_command, run_in_directory,
+    send_signal, wait_until,
 };
-use crate::wal::flip_bit_in_last_frame;
 
 #[test]
 fn init_refuses_a_database_and_serve_refuses_an_empty_directory() {
@@ -23,8 +23,8 @@ fn cluster_restarts_a_killed_node_and_stops_on_sigint() {
     let directory = tempdir().unwrap();
     let mut cluster = TestCluster::start(directory.path(), 2);
     send_signal(cluster.pids[0], Signal::KILL);
-    wait_until(|| !is_running(cluster.pids[0]));
-    wait_until(|| {
+    wait_until("the primary exits", || !is_running(cluster.pids[0]));
+    wait_until("all nodes serve", || {
         let output = cluster.run_client_command("status --json");
         output.status == Some(0) && output.parse_json_lines().len() == 3
     });
@@ -52,7 +52,9 @@ fn killed_supervisor_leaves_no_node_running() {
         2
     );
     assert_eq!(cluster.stop_with_signal(Signal::KILL), None);
-    wait_until(|| !cluster.pids.iter().copied().any(is_running));
+    wait_until("all nodes exit", || {
+        !cluster.pids.iter().copied().any(is_running)
+    });
 }
 
 #[tokio::test]
@@ -61,7 +63,10 @@ async fn cluster_does_not_restart_a_corrupt_node() {
     let cluster = TestCluster::start(directory.path(), 0);
     cluster.create_table("t").await;
     drop(cluster);
-    flip_bit_in_last_frame(&directory.path().join("primary"));
+    dump_frames(&directory.path().join("primary"))
+        .pop()
+        .unwrap()
+        .flip_bit();
     let output = run_in_directory("cluster --base-port 0 --followers 0", directory.path());
     assert!(output.expect_status(3).stderr.contains("corruption in"));
 }
@@ -88,4 +93,36 @@ async fn verify_reports_nodes_that_differ() {
     let addresses = clusters.each_ref().map(|cluster| &*cluster.addresses[0]);
     let output = run_command(build_command("verify --address").arg(addresses.join(",")));
     assert!(output.expect_status(3).stderr.contains("the nodes differ"));
+}
+
+#[test]
+fn verify_reports_one_differing_value_at_equal_lsn() {
+    let mut original = Node::create_primary("");
+    original.kill();
+    let mut copy = Node::new(original.disk.copy_to_plain_disk(), "");
+    for (value, node) in [&mut original, &mut copy].into_iter().enumerate() {
+        node.start();
+        assert_eq!(
+            node.connect()
+                .execute(&format!("COMMIT - PUT t a 1 n {value}")),
+            "4"
+        );
+    }
+    let arguments = format!("verify --address {},{}", original.address, copy.address);
+    let output = run_command(&mut build_command(&arguments));
+    assert!(output.expect_status(3).stderr.contains("the nodes differ"));
+}
+
+#[test]
+fn verify_passes_under_load_with_a_relay() {
+    let primary = Node::create_primary("--checkpoint-interval 1MiB");
+    let relay = Node::create_follower(&primary.address);
+    let leaf = Node::create_follower(&relay.address);
+    let load = Load::start(&primary);
+    let arguments = format!("verify --address {},{}", relay.address, leaf.address);
+    for _ in 0..3 {
+        load.wait_for_commits(100);
+        let output = run_command(&mut build_command(&arguments)).expect_status(0);
+        assert!(output.stdout.contains("3 nodes are identical"));
+    }
 }

@@ -17,7 +17,7 @@ fn bench_gets_right_answers_while_verify_compares_the_nodes() {
     let has_finished = AtomicBool::new(false);
     let output = std::thread::scope(|scope| {
         scope.spawn(|| {
-            wait_until(|| {
+            wait_until("the load ends", || {
                 cluster.run_client_command("verify").expect_status(0);
                 has_finished.load(Ordering::Relaxed)
             });

@@ -1,26 +1,10 @@
 //! `wal dump` and `wal verify`.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
 use rustix::process::Signal;
 use tempfile::tempdir;
 use waybill_client::Transaction;
 
-use crate::harness::{TestCluster, run_in_directory};
-
-/// Damages the last byte of the last frame, which it finds through `wal dump`.
-pub fn flip_bit_in_last_frame(directory: &Path) {
-    let output = run_in_directory("wal dump --json", directory).expect_status(0);
-    let frame = output.parse_json_lines().pop().unwrap();
-    let path = directory.join(frame["file"].as_str().unwrap());
-    let offset = frame["offset"].as_u64().unwrap() + frame["length"].as_u64().unwrap() - 1;
-    let file = File::options().read(true).write(true).open(path).unwrap();
-    let mut byte = [0];
-    file.read_exact_at(&mut byte, offset).unwrap();
-    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
-}
+use crate::harness::{TestCluster, dump_frames, run_in_directory};
 
 #[tokio::test]
 async fn dump_locates_frames_and_verify_finds_a_flipped_bit() {
@@ -42,7 +26,7 @@ async fn dump_locates_frames_and_verify_finds_a_flipped_bit() {
     assert!(frames[0]["file"].as_str().unwrap().starts_with("wal/"));
     run_in_directory("wal verify", &node_directory).expect_status(0);
 
-    flip_bit_in_last_frame(&node_directory);
+    dump_frames(&node_directory).pop().unwrap().flip_bit();
     for arguments in ["wal verify", "wal dump"] {
         let output = run_in_directory(arguments, &node_directory).expect_status(3);
         assert!(

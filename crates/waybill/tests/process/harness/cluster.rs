@@ -1,83 +1,14 @@
-//! Runs the binary under test.
+//! A `waybill cluster` process.
 
 use std::io::{BufRead, BufReader, Lines};
 use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Child, ChildStdout, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use rustix::process::Signal;
 use waybill_client::{Client, ColumnType};
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
-
-pub struct Output {
-    pub status: Option<i32>,
-    pub stdout: String,
-    pub stderr: String,
-}
-
-impl Output {
-    #[track_caller]
-    pub fn expect_status(self, expected: i32) -> Self {
-        assert_eq!(
-            self.status,
-            Some(expected),
-            "{}{}",
-            self.stdout,
-            self.stderr
-        );
-        self
-    }
-
-    pub fn parse_json_lines(&self) -> Vec<Value> {
-        let lines = self.stdout.lines();
-        lines
-            .map(|line| serde_json::from_str(line).unwrap())
-            .collect()
-    }
-}
-
-/// Returns a command with the space-separated `arguments`.
-pub fn build_command(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_waybill"));
-    command.args(arguments.split_whitespace());
-    command
-}
-
-pub fn run_command(command: &mut Command) -> Output {
-    let output = command.output().unwrap();
-    Output {
-        status: output.status.code(),
-        stdout: String::from_utf8(output.stdout).unwrap(),
-        stderr: String::from_utf8(output.stderr).unwrap(),
-    }
-}
-
-pub fn run_in_directory(arguments: &str, directory: &Path) -> Output {
-    run_command(build_command(arguments).arg("--data-dir").arg(directory))
-}
-
-#[track_caller]
-pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(
-            start.elapsed() < WAIT_TIMEOUT,
-            "timeout after {WAIT_TIMEOUT:?}"
-        );
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
-pub fn send_signal(pid: i32, signal: Signal) {
-    kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
-}
-
-/// A zombie does not count as running.
-pub fn is_running(pid: i32) -> bool {
-    std::fs::read_link(format!("/proc/{pid}/exe")).is_ok()
-}
+use super::command::Output;
+use super::{build_command, is_running, run_command, send_signal, wait_until};
 
 /// A `waybill cluster` process on free ports. Dropping it kills all nodes.
 pub struct TestCluster {
@@ -142,6 +73,8 @@ impl Drop for TestCluster {
     fn drop(&mut self) {
         self.supervisor.kill().unwrap();
         self.supervisor.wait().unwrap();
-        wait_until(|| !self.pids.iter().copied().any(is_running));
+        wait_until("all nodes exit", || {
+            !self.pids.iter().copied().any(is_running)
+        });
     }
 }

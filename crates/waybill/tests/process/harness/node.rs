@@ -1,0 +1,196 @@
+//! A `waybill serve` process and its disk.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+use rustix::process::Signal;
+use waybill_faultfs::{FaultFileSystem, Survival};
+
+use super::{
+    Connection, Disk, DumpedFrame, build_command, dump_frames, run_in_directory, send_signal,
+    wait_until,
+};
+
+pub struct Node {
+    process: Option<Child>,
+    pub address: String,
+    /// Further space-separated arguments of the next start.
+    pub arguments: String,
+    pub disk: Disk,
+}
+
+impl Node {
+    /// Starts a new primary with the table `t (n INT, s TEXT)`.
+    pub fn create_primary(arguments: &str) -> Self {
+        Self::create_primary_on(Disk::create_plain(), arguments)
+    }
+
+    /// As [`Self::create_primary`], on a disk that injects faults. See [`Disk::mount_faulty`].
+    pub fn create_faulty_primary(arguments: &str) -> Option<Self> {
+        Some(Self::create_primary_on(Disk::mount_faulty()?, arguments))
+    }
+
+    fn create_primary_on(disk: Disk, arguments: &str) -> Self {
+        run_in_directory("init", &disk.get_data_directory()).expect_status(0);
+        let mut node = Self::new(disk, arguments);
+        node.start();
+        node.connect()
+            .execute_for_number("TABLE.CREATE t n INT s TEXT");
+        node
+    }
+
+    /// Starts an empty follower, and waits until it serves.
+    pub fn create_follower(upstream_address: &str) -> Self {
+        Self::create_follower_on(Disk::create_plain(), upstream_address, "")
+    }
+
+    pub fn create_follower_on(disk: Disk, upstream_address: &str, arguments: &str) -> Self {
+        let mut node = Self::new(disk, &format!("--follow {upstream_address} {arguments}"));
+        node.start();
+        node
+    }
+
+    /// Returns a stopped node.
+    pub fn new(disk: Disk, arguments: &str) -> Self {
+        // A restart reuses the port. A loopback address of its own keeps other tests off it.
+        let [a, b, c]: [u8; 3] = std::array::from_fn(|_| rand::random_range(1..255));
+        Self {
+            process: None,
+            address: format!("127.{a}.{b}.{c}:0"),
+            arguments: arguments.to_owned(),
+            disk,
+        }
+    }
+
+    /// Starts the process, and waits until it listens or has exited.
+    pub fn spawn(&mut self) {
+        assert!(self.process.is_none(), "the node is running");
+        let arguments = format!(
+            "serve --io-threads 2 --listen {} {}",
+            self.address, self.arguments
+        );
+        let mut process = build_command(&arguments)
+            .arg("--data-dir")
+            .arg(self.disk.get_data_directory())
+            .stdout(Stdio::piped())
+            .stderr(fs::File::create(self.disk.get_stderr_path()).unwrap())
+            .spawn()
+            .unwrap();
+        let mut line = String::new();
+        BufReader::new(process.stdout.take().unwrap())
+            .read_line(&mut line)
+            .unwrap();
+        if let Some(address) = line.trim().strip_prefix("listening on ") {
+            self.address = address.into();
+        }
+        self.process = Some(process);
+    }
+
+    /// Starts the process, and waits until it serves.
+    #[track_caller]
+    pub fn start(&mut self) {
+        self.spawn();
+        self.wait_for_info("state", "serving");
+    }
+
+    /// Sends SIGKILL. Unsynced writes stay readable and unsynced, and injected faults end.
+    pub fn kill(&mut self) {
+        self.kill_and_remount(FaultFileSystem::simulate_kill);
+    }
+
+    /// Kills the process, and keeps only the unsynced changes that `survival` selects.
+    pub fn cut_power(&mut self, survival: Survival) {
+        assert!(self.disk.is_faulty(), "a plain directory cannot lose power");
+        self.kill_and_remount(|file_system| file_system.simulate_power_loss_with(survival));
+    }
+
+    fn kill_and_remount(&mut self, crash: impl FnOnce(&FaultFileSystem) -> FaultFileSystem) {
+        let mut process = self.process.take();
+        process
+            .iter_mut()
+            .for_each(|process| process.kill().unwrap());
+        // A process in a held sync exits only once the crash has failed that sync.
+        let file_system = self
+            .disk
+            .is_faulty()
+            .then(|| crash(self.disk.get_file_system()));
+        if let Some(mut process) = process {
+            process.wait().unwrap();
+        }
+        if let Some(file_system) = file_system {
+            self.disk.replace_file_system(file_system);
+        }
+    }
+
+    pub fn has_exited(&mut self) -> bool {
+        self.process.as_mut().unwrap().try_wait().unwrap().is_some()
+    }
+
+    /// Waits until the process exits by itself, and returns its exit status.
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until("the node exits", || self.has_exited());
+        self.process.take().unwrap().wait().unwrap().code()
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        send_signal(self.get_pid(), signal);
+    }
+
+    fn get_pid(&self) -> i32 {
+        self.process.as_ref().expect("the node is running").id() as i32
+    }
+
+    /// Returns the highest resident memory since the last start.
+    pub fn get_peak_memory_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.get_pid())).unwrap();
+        let mut words = status
+            .split_whitespace()
+            .skip_while(|&word| word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap() << 10
+    }
+
+    pub fn connect(&self) -> Connection {
+        Connection::connect(&self.address)
+    }
+
+    /// Waits until the `INFO` field `name` contains `expected`.
+    #[track_caller]
+    pub fn wait_for_info(&self, name: &str, expected: &str) {
+        let mut connection = self.connect();
+        wait_until(&format!("{name} contains {expected:?}"), || {
+            connection.get_info(name).contains(expected)
+        });
+    }
+
+    /// Returns the standard error of the last start.
+    pub fn read_stderr(&self) -> String {
+        fs::read_to_string(self.disk.get_stderr_path()).unwrap_or_default()
+    }
+
+    pub fn dump_frames(&self) -> Vec<DumpedFrame> {
+        dump_frames(&self.disk.get_data_directory())
+    }
+
+    /// Waits until this node has applied all that `upstream` has, and compares their digests.
+    #[track_caller]
+    pub fn assert_same_data(&self, upstream: &Node) {
+        let (mut connection, mut upstream) = (self.connect(), upstream.connect());
+        let lsn = upstream.get_info_number("applied_lsn");
+        wait_until("the follower catches up", || {
+            connection.get_info_number("applied_lsn") >= lsn
+                && connection.get_info("state") == "serving"
+        });
+        assert_eq!(connection.get_digest(), upstream.get_digest());
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+        if std::thread::panicking() {
+            eprintln!("log of {}:\n{}", self.address, self.read_stderr());
+        }
+    }
+}

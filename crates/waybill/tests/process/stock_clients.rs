@@ -1,0 +1,59 @@
+//! Unmodified Redis clients with their default settings. `scripts/test.sh` installs them.
+
+use std::process::Command;
+
+use crate::harness::{Node, assert_contains, report_skip, run_command};
+
+/// Returns the first of `programs` that succeeds with `arguments`.
+fn find_program<'a>(programs: &[&'a str], arguments: &[&str]) -> Option<&'a str> {
+    programs.iter().copied().find(|program| {
+        let output = Command::new(program).args(arguments).output();
+        output.is_ok_and(|output| output.status.success())
+    })
+}
+
+#[test]
+fn valkey_cli_commits_and_reads() {
+    let Some(program) = find_program(&["valkey-cli", "redis-cli"], &["--version"]) else {
+        return report_skip("neither valkey-cli nor redis-cli is installed");
+    };
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let execute = |node: &Node, request: &str| {
+        let (host, port) = node.address.split_once(':').unwrap();
+        let mut command = Command::new(program);
+        command
+            .args(["-h", host, "-p", port])
+            .args(request.split(' '));
+        let output = run_command(&mut command).expect_status(0);
+        assert_eq!(output.stderr, "");
+        output
+            .stdout
+            .split_whitespace()
+            .collect::<Vec<_>>()
+            .join(" ")
+    };
+    let commit = "COMMIT scan-1 INSERT t SP1 1 s accepted INCR t SP1 n 1";
+    assert_eq!(execute(&primary, commit), "3");
+    assert_eq!(execute(&primary, commit), "3");
+    let read = "READ MINLSN 3 TIMEOUT 100000 GET t SP1";
+    assert_eq!(execute(&follower, read), "3 SP1 3 n 1 s accepted");
+    assert_contains(&execute(&primary, "COMMIT - INSERT t SP1 0"), "CONFLICT");
+    assert_contains(&execute(&follower, commit), "READONLY");
+    assert_contains(&execute(&follower, "INFO"), "role:follower");
+}
+
+#[test]
+fn redis_py_commits_and_reads() {
+    // The distribution's package is invisible to another Python that comes first in `PATH`.
+    let Some(python) = find_program(&["python3", "/usr/bin/python3"], &["-c", "import redis"])
+    else {
+        return report_skip("redis-py is not installed");
+    };
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/process/redis_py.py");
+    let mut command = Command::new(python);
+    run_command(command.args([script, &primary.address, &follower.address])).expect_status(0);
+    assert_contains(&primary.connect().execute("READ GET t counter"), "[n 100]");
+}

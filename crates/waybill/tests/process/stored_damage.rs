@@ -1,0 +1,155 @@
+//! Damage that recovery does not read: the scrub, reads and streams must report it.
+
+use std::path::PathBuf;
+
+use crate::harness::{Disk, Node, Proxy, assert_contains, check_repeatedly, flip_bit};
+
+const ROW_COUNT: usize = 500;
+
+/// Checkpoints the rows `a00000` and so on, and flips a bit in one of them. Returns the file.
+fn damage_checkpoint(primary: &mut Node) -> PathBuf {
+    let mut client = primary.connect();
+    client.put_rows("a", ROW_COUNT);
+    client.execute_for_number("DB.CHECKPOINT");
+    primary.kill();
+    let path = primary.disk.list_files("store", ".sst").pop().unwrap();
+    flip_bit(&path, 200_000);
+    primary.start();
+    path
+}
+
+#[test]
+fn scrub_reports_flipped_bit_in_retained_log_of_running_node() {
+    let primary = Node::create_primary("--scrub-interval 50ms");
+    let mut client = primary.connect();
+    client.put_rows("a", 1000);
+    client.execute_for_number("DB.CHECKPOINT");
+    assert_eq!(client.get_info("last_error"), "");
+    let segment = &primary.disk.list_files("wal", ".wal")[1];
+
+    flip_bit(segment, 10_000);
+
+    primary.wait_for_info("last_error", segment.to_str().unwrap());
+    client.put_rows("a-later", 1);
+    assert_eq!(client.count_rows("a"), 1001);
+    assert_contains(&client.get_info("last_error"), "corruption");
+}
+
+#[test]
+fn scrub_reports_flipped_bit_in_checkpoint_of_running_follower() {
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower_on(
+        Disk::create_plain(),
+        &primary.address,
+        "--scrub-interval 50ms",
+    );
+    primary.connect().put_rows("a", ROW_COUNT);
+    follower.assert_same_data(&primary);
+    let mut client = follower.connect();
+    client.execute_for_number("DB.CHECKPOINT");
+    assert_eq!(client.get_info("last_error"), "");
+    let table_file = &follower.disk.list_files("store", ".sst")[0];
+
+    flip_bit(table_file, 200_000);
+
+    follower.wait_for_info("last_error", table_file.to_str().unwrap());
+    check_repeatedly(|| assert_contains(&client.get_info("last_error"), "corruption"));
+}
+
+#[test]
+fn damaged_checkpoint_block_gives_corrupt_and_never_a_wrong_row() {
+    let mut primary = Node::create_primary("");
+    let path = damage_checkpoint(&mut primary);
+    let mut client = primary.connect();
+    let mut damaged_keys = Vec::new();
+    for key in (0..ROW_COUNT).map(|index| format!("a{index:05}")) {
+        let reply = client.execute(&format!("READ GET t {key}"));
+        if reply.starts_with("CORRUPT") {
+            assert_contains(&reply, path.to_str().unwrap());
+            damaged_keys.push(key);
+        } else {
+            assert_contains(&reply, &format!("[[{key} "));
+            assert_contains(&reply, &format!("[s {}]", "x".repeat(1000)));
+        }
+    }
+    assert!(
+        (1..ROW_COUNT / 4).contains(&damaged_keys.len()),
+        "{damaged_keys:?}"
+    );
+
+    let key = &damaged_keys[0];
+    for request in [
+        "READ SCAN t LIMIT 1000",
+        "READ SCAN t REV LIMIT 1000",
+        "DB.DIGEST",
+        &format!("COMMIT - INCR t {key} n 1"),
+        &format!("COMMIT - INSERT t {key} 0"),
+        &format!("COMMIT - CHECK t {key} 0 PUT t b 0"),
+    ] {
+        let reply = client.execute(request);
+        assert!(reply.starts_with("CORRUPT"), "{request}: {reply:.200}");
+    }
+    client.put_rows("b", 1);
+    assert_eq!(client.count_rows("b"), 1);
+    assert_contains(&client.get_info("last_error"), path.to_str().unwrap());
+}
+
+#[test]
+fn damaged_checkpoint_is_kept_and_never_reaches_seeding_follower() {
+    let mut primary = Node::create_primary("");
+    let path = damage_checkpoint(&mut primary);
+    let contents = std::fs::read(&path).unwrap();
+    let mut follower = Node::new(
+        Disk::create_plain(),
+        &format!("--follow {} --allow-stale-reads", primary.address),
+    );
+
+    follower.spawn();
+
+    for node in [&primary, &follower] {
+        node.wait_for_info("last_error", path.file_name().unwrap().to_str().unwrap());
+    }
+    follower.wait_for_info("state", "halted");
+    check_repeatedly(|| {
+        assert_contains(&follower.connect().execute("READ GET t a00000"), "CORRUPT")
+    });
+    assert_eq!(follower.disk.get_used_bytes("store"), 0);
+    assert!(std::fs::read(&path).unwrap() == contents);
+}
+
+#[test]
+fn damaged_log_stops_stream_on_both_sides_and_both_keep_serving() {
+    let mut primary = Node::create_primary("--log-retention 4MiB");
+    let proxy = Proxy::start(&primary.address);
+    let follower = Node::create_follower(&proxy.address);
+    let mut client = primary.connect();
+    client.put_rows("shipped/", 1);
+    follower.assert_same_data(&primary);
+    proxy.pause();
+    let damaged_lsn = client.put_rows("damaged/", 1);
+    client.put_rows("later/", 1000);
+    client.execute_for_number("DB.CHECKPOINT");
+    // The restart empties the memory tail, so the sender must read the file.
+    primary.kill();
+    let frame = primary.dump_frames().remove(damaged_lsn as usize - 1);
+    frame.flip_bit();
+    primary.start();
+
+    proxy.cut_connections(&[]);
+    proxy.resume();
+
+    for node in [&follower, &primary] {
+        node.wait_for_info("last_error", frame.path.to_str().unwrap());
+    }
+    // From here on a re-seed would succeed, and hide the damage.
+    let (mut writer, mut reader) = (primary.connect(), follower.connect());
+    writer.truncate_log_past(damaged_lsn);
+    check_repeatedly(|| {
+        assert_eq!(reader.get_info("state"), "halted");
+        assert_eq!(reader.get_info_number("reseed_count"), 0);
+        assert_eq!(reader.get_info_number("durable_lsn"), damaged_lsn - 1);
+        assert_eq!(reader.count_rows("shipped/"), 1);
+        assert_eq!(writer.count_rows("damaged/"), 1);
+        assert_contains(&writer.get_info("last_error"), "corruption");
+    });
+}

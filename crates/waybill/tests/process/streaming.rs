@@ -1,0 +1,158 @@
+//! Resume, re-seed and lag between processes.
+
+use rustix::process::Signal;
+
+use crate::harness::{Node, Proxy, assert_contains, wait_until};
+
+#[test]
+fn follower_resumes_and_reseeds_only_when_log_is_gone() {
+    let primary = Node::create_primary("--log-retention 1MiB");
+    let mut follower = Node::create_follower(&primary.address);
+    let mut client = primary.connect();
+    for expected_reseed_count in [0, 1] {
+        client.execute_for_number("COMMIT - INCR t counter n 1");
+        follower.assert_same_data(&primary);
+        follower.kill();
+        let next_lsn = client.execute_for_number("COMMIT - INCR t counter n 1");
+        if expected_reseed_count == 1 {
+            client.truncate_log_past(next_lsn);
+        }
+        follower.start();
+        follower.assert_same_data(&primary);
+        assert_eq!(
+            follower.connect().get_info_number("reseed_count"),
+            expected_reseed_count
+        );
+    }
+    assert!(
+        follower
+            .connect()
+            .execute("READ GET t counter")
+            .contains("[n 4]")
+    );
+}
+
+#[test]
+fn stream_cut_inside_frames_and_chains_leaves_identical_logs() {
+    let mut primary = Node::create_primary("");
+    let proxy = Proxy::start(&primary.address);
+    let mut follower = Node::create_follower(&proxy.address);
+    proxy.pause();
+    let mut client = primary.connect();
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    for index in 0..20 {
+        client.add_import_part(import_id, index, 150);
+        client.execute_for_number("COMMIT - INCR t counter n 1");
+        client.put_rows("chained/", 150);
+    }
+    client.execute_for_number(&format!("COMMIT - IMPORT {import_id} 20"));
+
+    // From inside the handshake to beyond several messages.
+    let offsets: Vec<_> = (0..40)
+        .map(|index| (3.0 * 1.4f64.powi(index)) as usize)
+        .collect();
+    proxy.cut_connections(&offsets);
+    proxy.resume();
+
+    follower.assert_same_data(&primary);
+    assert_eq!(follower.connect().get_info_number("reseed_count"), 0);
+    let [primary_log, follower_log] = [&mut primary, &mut follower].map(|node| {
+        node.kill();
+        node.dump_frames()
+            .into_iter()
+            .map(|frame| (frame.lsn, frame.checksum))
+            .collect::<Vec<_>>()
+    });
+    assert_eq!(primary_log, follower_log);
+}
+
+#[test]
+fn throttled_reseed_finishes_while_several_times_the_retention_is_written() {
+    let primary = Node::create_primary("--log-retention 1MiB");
+    let proxy = Proxy::start(&primary.address);
+    let mut follower = Node::create_follower(&proxy.address);
+    follower.kill();
+    let mut client = primary.connect();
+    let lsn = client.put_rows("base/", 12_000);
+    client.truncate_log_past(lsn);
+    proxy.pause();
+    proxy.allow_bytes(64 << 10);
+    follower.spawn();
+    follower.wait_for_info("state", "reseeding");
+    let seed_lsn = client.get_info_number("checkpoint_lsn");
+    let written_bytes = client.get_info_number("log_written_bytes");
+
+    // The link carries twice what is written, so the 12 MB take at least 24 rounds.
+    let mut follower_client = follower.connect();
+    wait_until("the re-seed ends", || {
+        client.put_rows("burst/", 250);
+        client.execute_for_number("DB.CHECKPOINT");
+        proxy.allow_bytes(500_000);
+        follower_client.get_info("state") == "serving"
+    });
+
+    assert!(client.get_info_number("log_written_bytes") > written_bytes + (5 << 20));
+    wait_until("the log after the seed is gone", || {
+        client.get_info_number("first_retained_lsn") > seed_lsn + 1
+    });
+    proxy.resume();
+    follower.assert_same_data(&primary);
+}
+
+#[test]
+fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
+    let primary = Node::create_primary(
+        "--memory-limit 256MiB --log-retention 8MiB --checkpoint-interval 8MiB",
+    );
+    let follower = Node::create_follower(&primary.address);
+    let mut client = primary.connect();
+    follower.send_signal(Signal::STOP);
+    client.put_rows("a", 1000);
+    primary.wait_for_info("follower0", "state=stalled");
+
+    // More than the memory limit. No commit can wait for the follower, which stays frozen.
+    for _ in 0..300 {
+        client.put_rows("a", 1000);
+    }
+
+    assert!(
+        primary.get_peak_memory_bytes() < 256 << 20,
+        "{}",
+        primary.get_peak_memory_bytes()
+    );
+    wait_until("the log shrinks to its retention", || {
+        primary.disk.get_used_bytes("wal") + primary.disk.get_used_bytes("wal/spare") < 64 << 20
+    });
+    follower.send_signal(Signal::CONT);
+    follower.assert_same_data(&primary);
+    assert_eq!(follower.connect().get_info_number("reseed_count"), 1);
+}
+
+#[test]
+fn maxlag_refuses_reads_while_link_is_silent() {
+    let primary = Node::create_primary("");
+    let proxy = Proxy::start(&primary.address);
+    let follower = Node::create_follower(&proxy.address);
+    let (mut writer, mut reader) = (primary.connect(), follower.connect());
+    writer.execute_for_number("COMMIT - PUT t a 1 n 1");
+    follower.assert_same_data(&primary);
+    proxy.pause();
+    writer.execute_for_number("COMMIT - PUT t a 1 n 2");
+
+    wait_until("the lag exceeds 500 ms", || {
+        reader.get_info_number("lag_ms") > 500
+    });
+    assert_contains(&reader.execute("READ MAXLAG 500 GET t a"), "TRYAGAIN");
+    assert_eq!(reader.execute("READ GET t a"), "[3 [[a 3 [n 1]]]]");
+    assert_eq!(writer.execute("READ MAXLAG 0 GET t a"), "[4 [[a 4 [n 2]]]]");
+
+    proxy.resume();
+    wait_until("the follower accepts MAXLAG", || {
+        let reply = reader.execute("READ MAXLAG 500 GET t a");
+        assert!(
+            reply.starts_with("TRYAGAIN") || reply == "[4 [[a 4 [n 2]]]]",
+            "{reply}"
+        );
+        reply.starts_with('[')
+    });
+}
