@@ -57,9 +57,10 @@ pub fn send_signal(pid: i32, signal: Signal) {
     kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
 }
 
-/// A zombie does not count as running.
+/// A zombie does not count as running, once its last thread has exited and released its locks.
 pub fn is_running(pid: i32) -> bool {
-    std::fs::read_link(format!("/proc/{pid}/exe")).is_ok()
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|text| !(text.contains("\nState:\tZ") && text.contains("\nThreads:\t1\n")))
 }
 
 /// A frame as `waybill wal dump` prints it.
