@@ -146,8 +146,8 @@ fn garbage_or_old_frames_after_last_synced_block_are_trimmed() {
     assert!(!primary.read_stderr().contains("trimmed"));
 }
 
-/// Starting a process for each bit would take hours, so this samples every file. The tests of the
-/// log and of the table files flip each bit.
+/// Starting a process for each bit would take hours, so this samples every file. The simulation
+/// flips each bit.
 #[test]
 fn flipped_bit_in_any_file_gives_an_error_or_the_right_data() {
     const SAMPLE_COUNT: usize = 12;

@@ -1,0 +1,34 @@
+# Bugs found by the fault tests
+
+## `waybill verify` passed without comparing a copy of the primary
+
+- **Symptom:** given two primaries that had diverged from one backup, `verify` printed "found no other
+  node to compare" and exited with status 0. `status` listed only one of them.
+- **Cause:** discovery merged addresses with the same `node_id`, so that a name and a number count once.
+  A copy of the primary's directory keeps that id. The earlier test compared two unrelated databases.
+- **Fix:** `INFO` has a random `run_id` per process, and discovery uses that.
+- **Test:** `verify_reports_one_differing_value_at_equal_lsn`.
+
+## Damage that a read found did not reach `last_error`
+
+- **Symptom:** clients got `CORRUPT` while `INFO` and the node's log showed nothing. At 2 TB the scrub
+  can take 36 hours to reach the file.
+- **Cause:** only background steps and the sender reported corruption. Reads, prefetches and digests
+  hold a view, not the database, and converted the error straight into a reply.
+- **Fix:** all views of a store share a slot for the first damage, which `get` and `scan` fill. One place
+  then covers every caller, and a successful read does no extra work.
+- **Test:** `damaged_checkpoint_block_gives_corrupt_and_never_a_wrong_row`.
+
+## A client that stalled inside a request kept its buffer forever
+
+- **Symptom:** found by reading the code for the test. Such clients could hold almost the whole connection
+  budget for good, so that any further large request put every connection into overload mode.
+- **Cause:** only a connection with a large-request permit had a receive timeout, and permits are taken
+  only once the budget is exceeded. Waiters for a permit also kept waiting after memory was free again.
+- **Fix:** any partial request whose buffer counts against the budget has the timeouts of an unread reply
+  (60 s, or 5 s under overload). Waiters continue when the budget recovers.
+- **Wrong guess:** that waking the waiters would drain a queue of stalled clients quickly. With 20 of
+  them and a 16 MiB budget, the waiters' own buffers keep the budget exceeded, and the log shows two
+  disconnects every 5 s. A large request behind them waits that long; small ones do not wait. A shorter
+  timeout would also disconnect a healthy importer that pauses, so this stays, as a documented limit.
+- **Test:** `clients_that_stall_mid_request_leave_memory_bounded_and_others_served`.
