@@ -8,7 +8,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 use waybill_faultfs::{FaultFileSystem, Operation};
 use waybill_replication::NodeId;
-use waybill_wal::Lsn;
+use waybill_wal::LogPosition;
 
 use crate::network::StreamFault;
 use crate::node::{Progress, create_disk};
@@ -50,7 +50,7 @@ const FAULTS: [(InjectFault, u64); 11] = [
 struct Backup {
     disk: FaultFileSystem,
     /// No later frame is on the disk.
-    appended_lsn: Lsn,
+    appended: LogPosition,
     /// The followers that the disk remembers.
     follower_ids: Vec<NodeId>,
 }
@@ -188,7 +188,7 @@ impl FaultInjector {
             disk.set_capacity(None);
             self.backups[index] = Some(Backup {
                 disk,
-                appended_lsn: database.get_appended_position().lsn,
+                appended: database.get_appended_position(),
                 follower_ids: status
                     .followers
                     .iter()
@@ -206,7 +206,10 @@ impl FaultInjector {
             let source_index = cluster.world.random.random_range(0..self.backups.len());
             let disk = match (&self.backups[source_index], &self.backups[index]) {
                 (_, Some(backup)) if cluster.world.random.random() => backup.disk.clone_disk(),
-                (Some(backup), _) => backup.disk.copy_disk(),
+                // A copy of a running primary can hold frames that never became durable, so it is a fork.
+                (Some(backup), _) if cluster.world.model.contains_position(backup.appended) => {
+                    backup.disk.copy_disk()
+                }
                 _ => return Ok(()),
             };
             return cluster
@@ -217,7 +220,7 @@ impl FaultInjector {
         let backup = self.backups[index].as_ref().filter(|backup| {
             cluster.machines.iter().any(|machine| {
                 upstreams[machine.index] == Some(index)
-                    && machine.progress.durable_lsn > backup.appended_lsn
+                    && machine.progress.durable_lsn > backup.appended.lsn
                     && machine
                         .get_status()
                         .is_some_and(|status| backup.follower_ids.contains(&status.node_id))

@@ -2,6 +2,7 @@
 
 mod follower_driver;
 mod observer;
+mod preemption;
 mod process;
 
 use std::collections::VecDeque;
@@ -26,7 +27,7 @@ use crate::world::World;
 use crate::{NodeIndex, Result};
 pub(crate) use observer::Progress;
 use observer::{Observer, check_witness};
-use process::{Process, StepError, Task};
+use process::{Process, StepError};
 
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -195,48 +196,21 @@ impl Machine {
         {
             self.disk.set_capacity(None);
         }
-        let result = match &mut self.running {
-            None => self
-                .start_process(world)
-                .map(|()| true)
-                .map_err(StepError::Fatal),
-            Some((process, observer)) => match process.choose_task(world) {
-                Task::Reader => {
-                    match process
-                        .node
-                        .get_readable()
-                        .map(|database| observer.run_reader(world, &database))
-                    {
-                        Ok(Ok(())) | Err(_) => Ok(false),
-                        Ok(Err(ReadFailure::Violation(violation))) => return Err(violation),
-                        Ok(Err(ReadFailure::Storage(error))) => Err(StepError::Transient(error)),
-                    }
-                }
-                task => process.run_task(world, task),
-            },
+        let results = match &mut self.running {
+            None => vec![self.start_process(world).map_err(StepError::Fatal)],
+            Some((process, observer)) => process.run_step(world, |world, database| {
+                observer.run_reader(world, database)
+            }),
         };
-        let must_exit = matches!(result, Err(StepError::Fatal(_)));
-        match result {
-            Ok(false) => {}
-            Ok(true) => self.observe_process(world)?,
-            Err(StepError::Transient(error) | StepError::Fatal(NodeError::Storage(error))) => {
-                self.check_error(world, &error)?;
-            }
-            Err(StepError::Fatal(NodeError::NotInitialized(_))) if self.must_refuse_service => {
-                ensure!(
-                    self.disk.list_files().is_empty(),
-                    OutdatedDiskRefused,
-                    "the primary has written to an empty disk"
-                );
-                self.suspended_until = world.choose_deadline(100);
-            }
-            Err(StepError::Fatal(error)) => {
-                return Err(violation!(
-                    NoFalseError,
-                    "node {} exits: {error}",
-                    self.index
-                ));
-            }
+        let must_exit = results
+            .iter()
+            .any(|result| matches!(result, Err(StepError::Fatal(_))));
+        let has_worked = !results.is_empty();
+        for error in results.into_iter().filter_map(Result::err) {
+            self.check_step_error(world, error)?;
+        }
+        if has_worked && !must_exit {
+            self.observe_process(world)?;
         }
         match self.crash_point {
             Some((_, kind)) if self.has_reached_crash_point() => self.crash(world, kind),
@@ -309,6 +283,28 @@ impl Machine {
             }
         }
         Ok(())
+    }
+
+    fn check_step_error(&self, world: &mut World, error: StepError) -> Result {
+        match error {
+            StepError::Violation(violation) => Err(violation),
+            StepError::Transient(error) | StepError::Fatal(NodeError::Storage(error)) => {
+                self.check_error(world, &error)
+            }
+            StepError::Fatal(NodeError::NotInitialized(_)) if self.must_refuse_service => {
+                ensure!(
+                    self.disk.list_files().is_empty(),
+                    OutdatedDiskRefused,
+                    "the primary has written to an empty disk"
+                );
+                Ok(())
+            }
+            StepError::Fatal(error) => Err(violation!(
+                NoFalseError,
+                "node {} exits: {error}",
+                self.index
+            )),
+        }
     }
 
     /// Checks that an injected fault explains `error`. No fault explains a corruption verdict.

@@ -6,15 +6,17 @@ use std::time::Duration;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
-use waybill_engine::{Clock, Stage};
+use waybill_engine::{Clock, Database, Stage};
 use waybill_replication::{NodeError, NodeState, Sender, SenderStep, StageDriver};
 use waybill_store::IoMode;
 use waybill_vfs::{SharedFileSystem, StorageError};
 
 use super::follower_driver::FollowerDriver;
-use crate::NodeIndex;
+use super::preemption::Preemptor;
 use crate::network::Socket;
+use crate::reads::ReadFailure;
 use crate::world::World;
+use crate::{NodeIndex, Violation};
 
 /// A thread of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,17 @@ pub enum StepError {
     Fatal(NodeError),
     /// The step will be retried.
     Transient(StorageError),
+    /// A read returned something else than the model.
+    Violation(Violation),
+}
+
+impl From<ReadFailure> for StepError {
+    fn from(failure: ReadFailure) -> Self {
+        match failure {
+            ReadFailure::Storage(error) => Self::Transient(error),
+            ReadFailure::Violation(violation) => Self::Violation(violation),
+        }
+    }
 }
 
 /// The production state machines of a node.
@@ -63,6 +76,7 @@ pub struct Process {
     pub node: Arc<NodeState>,
     index: NodeIndex,
     clock: Arc<dyn Clock>,
+    preemptor: Preemptor,
     duty: Duty,
     senders: Vec<(Sender, Socket)>,
     /// Differs for each process, so that each queue between two tasks grows long in some of them.
@@ -76,8 +90,9 @@ impl Process {
         file_system: SharedFileSystem,
     ) -> Result<Self, NodeError> {
         let (options, clock) = (world.settings.get_node_options(index), world.create_clock());
+        let preemptor = Preemptor::default();
         let node = NodeState::open(
-            file_system,
+            preemptor.wrap_file_system(file_system),
             options,
             clock.clone(),
             StageDriver::Caller,
@@ -89,6 +104,7 @@ impl Process {
             node,
             index,
             clock,
+            preemptor,
             duty: Duty::Recovery,
             senders: Vec::new(),
             task_weights: WeightedIndex::new(weights).expect("all weights are positive"),
@@ -100,44 +116,55 @@ impl Process {
         self.clock.get_monotonic_time()
     }
 
-    pub fn choose_task(&self, world: &mut World) -> Task {
-        TASKS[self.task_weights.sample(&mut world.random)].0
-    }
-
-    /// Runs one step of `task`. Returns `false` if the step has certainly changed nothing.
-    pub fn run_task(&mut self, world: &mut World, task: Task) -> Result<bool, StepError> {
-        match (task, &mut self.duty) {
-            (Task::Stage(stage), _) => self.run_stage(world, stage),
+    /// Runs one step of a random task, during which other stages may run. `run_reader` is the step
+    /// of [`Task::Reader`]. Returns one result for each step that did work or failed.
+    pub fn run_step(
+        &mut self,
+        world: &mut World,
+        run_reader: impl FnOnce(&mut World, &Database) -> Result<(), ReadFailure>,
+    ) -> Vec<Result<(), StepError>> {
+        let task = TASKS[self.task_weights.sample(&mut world.random)].0;
+        if world.choose_one_in(4) {
+            self.preemptor.enable(&self.node, task, &mut world.random);
+        }
+        let result = match (task, &mut self.duty) {
+            (Task::Stage(stage), _) => run_stage(&self.node, stage),
             (Task::Supervisor, _) => self
                 .run_supervisor(world)
                 .map(|()| true)
                 .map_err(StepError::Fatal),
             (Task::SeedJob, Duty::Follower(driver)) => Ok(driver.run_job(world)),
+            (Task::SeedJob, _) => Ok(false),
             (Task::Senders, _) => Ok(self.run_senders(world)),
-            (Task::SeedJob | Task::Reader, _) => Ok(false),
-        }
-    }
-
-    fn run_stage(&self, world: &mut World, stage: Stage) -> Result<bool, StepError> {
-        let Some(database) = self.node.get_database() else {
-            return Ok(false);
+            (Task::Reader, _) => match self.node.get_readable() {
+                Ok(database) => run_reader(world, &database)
+                    .map(|()| false)
+                    .map_err(StepError::from),
+                Err(_) => Ok(false),
+            },
         };
-        let has_worked = database.run_stage(stage).map_err(|error| {
-            match database.subscribe_failure().borrow().is_some() {
-                true => StepError::Fatal(error.into()),
-                false => StepError::Transient(error),
-            }
-        })?;
-        match stage {
-            Stage::Flush if has_worked => {
+        let mut results = self.preemptor.disable();
+        if !results.is_empty() {
+            world.record_event(
+                "steps preempted",
+                format_args!("node {}, {task:?}", self.index),
+            );
+        }
+        match (task, &result) {
+            (Task::Stage(Stage::Flush), Ok(true)) => {
                 world.record_event("flushes", format_args!("node {}", self.index))
             }
-            Stage::Compact if has_worked => {
+            (Task::Stage(Stage::Compact), Ok(true)) => {
                 world.record_event("compactions", format_args!("node {}", self.index))
             }
             _ => {}
         }
-        Ok(has_worked)
+        results.extend(
+            result
+                .map(|has_worked| has_worked.then_some(()))
+                .transpose(),
+        );
+        results
     }
 
     fn run_supervisor(&mut self, world: &mut World) -> Result<(), NodeError> {
@@ -185,4 +212,17 @@ impl Process {
         });
         !self.senders.is_empty()
     }
+}
+
+/// Runs one step of `stage` if the node has a database. Returns whether it did any work.
+pub fn run_stage(node: &NodeState, stage: Stage) -> Result<bool, StepError> {
+    let Some(database) = node.get_database() else {
+        return Ok(false);
+    };
+    database.run_stage(stage).map_err(|error| {
+        match database.subscribe_failure().borrow().is_some() {
+            true => StepError::Fatal(error.into()),
+            false => StepError::Transient(error),
+        }
+    })
 }
