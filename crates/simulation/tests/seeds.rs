@@ -48,13 +48,15 @@ fn seed_determines_trace() {
 
 #[test]
 fn fault_at_sampled_io_steps_violates_no_check() {
-    let counters = sweep_disk_faults(0, 7, THREAD_COUNT).unwrap();
+    let counters =
+        sweep_disk_faults(0, 7, THREAD_COUNT).unwrap_or_else(|failure| panic!("{failure}"));
     assert!(counters.get_count("sweep cases") > 100, "{counters}");
 }
 
 #[test]
 fn sampled_bit_flips_are_detected_or_harmless() {
-    let counters = sweep_bit_flips(0, 97, THREAD_COUNT).unwrap();
+    let counters =
+        sweep_bit_flips(0, 97, THREAD_COUNT).unwrap_or_else(|failure| panic!("{failure}"));
     assert!(
         counters.get_count("disk bit flips that halt recovery") > 0,
         "{counters}"

@@ -94,17 +94,20 @@ impl Observer {
         database: &Database,
     ) -> Result<(), ReadFailure> {
         let (log, last) = (database.get_log(), world.model.get_last_entry().position);
-        let cursor =
-            match &mut self.cursor {
-                Some(cursor) => cursor,
-                None => {
-                    let cursor = log.open_cursor(last.lsn).map_err(ReadFailure::Storage)?;
-                    let cursor = cursor.filter(|cursor| cursor.get_position() == last);
-                    self.cursor.insert(cursor.ok_or_else(|| {
-                        violation!(Durability, "the primary's log has lost {last}")
-                    })?)
-                }
-            };
+        let cursor = match &mut self.cursor {
+            Some(cursor) => cursor,
+            None => {
+                let cursor = log.open_cursor(last.lsn).map_err(ReadFailure::Storage)?;
+                let cursor = cursor.filter(|cursor| cursor.get_position() == last);
+                self.cursor.insert(cursor.ok_or_else(|| {
+                    let (start, durable) = (log.get_start_position(), log.get_durable_position());
+                    violation!(
+                        Durability,
+                        "the primary's log from {start} to {durable} lacks {last}"
+                    )
+                })?)
+            }
+        };
         while cursor.get_position().lsn < log.get_durable_position().lsn {
             let batch = cursor
                 .read_batch(READ_BATCH_BYTES)
@@ -114,6 +117,15 @@ impl Observer {
                         violation!(Durability, "frames after {last} were truncated at once").into()
                     }
                 })?;
+            let durable = log.get_durable_position();
+            if batch.get_last().lsn > durable.lsn {
+                let last = batch.get_last();
+                return Err(violation!(
+                    WitnessedBeforeExposure,
+                    "a cursor returns {last} with durable {durable}"
+                )
+                .into());
+            }
             for frame in batch.iter() {
                 let now = world.get_time();
                 let name = world.model.append_frame(&frame, now)?;

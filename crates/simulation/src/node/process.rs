@@ -124,7 +124,8 @@ impl Process {
         run_reader: impl FnOnce(&mut World, &Database) -> Result<(), ReadFailure>,
     ) -> Vec<Result<(), StepError>> {
         let task = TASKS[self.task_weights.sample(&mut world.random)].0;
-        if world.choose_one_in(4) {
+        // Recovery can keep frames that the model has not read, which a nested step could truncate.
+        if world.choose_one_in(4) && !matches!(self.duty, Duty::Recovery) {
             self.preemptor.enable(&self.node, task, &mut world.random);
         }
         let result = match (task, &mut self.duty) {
