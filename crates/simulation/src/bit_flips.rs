@@ -3,7 +3,6 @@
 //! Only two results are allowed: a corruption error that names the damaged file and changes no
 //! file, or a database with all durable frames whose every successful read is right.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
@@ -62,21 +61,25 @@ fn create_small_directory(seed: u64) -> Result<Cluster> {
 
 /// Checks one random bit of the disk of a stopped machine.
 pub(crate) fn check_random_bit_flip(world: &mut World, machine: &Machine) -> Result {
+    let (path, bit_index) = choose_bit(world, machine);
+    check_bit_flip(world, machine, &path, bit_index)
+}
+
+/// Returns a file of a machine that has a log, and the index of a bit in it.
+pub(crate) fn choose_bit(world: &mut World, machine: &Machine) -> (PathBuf, u64) {
     let files = machine
         .disk
         .list_files()
         .into_iter()
         .filter(|(_, length)| *length > 0);
-    let (path, length): (PathBuf, u64) =
-        files.choose(&mut world.random).expect("the node has a log");
+    let (path, length) = files.choose(&mut world.random).expect("the node has a log");
     // Most of a segment or a witness is padding, so half of the flips are near the start of a block.
-    let mut bit_range: Range<u64> = 0..length * 8;
+    let mut bit_range = 0..length * 8;
     if world.random.random() {
         bit_range.start = world.random.random_range(0..length.div_ceil(4096)) * 4096 * 8;
         bit_range.end = bit_range.end.min(bit_range.start + 512);
     }
-    let bit_index = world.random.random_range(bit_range);
-    check_bit_flip(world, machine, &path, bit_index)
+    (path, world.random.random_range(bit_range))
 }
 
 fn check_bit_flip(world: &mut World, machine: &Machine, path: &Path, bit_index: u64) -> Result {

@@ -115,7 +115,7 @@ impl Cluster {
     }
 
     /// Ends all faults, and checks that the cluster commits again and converges on the model.
-    pub fn finish(&mut self) -> Result<Report> {
+    pub fn check_liveness(&mut self) -> Result {
         self.world.network.heal();
         self.machines.iter_mut().for_each(Machine::clear_faults);
         let initial_lsn = self.world.model.get_last_entry().position.lsn;
@@ -136,7 +136,13 @@ impl Cluster {
             Convergence,
             "the digests differ: {digests:x?}"
         );
-        Ok(self.world.report.clone())
+        self.world.report.counters.add("convergence checks", 1);
+        Ok(())
+    }
+
+    /// Returns the summary of the run so far.
+    pub fn get_report(&self) -> &Report {
+        &self.world.report
     }
 
     fn run_step(&mut self) -> Result {

@@ -10,6 +10,7 @@ use waybill_faultfs::{FaultFileSystem, Operation};
 use waybill_replication::NodeId;
 use waybill_wal::LogPosition;
 
+use crate::bit_flips::choose_bit;
 use crate::network::StreamFault;
 use crate::node::{Progress, create_disk};
 use crate::world::World;
@@ -32,7 +33,7 @@ pub const FAILING_OPERATIONS: [Operation; 10] = [
 type InjectFault = fn(&mut FaultInjector, &mut Cluster, NodeIndex) -> Result;
 
 /// Each kind of fault with the limit on its weight.
-const FAULTS: [(InjectFault, u64); 11] = [
+const FAULTS: [(InjectFault, u64); 12] = [
     (FaultInjector::inject_crash, 128),
     (FaultInjector::inject_cluster_power_loss, 8),
     (FaultInjector::inject_io_error, 32),
@@ -44,6 +45,7 @@ const FAULTS: [(InjectFault, u64); 11] = [
     (FaultInjector::take_backup, 8),
     (FaultInjector::restore_backup, 8),
     (FaultInjector::inject_empty_disk, 4),
+    (FaultInjector::check_convergence, 4),
 ];
 
 /// An earlier state of a node's disk.
@@ -80,6 +82,38 @@ impl FaultInjector {
         let index = cluster.world.random.random_range(0..cluster.machines.len());
         let (inject_fault, _) = FAULTS[self.weights.sample(&mut cluster.world.random)];
         inject_fault(self, cluster, index)
+    }
+
+    /// Flips a stored bit under a converged cluster, and keeps it running with restarts and seeds.
+    /// Nodes may then halt for good, so this ends a run. No node may serve or receive wrong data.
+    pub fn run_with_stored_damage(&mut self, cluster: &mut Cluster) -> Result {
+        let node_count = cluster.machines.len();
+        let world = &mut cluster.world;
+        let machine = &cluster.machines[world.random.random_range(0..node_count)];
+        let (path, bit_index) = choose_bit(world, machine);
+        machine.disk.flip_bit(&path, bit_index);
+        world.has_stored_damage = true;
+        world.record_event(
+            "disk bit flips under a running node",
+            format_args!("node {}, bit {bit_index} of {path:?}", machine.index),
+        );
+        for _ in 0..3 {
+            let index = cluster.world.random.random_range(0..node_count);
+            match cluster.world.random.random_range(0..3) {
+                0 if cluster.world.settings.upstreams[index].is_some() => {
+                    self.inject_empty_disk(cluster, index)?
+                }
+                1 => cluster.crash_node(index, CrashKind::PowerLoss)?,
+                _ => {}
+            }
+            cluster.run_steps(1500)?;
+        }
+        Ok(())
+    }
+
+    /// Ends all faults for a while. Otherwise the next crash would hide a process that is stuck.
+    fn check_convergence(&mut self, cluster: &mut Cluster, _: NodeIndex) -> Result {
+        cluster.check_liveness()
     }
 
     fn inject_crash(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {

@@ -26,7 +26,7 @@ pub struct Failure {
     pub violation: Violation,
 }
 
-/// Runs a cluster under random faults, and then lets it converge.
+/// Runs a cluster under random faults, lets it converge, and finally damages a disk.
 pub fn run_seed(settings: Settings) -> Result<Report> {
     let mut cluster = Cluster::new(settings);
     for index in 0..cluster.machines.len() {
@@ -39,7 +39,9 @@ pub fn run_seed(settings: Settings) -> Result<Report> {
     for _ in 0..FAULT_COUNT {
         injector.run_until_fault(&mut cluster)?;
     }
-    cluster.finish()
+    cluster.check_liveness()?;
+    injector.run_with_stored_damage(&mut cluster)?;
+    Ok(cluster.get_report().clone())
 }
 
 /// Runs each of `cases` on one of `thread_count` threads, until the first failure. Returns the sum

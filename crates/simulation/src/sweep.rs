@@ -95,5 +95,6 @@ fn run_scenario(seed: u64, index: NodeIndex, fault: DiskFault) -> Result<Option<
     }
     // An error that the node survives may have left something unsynced.
     cluster.crash_node(index, CrashKind::PowerLoss)?;
-    Ok(Some(cluster.finish()?.counters))
+    cluster.check_liveness()?;
+    Ok(Some(cluster.get_report().counters.clone()))
 }

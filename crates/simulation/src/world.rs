@@ -62,6 +62,8 @@ pub(crate) struct World {
     pub report: Report,
     /// The last time at which the primary ran on an outdated disk; `MAX` while it does.
     pub outdated_primary_time: Option<Duration>,
+    /// Whether a bit was flipped on the disk of a running node, which explains corruption errors.
+    pub has_stored_damage: bool,
     time_us: Arc<AtomicU64>,
 }
 
@@ -76,6 +78,7 @@ impl World {
                 counters: Counters::default(),
             },
             outdated_primary_time: None,
+            has_stored_damage: false,
             time_us: Arc::default(),
             settings,
         }

@@ -24,6 +24,7 @@ fn random_faults_violate_no_check() {
         "replies: fenced",
         "steps failed by a full disk",
         "steps failed by an I/O error",
+        "steps failed by stored damage",
         "stream bit flips",
         "stream cuts",
     ] {

@@ -100,8 +100,10 @@ impl Model {
             ExactlyOnce,
             "{attempt:?} is rejected with \"{error}\", but has committed at {commit_lsns:?}"
         );
-        if error.code == ErrorCode::TryAgain {
-            return Ok("replies: try again");
+        match error.code {
+            ErrorCode::TryAgain => return Ok("replies: try again"),
+            ErrorCode::Corrupt => return Ok("replies: corrupt"),
+            _ => {}
         }
         ensure!(
             self.may_repeat(attempt.index, now)

@@ -70,6 +70,8 @@ pub(crate) struct Machine {
     pub suspended_until: Duration,
     /// The disk has a limited capacity until this time.
     pub disk_full_until: Option<Duration>,
+    /// Whether the disk was full during this process. A job can report its error much later.
+    has_met_full_disk: bool,
     running: Option<(Process, Observer)>,
     /// The index of the I/O step at which the machine crashes.
     crash_point: Option<(u64, CrashKind)>,
@@ -87,6 +89,7 @@ impl Machine {
             planned_faults: VecDeque::new(),
             suspended_until: Duration::ZERO,
             disk_full_until: None,
+            has_met_full_disk: false,
             running: None,
             crash_point: None,
             needs_initialization: world.settings.upstreams[index].is_none(),
@@ -173,8 +176,12 @@ impl Machine {
             .counters
             .add("re-seeds completed before a crash", reseed_count);
         world.network.stop_listening(index);
-        (self.running, self.crash_point) = (None, None);
-        if has_own_log && self.progress.durable_lsn > 0 && !self.must_refuse_service {
+        (self.running, self.crash_point, self.has_met_full_disk) = (None, None, false);
+        if has_own_log
+            && self.progress.durable_lsn > 0
+            && !self.must_refuse_service
+            && !world.has_stored_damage
+        {
             check_witness(&self.disk, index, self.progress)?;
             if world.choose_one_in(8) {
                 check_random_bit_flip(world, self)?;
@@ -189,6 +196,7 @@ impl Machine {
         if now < self.suspended_until {
             return Ok(());
         }
+        self.has_met_full_disk |= self.disk_full_until.is_some();
         if self
             .disk_full_until
             .take_if(|deadline| now >= *deadline)
@@ -278,6 +286,11 @@ impl Machine {
                     );
                 }
                 Err(ReadFailure::Violation(violation)) => return Err(violation),
+                // The model cannot follow a primary whose log is unreadable, so that node ends here.
+                Err(ReadFailure::Storage(error)) if error.is_corruption() => {
+                    self.suspended_until = Duration::MAX;
+                    return self.check_error(world, &error);
+                }
                 // An injected error has struck a read of the observer, which must not fall behind.
                 Err(ReadFailure::Storage(error)) => self.check_error(world, &error)?,
             }
@@ -307,16 +320,14 @@ impl Machine {
         }
     }
 
-    /// Checks that an injected fault explains `error`. No fault explains a corruption verdict.
+    /// Checks that an injected fault explains `error`.
     fn check_error(&self, world: &mut World, error: &StorageError) -> Result {
         let (name, is_explained) = match error.get_io_kind() {
-            _ if self.has_reached_crash_point() => {
-                ("steps interrupted by a crash", !error.is_corruption())
+            _ if error.is_corruption() => {
+                ("steps failed by stored damage", world.has_stored_damage)
             }
-            Some(ErrorKind::StorageFull) => (
-                "steps failed by a full disk",
-                self.disk_full_until.is_some(),
-            ),
+            _ if self.has_reached_crash_point() => ("steps interrupted by a crash", true),
+            Some(ErrorKind::StorageFull) => ("steps failed by a full disk", self.has_met_full_disk),
             Some(
                 ErrorKind::NotFound
                 | ErrorKind::AlreadyExists

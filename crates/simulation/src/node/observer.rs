@@ -71,7 +71,10 @@ impl Observer {
             self.extend_history(world, database)?;
         }
         self.check_positions(world, database, role, progress)?;
-        if let Some(error) = database.get_corruption() {
+        if let Some(error) = database
+            .get_corruption()
+            .filter(|_| !world.has_stored_damage)
+        {
             return Err(ReadFailure::Storage(error));
         }
         if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
@@ -82,7 +85,11 @@ impl Observer {
             // A re-seed ends the snapshots of the previous database.
             self.snapshot = None;
             self.checked_database = Arc::downgrade(database);
-            check_whole_view(&database.get_view(), &world.model)?;
+            match check_whole_view(&database.get_view(), &world.model) {
+                Err(ReadFailure::Storage(error))
+                    if error.is_corruption() && world.has_stored_damage => {}
+                result => result?,
+            }
         }
         Ok(())
     }
@@ -187,7 +194,8 @@ impl Observer {
     ) -> Result {
         let (index, applied_lsn) = (self.index, progress.applied_lsn);
         // A follower that is ahead of an outdated primary halts until it meets the current one.
-        let may_halt = world.outdated_primary_time >= Some(self.start_time);
+        let may_halt =
+            world.outdated_primary_time >= Some(self.start_time) || world.has_stored_damage;
         ensure!(
             status.state != State::Halted || may_halt,
             NoFalseError,

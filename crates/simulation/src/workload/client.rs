@@ -14,6 +14,7 @@ use super::{parse_command, poll_replies};
 use crate::Result;
 use crate::model::Attempt;
 use crate::model::request::{Command, RequestIndex, format_tag};
+use crate::violation::ensure;
 use crate::world::World;
 
 const MAX_PENDING_BATCH_COUNT: usize = 3;
@@ -163,6 +164,14 @@ impl Client {
             let (attempts, _) = self.pending.pop_front().expect("the front was polled");
             for (attempt, reply) in attempts.iter().zip(&replies) {
                 let now = world.get_time();
+                let is_corrupt = reply
+                    .as_ref()
+                    .is_err_and(|error| error.code == ErrorCode::Corrupt);
+                ensure!(
+                    !is_corrupt || world.has_stored_damage,
+                    NoFalseError,
+                    "{attempt:?} is answered with {reply:?}"
+                );
                 let name = world.model.check_reply(attempt, reply, now)?;
                 world.record_event(name, format_args!("{attempt:?}: {reply:?}"));
                 let is_indefinite = (reply.as_ref()).is_err_and(|error| {

@@ -149,7 +149,7 @@ impl Importer {
             ),
             Err(error) => {
                 ensure!(
-                    error.code != ErrorCode::Corrupt,
+                    error.code != ErrorCode::Corrupt || world.has_stored_damage,
                     NoFalseError,
                     "an import command is answered with \"{error}\""
                 );
