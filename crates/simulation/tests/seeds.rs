@@ -7,7 +7,8 @@ const THREAD_COUNT: usize = 2;
 #[test]
 fn random_faults_violate_no_check() {
     let run_case = |seed| run_seed(Settings::from_seed(seed)).map(|report| report.counters);
-    let counters = run_cases(0..100, THREAD_COUNT, run_case).unwrap();
+    let counters =
+        run_cases(0..100, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
     // A change that makes the runs miss one of these paths would leave it unchecked.
     for name in [
         "commits of an import",
@@ -34,7 +35,9 @@ fn random_faults_violate_no_check() {
 
 #[test]
 fn seed_determines_trace() {
-    let run = |seed| run_seed(Settings::from_seed(seed)).unwrap();
+    let run = |seed| {
+        run_seed(Settings::from_seed(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))
+    };
     for seed in 1..6 {
         let report = run(seed);
         // Another thread has other addresses and other keys for its hash maps.

@@ -1,0 +1,57 @@
+#!/usr/bin/env bash
+# Shows that the simulation's checks can fail. Applies each patch in scripts/plant-bugs/ to a
+# temporary copy of the tree, and requires a violation there. The working tree is never changed.
+# Arguments name the patches to run, without `.patch`; the default is all of them.
+set -euo pipefail
+# shellcheck source=scripts/toolchain.sh
+source "$(dirname "$0")/toolchain.sh"
+install_toolchain
+
+patch_directory=$PWD/scripts/plant-bugs
+names=("$@")
+if ((${#names[@]} == 0)); then
+    mapfile -t names < <(basename --suffix=.patch "$patch_directory"/*.patch)
+fi
+
+copy=$(mktemp --directory)
+trap 'rm -rf "$copy"' EXIT
+cp -r Cargo.toml Cargo.lock crates "$copy"
+cd "$copy"
+git init --quiet
+export CARGO_TARGET_DIR=$copy/target
+
+run_tests() {
+    cargo test --locked --package waybill-simulation --test seeds "$@" >output.log 2>&1
+}
+
+exit_with_error() {
+    echo "error: $1" >&2
+    exit 1
+}
+
+exit_with_output() {
+    tail -n 40 output.log >&2
+    exit_with_error "$1"
+}
+
+# The patches have no context, so that edits to neighboring lines do not invalidate them.
+apply_patch() {
+    git apply --unidiff-zero "${@:2}" "$patch_directory/$1.patch"
+}
+
+for name in "${names[@]}"; do
+    apply_patch "$name" --check || exit_with_error "$name.patch no longer applies"
+done
+run_tests || exit_with_output "the tests fail without a planted bug"
+
+for name in "${names[@]}"; do
+    apply_patch "$name"
+    run_tests --no-run || exit_with_output "$name.patch no longer compiles"
+    if run_tests; then
+        exit_with_error "the tests pass with $name.patch"
+    fi
+    checks=$(grep -oE '[A-Za-z]+ violated' output.log | cut -d' ' -f1 | sort -u | paste -sd' ') ||
+        exit_with_output "the tests fail with $name.patch, but no check reports a violation"
+    printf '%-32s caught by %s\n' "$name" "$checks"
+    apply_patch "$name" --reverse
+done
