@@ -1,0 +1,97 @@
+//! Runs well-framed commands with arbitrary arguments on a primary. Nothing panics, every write is
+//! answered, and the resulting log recovers to the same state.
+
+#![no_main]
+
+use std::pin::pin;
+use std::task::{Context, Waker};
+
+use arbitrary::Arbitrary;
+use libfuzzer_sys::fuzz_target;
+use waybill_engine::{CommitBatch, Database, ImportPart, WriteRequest, compute_digest};
+use waybill_fuzz::{create_disk, open_database, run_stages};
+use waybill_protocol::{Command, Parsed, RequestParser, encode_request};
+use waybill_store::IoMode;
+
+/// Keywords, names and numbers, alone and in valid sequences.
+const PHRASES: &str = "COMMIT a,COMMIT b,COMMIT -,COMMIT.RESOLVE,TABLE.CREATE,TABLE.ADDCOLUMN t,\
+    TABLE.DROP -,IMPORT.BEGIN,IMPORT.PART 3,IMPORT.ABORT,READ,PUT t,INSERT t,UPDATE t,INCR t,\
+    DELETE t,DELETERANGE t,CHECK t,REQUIRE t,IF t,IMPORT 3,PUT u,GET t,SCAN t,PREFIX,FROM,AFTER,\
+    BEFORE,REV,LIMIT,MINLSN,TIMEOUT,MAXLAG,SNAPSHOT,KEYPREFIX,INT,TEXT,BYTES,EQ,NE,LT,GE,*,t,u,a,b,\
+    n,s,1 n 5,2 n 1 s a,a n,0,1,2,3,-1,9223372036854775807,-9223372036854775808,4294967295";
+
+#[derive(Arbitrary, Debug)]
+enum Argument<'a> {
+    Phrase(u8),
+    Bytes(&'a [u8]),
+}
+
+fn create_write(database: &Database, command: Command<'_>) -> Option<WriteRequest> {
+    let (view, mut batch) = (database.get_view(), CommitBatch::default());
+    match command {
+        Command::Commit { id, operations } => batch.add_commit(view.get_schema(), id, operations),
+        Command::ResolveCommit { id } => batch.add_resolve(id),
+        Command::CreateTable(definition) => batch.add_create_table(definition),
+        Command::AddColumn { table, column } => batch.add_column(table, column),
+        Command::DropTable { id, table } => batch.add_drop_table(id, table),
+        Command::BeginImport => return Some(WriteRequest::BeginImport),
+        Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),
+        Command::AddImportPart {
+            import_id,
+            part_index,
+            operations,
+        } => {
+            let part = ImportPart::encode(view.get_schema(), import_id, part_index, operations);
+            return part.ok().map(WriteRequest::AddImportPart);
+        }
+        Command::Read { mut queries, .. } => {
+            while !queries.is_empty() && queries.take_query().is_ok() {}
+            return None;
+        }
+        _ => return None,
+    }
+    assert!(database.prefetch(&mut batch, IoMode::Blocking));
+    Some(WriteRequest::Commits(batch))
+}
+
+fn run_command(database: &Database, arguments: &[&[u8]]) {
+    let (request, mut parser) = (encode_request(arguments), RequestParser::default());
+    if parser.parse(&request).unwrap() != Parsed::Request(request.len()) {
+        return assert!(arguments.is_empty());
+    }
+    let command = Command::parse(parser.get_arguments(&request)).ok();
+    if let Some(write) = command.and_then(|command| create_write(database, command)) {
+        let outcomes = pin!(database.submit(write));
+        run_stages(database).unwrap();
+        assert!(
+            outcomes
+                .poll(&mut Context::from_waker(Waker::noop()))
+                .is_ready()
+        );
+    }
+}
+
+fn split_phrase(phrase: &str) -> Vec<&[u8]> {
+    phrase.split(' ').map(str::as_bytes).collect()
+}
+
+fuzz_target!(|commands: Vec<Vec<Argument>>| {
+    let disk = create_disk();
+    let database = open_database(&disk).unwrap();
+    database.begin_epoch(1, 1);
+    // The import gets the id 3.
+    for command in ["TABLE.CREATE t n INT s TEXT", "IMPORT.BEGIN"] {
+        run_command(&database, &split_phrase(command));
+    }
+    let phrases: Vec<_> = PHRASES.split(',').collect();
+    for arguments in commands {
+        let arguments = arguments.iter().flat_map(|argument| match *argument {
+            Argument::Phrase(index) => split_phrase(phrases[usize::from(index) % phrases.len()]),
+            Argument::Bytes(bytes) => vec![bytes],
+        });
+        run_command(&database, &arguments.collect::<Vec<_>>());
+    }
+    let digest = compute_digest(&database.get_view()).unwrap();
+    let recovered = open_database(&disk.simulate_power_loss()).unwrap();
+    assert_eq!(compute_digest(&recovered.get_view()).unwrap(), digest);
+});

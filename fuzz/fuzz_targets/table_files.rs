@@ -1,0 +1,77 @@
+//! Every read of a damaged table file returns what was written or a corruption error, and
+//! verification fails exactly if the file has changed.
+//!
+//! Checksums are not recomputed: by design, the reader trusts the layout of a verified extent.
+
+#![no_main]
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::path::Path;
+
+use libfuzzer_sys::fuzz_target;
+use waybill_faultfs::FaultFileSystem;
+use waybill_fuzz::{Damage, damage_file};
+use waybill_sstable::{
+    BlockCache, HashedKey, IoMode, KeyPrefix, MAX_KEY_BYTES, ReadError, Sstable, SstableBuilder,
+};
+
+/// The version and the value length of each key.
+type Entries<'a> = BTreeMap<&'a [u8], (u64, Option<u16>)>;
+
+static VALUE: [u8; 1 << 16] = [7; 1 << 16];
+
+fn get_value(length: Option<u16>) -> Option<&'static [u8]> {
+    length.map(|length| &VALUE[..length.into()])
+}
+
+fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(), ReadError> {
+    for key in entries.keys().chain([&start]) {
+        let row = table.get(&HashedKey::new(key), IoMode::Blocking)?;
+        let expected = entries
+            .get(key)
+            .map(|&(version, length)| (version, get_value(length)));
+        assert_eq!(
+            row.as_ref().map(|row| (row.get_version(), row.get_value())),
+            expected
+        );
+    }
+    let forward: Vec<_> = entries.range(start..).collect();
+    let backward: Vec<_> = entries.range(..=start).rev().collect();
+    for (is_reverse, expected) in [(false, forward), (true, backward)] {
+        let mut cursor = table.scan(Bound::Included(start), is_reverse, IoMode::Blocking)?;
+        for (key, &(version, length)) in expected {
+            assert_eq!(cursor.get_entry(), Some((*key, version, get_value(length))));
+            cursor.advance()?;
+        }
+        assert_eq!(cursor.get_entry(), None);
+    }
+    Ok(())
+}
+
+fuzz_target!(|input: (Vec<Damage>, &[u8], Entries)| {
+    let (damages, start, mut entries) = input;
+    entries.retain(|key, _| key.len() <= MAX_KEY_BYTES);
+    let (disk, path) = (FaultFileSystem::with_seed(0), Path::new("/table"));
+    let mut builder =
+        SstableBuilder::create(&disk.to_shared(), path, KeyPrefix::Delimiter).unwrap();
+    for (key, &(version, length)) in &entries {
+        builder.add(key, version, get_value(length)).unwrap();
+    }
+    let info = builder.finish().unwrap();
+    let original_bytes = disk.read_file(path).unwrap();
+    damages
+        .iter()
+        .for_each(|damage| damage_file(&disk, path, damage));
+    let is_damaged = disk.read_file(path).unwrap() != original_bytes;
+
+    let result =
+        Sstable::open(&disk.to_shared(), path, info, &BlockCache::new(1 << 20)).and_then(|table| {
+            check_reads(&table, &entries, start).map_err(ReadError::into_storage_error)?;
+            table.verify()
+        });
+    match result {
+        Ok(()) => assert!(!is_damaged),
+        Err(error) => assert!(is_damaged && error.is_corruption(), "{error}"),
+    }
+});
