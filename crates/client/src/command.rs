@@ -1,7 +1,7 @@
 //! Request encoding: every command is a RESP array of bulk strings.
 
 /// A command, or a part of one, that is built argument by argument.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Command {
     argument_count: usize,
     /// The encoded arguments, without the array header.

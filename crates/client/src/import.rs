@@ -77,6 +77,13 @@ impl Import {
         self.send_full_part().await
     }
 
+    /// Adds rows that were encoded elsewhere, such as on another thread. `operations` may only
+    /// put and delete.
+    pub async fn append(&mut self, operations: &Transaction) -> Result<()> {
+        self.part.append(operations);
+        self.send_full_part().await
+    }
+
     /// Sends the buffered rows and waits until the primary has accepted all parts.
     pub async fn flush(&mut self) -> Result<()> {
         self.exchange_parts(0).await
@@ -111,7 +118,7 @@ impl Import {
     }
 
     async fn send_full_part(&mut self) -> Result<()> {
-        if self.part.operations.get_length() < PART_SIZE_BYTES && !self.is_poisoned {
+        if self.part.get_length() < PART_SIZE_BYTES && !self.is_poisoned {
             return Ok(());
         }
         self.exchange_parts(MAX_UNACKNOWLEDGED_PARTS).await

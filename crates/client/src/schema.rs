@@ -98,11 +98,12 @@ impl Client {
         self.execute_commit(commit_id.as_bytes(), &command).await
     }
 
-    /// Returns the tables that the primary has.
+    /// Returns the tables that the primary has. Later reads of this session see them.
     pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
         let command = Command::new("TABLE.LIST");
         let reply = self.execute_on_primary(&command).await?;
-        let [_lsn, tables] = reply.into_tuple()?;
+        let [lsn, tables] = reply.into_tuple()?;
+        self.observe_lsn_reply(lsn)?;
         let tables = tables.into_array()?.into_iter();
         tables.map(TableDefinition::from_reply).collect()
     }

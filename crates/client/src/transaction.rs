@@ -3,7 +3,7 @@
 use crate::{ColumnValue, Columns, Command};
 
 /// Operations that apply in order, see each other, and take effect together or not at all.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transaction {
     pub(crate) operations: Command,
     operation_count: usize,
@@ -54,6 +54,18 @@ impl Transaction {
     /// Returns the number of operations.
     pub fn get_operation_count(&self) -> usize {
         self.operation_count
+    }
+
+    /// Returns the encoded size of the operations in bytes.
+    pub fn get_length(&self) -> usize {
+        self.operations.get_length()
+    }
+
+    /// Appends all operations of `other`.
+    pub fn append(&mut self, other: &Self) -> &mut Self {
+        self.operations.append(&other.operations);
+        self.operation_count += other.operation_count;
+        self
     }
 
     /// Creates or replaces a row.
@@ -140,11 +152,8 @@ impl Transaction {
     ) -> &mut Self {
         self.add_operation("IF", table, key)
             .add_condition(condition);
-        self.operations
-            .add_integer(body.operation_count)
-            .append(&body.operations);
-        self.operation_count += body.operation_count;
-        self
+        self.operations.add_integer(body.operation_count);
+        self.append(body)
     }
 
     /// Removes all operations and keeps the allocation.

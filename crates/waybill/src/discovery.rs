@@ -8,7 +8,7 @@ use clap::Args;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 use waybill_bench::Topology;
-use waybill_client::{Connection, Info};
+use waybill_client::{Client, Connection, Info};
 
 const INFO_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -59,6 +59,12 @@ impl AddressOptions {
             (!is_primary, node.address.clone())
         });
         nodes
+    }
+
+    /// Returns a client that writes to the primary and reads from the followers.
+    pub async fn connect_client(&self) -> Result<Client> {
+        let nodes = self.discover_nodes().await;
+        Ok(Client::connect(nodes.iter().map(|node| &node.address)).await?)
     }
 
     /// Fails unless every node answers and exactly one is the primary.

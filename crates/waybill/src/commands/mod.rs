@@ -3,6 +3,8 @@
 pub mod bench;
 pub mod cluster;
 pub mod demo;
+pub mod export;
+pub mod import;
 pub mod init;
 pub mod serve;
 pub mod status;
@@ -28,6 +30,10 @@ pub enum Command {
     Demo(demo::Options),
     /// Show the role, state, position and lag of every node.
     Status(status::Options),
+    /// Load a CSV or JSON Lines file into a table, in one transaction and at most once.
+    Import(import::Options),
+    /// Write one snapshot of a table as CSV or JSON Lines.
+    Export(export::Options),
     /// Compare the digests of all nodes at one LSN, also under load.
     Verify(verify::Options),
     /// Run the ledger load on a cluster, check every answer and report each 10 s window.
@@ -44,6 +50,8 @@ impl Command {
             Self::Cluster(options) => run_to_completion(cluster::run(options)),
             Self::Demo(options) => run_to_completion(demo::run(options)),
             Self::Status(options) => run_to_completion(status::run(options)),
+            Self::Import(options) => run_to_completion(import::run(options)),
+            Self::Export(options) => run_to_completion(export::run(options)),
             Self::Verify(options) => run_to_completion(verify::run(options)),
             Self::Bench(options) => run_to_completion(bench::run(options)),
             Self::Wal(options) => wal::run(options),

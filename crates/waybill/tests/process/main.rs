@@ -14,4 +14,5 @@ mod stock_clients;
 mod stored_damage;
 mod streaming;
 mod syncing;
+mod transfer;
 mod wal_commands;

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 pub use cluster::TestCluster;
 pub use command::{
-    DumpedFrame, build_command, dump_frames, is_running, run_command, run_in_directory, send_signal,
+    DumpedFrame, Output, build_command, dump_frames, is_running, run_command, run_in_directory,
+    send_signal,
 };
 pub use connection::{Connection, encode_commands, generate_puts};
 pub use disk::{Disk, flip_bit, overwrite_bytes};

@@ -1,0 +1,99 @@
+//! Reads the rows of a JSON Lines file.
+//!
+//! Values stay unparsed until their column's type is known, so a number never passes through a
+//! floating-point type.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::io::{BufRead, BufReader, Read};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Deserialize;
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::encoder::{RowEncoder, RowVec};
+use super::fields::Field;
+use super::{MAX_RECORD_BYTES, decode_text};
+use crate::notation::quote_excerpt;
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// A string that is copied only if it has escapes.
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Collects the members of an object in order. A map would hide a repeated name.
+struct MemberVisitor;
+
+impl<'a> Visitor<'a> for MemberVisitor {
+    type Value = RowVec<(Text<'a>, &'a RawValue)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+    }
+}
+
+pub fn read_rows(input: impl Read, encoder: &mut RowEncoder) -> Result<()> {
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
+    let (mut bytes, mut line) = (Vec::new(), 0);
+    // Most lines have the same names as the previous one, and reuse its fields.
+    let mut fields: Vec<Field> = Vec::new();
+    loop {
+        bytes.clear();
+        line += 1;
+        let mut limited_input = (&mut input).take(MAX_RECORD_BYTES as u64);
+        match limited_input.read_until(b'\n', &mut bytes)? {
+            0 => return Ok(()),
+            MAX_RECORD_BYTES => bail!("line {line}: the line exceeds {MAX_RECORD_BYTES} bytes"),
+            _ if bytes.trim_ascii().is_empty() => continue,
+            _ => {}
+        }
+        let describe_line = || format!("line {line}");
+        let members = parse_members(&bytes).with_context(describe_line)?;
+        let names = members.iter().map(|(name, _)| &*name.0);
+        if fields.is_empty() || !names.clone().eq(fields.iter().map(|field| &field.name)) {
+            let names: Vec<_> = names.collect();
+            fields = (encoder.matcher.match_fields(&names)).with_context(describe_line)?;
+        }
+        let values: RowVec<_> = members.iter().map(|(_, value)| get_text(value)).collect();
+        encoder.add_row(line, &fields, |index| match &values[index] {
+            Ok(text) => Ok(text.as_deref()),
+            Err(error) => bail!("{error}"),
+        })?;
+    }
+}
+
+fn parse_members(line: &[u8]) -> Result<RowVec<(Text<'_>, &RawValue)>> {
+    let text = decode_text(line.trim_ascii_end())?;
+    ensure!(
+        !text.trim_start().starts_with('['),
+        "expected one JSON object per line, got an array; `jq -c '.[]'` converts it"
+    );
+    let mut deserializer = serde_json::Deserializer::from_str(text);
+    let members = deserializer.deserialize_map(MemberVisitor);
+    let members = members.and_then(|members| deserializer.end().map(|()| members));
+    members.map_err(|error| {
+        // The parser sees one line at a time, so its own line number is always 1.
+        let message = error.to_string().replace("at line 1 column", "at column");
+        anyhow!("expected one JSON object per line: {message}")
+    })
+}
+
+/// Returns the contents of a string, the literal of a number, or `None` for null.
+fn get_text(value: &RawValue) -> Result<Option<Cow<'_, str>>> {
+    let literal = value.get();
+    match literal.as_bytes() {
+        b"null" => Ok(None),
+        [b'"', ..] => Ok(Some(serde_json::from_str::<Text>(literal)?.0)),
+        [b'-' | b'0'..=b'9', ..] => Ok(Some(literal.into())),
+        _ => bail!(
+            "expected a string, a number or null, got {}",
+            quote_excerpt(literal)
+        ),
+    }
+}

@@ -1,0 +1,248 @@
+//! From the bytes of a file to its operations, without a server.
+
+use clap::Parser;
+use waybill_client::ColumnType::{Bytes, Int, Text};
+use waybill_client::{ColumnType, TableDefinition, Transaction};
+
+use super::{ImportOptions, encode_rows};
+
+const COLUMNS: [(&str, ColumnType); 2] = [("scan_count", Int), ("city", Text)];
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: ImportOptions,
+}
+
+fn encode(columns: &[(&str, ColumnType)], file: &[u8], flags: &str) -> Result<Transaction, String> {
+    let arguments = format!("import t - {flags}");
+    let options = Arguments::parse_from(arguments.split_whitespace()).options;
+    let columns = columns.iter().map(|&(name, kind)| (name.to_owned(), kind));
+    let table = TableDefinition {
+        name: "t".to_owned(),
+        columns: columns.collect(),
+    };
+    let mut operations = Transaction::new();
+    let result = encode_rows(file, &table, &options, |batch| {
+        operations.append(&batch);
+        Ok(())
+    });
+    let row_count = result.map_err(|error| format!("{error:#}"))?;
+    assert_eq!(row_count, operations.get_operation_count() as u64);
+    Ok(operations)
+}
+
+#[test]
+fn reads_the_same_rows_from_every_dialect() {
+    let mut expected = Transaction::new();
+    expected.put(
+        "t",
+        "a",
+        &[("scan_count", 1.into()), ("city", "Köln".into())],
+    );
+    expected.put("t", "b", &[]);
+    let plain = "key,scan_count,city\na,1,Köln\nb,,\n";
+    let utf16 = "\u{feff}key\tscan_count\tcity\r\na\t1\tKöln\r\nb\t\t\r\n".encode_utf16();
+    let utf16: Vec<_> = utf16.flat_map(u16::to_le_bytes).collect();
+    let windows_1252 = b"key,scan_count,city\na,1,K\xf6ln\nb,,";
+    let text_cases = [
+        (plain, ""),
+        (&format!("\u{feff}{plain}"), ""),
+        (&plain.replace('\n', "\r"), ""),
+        (&plain.replace(',', ", "), ""),
+        (&plain.replace(',', "|"), ""),
+        (&plain.replace('\n', ",,\n"), ""),
+        (
+            "sep=;\r\nKEY ;Scan Count;City\r\n;;\r\n\r\na;1.0;Köln\r\n \r\nb;;",
+            "",
+        ),
+        (
+            "\n\"key\",\"scanCount\",\"city\"\n\"a\",\"1\",\"Köln\"\n\"b\",\"\",\"\"",
+            "",
+        ),
+        (
+            "id,x,scan_count,city\na,x,1,Köln\nb,x,,",
+            "--key id --ignore-unknown-fields",
+        ),
+        (
+            "key,scan_count,city\na ,1, Köln\nb,NULL,NULL",
+            "--trim --null NULL",
+        ),
+        (
+            "{\"key\":\"a\",\"scan_count\":1,\"city\":\"K\\u00f6ln\"}\r\n\n\
+             {\"City\":null,\"scan_count\":null,\"key\":\"b\"}",
+            "",
+        ),
+        (
+            "{\"key\":\"a\",\"scan_count\":\"1\",\"city\":\"Köln\"}\n{\"key\":\"b\",\"x\":[]}",
+            "--erase-missing-columns --ignore-unknown-fields",
+        ),
+    ];
+    let cases = text_cases.map(|(file, flags)| (file.as_bytes(), flags));
+    let other_encodings = [(&utf16[..], ""), (windows_1252, "--encoding windows-1252")];
+    for (file, flags) in cases.into_iter().chain(other_encodings) {
+        let result = encode(&COLUMNS, file, flags);
+        assert_eq!(result.as_ref(), Ok(&expected), "{}", file.escape_ascii());
+    }
+}
+
+#[test]
+fn keeps_text_that_only_resembles_a_notation() {
+    for (cell, text) in [
+        ("'s-Hertogenbosch", "'s-Hertogenbosch"),
+        ("=1+1", "=1+1"),
+        ("'=1+1", "=1+1"),
+        ("'", ""),
+        (" x ", " x "),
+        ("NULL", "NULL"),
+        ("\\x00", "\\x00"),
+        ("5\" box", "5\" box"),
+        ("\"a,\"\"b\"\"\r\nc\"", "a,\"b\"\r\nc"),
+    ] {
+        let mut expected = Transaction::new();
+        expected.put("t", "a", &[("city", text.into())]);
+        let file = format!("key,scan_count,city\na,,{cell}\n");
+        assert_eq!(
+            encode(&COLUMNS, file.as_bytes(), ""),
+            Ok(expected),
+            "{cell}"
+        );
+    }
+}
+
+#[test]
+fn key_field_also_fills_the_column_of_its_name() {
+    let mut expected = Transaction::new();
+    expected.put("t", "7", &[("id", 7.into())]);
+    assert_eq!(encode(&[("id", Int)], b"ID\n7", "--key id"), Ok(expected));
+}
+
+#[track_caller]
+fn assert_refused(columns: &[(&str, ColumnType)], file: &[u8], expected_start: &str) {
+    let message = encode(columns, file, "").expect_err(expected_start);
+    assert!(message.starts_with(expected_start), "{message}");
+}
+
+#[test]
+fn bad_row_names_its_line_and_column() {
+    let long_key = format!("{},1,x", "k".repeat(4097));
+    let long_row = format!("b,1,{}", "x".repeat(4 << 20));
+    let unclosed_quote = format!("b,1,\"{}", "x".repeat(33 << 20));
+    let cases: [(&[u8], _); _] = [
+        (b"b,1.000,x", ", column 2 (scan_count): expected an integer"),
+        (
+            b"b,9223372036854775808,x",
+            ", column 2 (scan_count): \"9223372036854775808\" is outside",
+        ),
+        (
+            b"Total,1,",
+            ", column 1 (key): \"Total\" marks a row of sums",
+        ),
+        (
+            b"b,N/A,x",
+            ", column 2 (scan_count): expected an integer, got \"N/A\"; --null",
+        ),
+        (b",1,x", ", column 1 (key): the key is missing"),
+        (
+            b"b ,1,x",
+            ", column 1 (key): the key \"b \" starts or ends with white space",
+        ),
+        (b"\\x0,1,x", ", column 1 (key): expected \\x and pairs"),
+        (
+            long_key.as_bytes(),
+            ", column 1 (key): the key has 4097 bytes",
+        ),
+        (long_row.as_bytes(), ", column 3 (city): the row exceeds"),
+        (
+            b"b,1",
+            ", column 3 (city): the row has 2 cells, but the header has 3",
+        ),
+        (b"b,1,x,y", ", column 4: the row has 4 cells"),
+        (b"b,1,K\xf6ln", ", column 3 (city): invalid UTF-8"),
+        (
+            b"b,1,\"x\nc,2,y\n",
+            ", column 3 (city): the closing quote is missing",
+        ),
+        (
+            b"b,1,\"x\nc,2,\"y\"\n",
+            ", column 3 (city): the closing quote is missing",
+        ),
+        (unclosed_quote.as_bytes(), ": the row exceeds"),
+        (b"key,scan_count,city", ": the row repeats the header"),
+        (b"a,2,y", ": the key equals that of line 3"),
+    ];
+    for line_break in ["\n", "\r\n", "\r"] {
+        let start = "key,scan_count,city\n\na,1,\"x\ny\"\n".replace('\n', line_break);
+        for (row, expected) in cases {
+            let file = [start.as_bytes(), row].concat();
+            assert_refused(&COLUMNS, &file, &format!("line 5{expected}"));
+        }
+    }
+}
+
+#[test]
+fn refuses_a_file_that_does_not_fit_the_table() {
+    for (file, expected) in [
+        ("", "the file is empty"),
+        ("PK\x03\x04", "the file is a workbook"),
+        ("k\0e\0y\0", "the header has NUL bytes"),
+        (
+            "Manifest\nkey,scan_count,city",
+            "line 1: expected a header with the key field",
+        ),
+        ("key;city", "line 1: no field for the columns scan_count;"),
+        (
+            "key,scan_count,city,zip",
+            "line 1: table t has no column \"zip\"",
+        ),
+        (
+            "key,scan_count,city,City",
+            "line 1: the fields \"city\" and \"City\" both",
+        ),
+        (
+            "key,key,scan_count,city",
+            "line 1: several fields name the key",
+        ),
+        (
+            "key,scan_count,city,\na,1,x,y",
+            "line 2, column 4: the value \"y\" is in a field",
+        ),
+        (
+            "key, scan_count, city\na, 1, \"x\"",
+            "line 2, column 3 (city): a space precedes",
+        ),
+        (
+            "[{}]",
+            "line 1: expected one JSON object per line, got an array",
+        ),
+        (
+            "\n{\"key\":1}}",
+            "line 2: expected one JSON object per line: trailing",
+        ),
+        (
+            "{\"key\":1,\"city\":null}",
+            "line 1: no field for the columns scan_count;",
+        ),
+        (
+            r#"{"key":1,"scan_count":1,"city":true}"#,
+            "line 1, column 3 (city): expected a string",
+        ),
+        (
+            r#"{"key":1,"scan_count":1e3,"city":""}"#,
+            "line 1, column 2 (scan_count): expected an",
+        ),
+    ] {
+        assert_refused(&COLUMNS, file.as_bytes(), expected);
+    }
+    let similar_columns = [("a_b", Int), ("ab", Int)];
+    assert_refused(
+        &similar_columns,
+        b"key,A B",
+        "line 1: the field \"A B\" matches the columns",
+    );
+    assert_refused(
+        &[("b", Bytes)],
+        b"key,b\na,00ff",
+        "line 2, column 2 (b): expected \\x",
+    );
+}

@@ -1,0 +1,134 @@
+//! How values are written as text. Each notation has both of its directions here.
+
+use std::borrow::Cow;
+use std::num::IntErrorKind;
+
+use anyhow::{Context, Result, bail, ensure};
+
+/// Starts a byte string in hexadecimal, as in PostgreSQL's `bytea` output.
+const HEX_PREFIX: &str = "\\x";
+/// The keys that mark a spreadsheet's row of sums, which is not data.
+pub const TOTAL_LABELS: [&str; 5] = ["Total", "TOTAL", "Totals", "Subtotal", "Grand Total"];
+
+/// Quotes the start of `text` for an error message.
+pub fn quote_excerpt(text: &str) -> String {
+    match text.char_indices().nth(60) {
+        Some((end, _)) => format!("{:?}...", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
+
+pub fn format_bytes(bytes: &[u8]) -> String {
+    format!("{HEX_PREFIX}{}", hex::encode(bytes))
+}
+
+pub fn parse_bytes(text: &str) -> Result<Vec<u8>> {
+    let digits = text.trim().strip_prefix(HEX_PREFIX);
+    let bytes = digits.and_then(|digits| hex::decode(digits).ok());
+    bytes.with_context(|| {
+        let excerpt = quote_excerpt(text);
+        format!("expected {HEX_PREFIX} and pairs of hexadecimal digits, got {excerpt}")
+    })
+}
+
+/// Returns `key` itself if that is printable and reads back as the same key, and otherwise its
+/// hexadecimal form. A key equal to `key_name` would read as a repeated header.
+pub fn format_key<'a>(key: &'a [u8], key_name: &str) -> Cow<'a, str> {
+    let is_literal = |text: &&str| {
+        *text != key_name
+            && !TOTAL_LABELS.contains(text)
+            && !text.contains(char::is_control)
+            && parse_key(text).is_ok_and(|parsed| *parsed == *key)
+    };
+    let literal = str::from_utf8(key).ok().filter(is_literal);
+    literal.map_or_else(|| format_bytes(key).into(), Cow::Borrowed)
+}
+
+pub fn parse_key(text: &str) -> Result<Cow<'_, [u8]>> {
+    ensure!(!text.is_empty(), "the key is empty");
+    ensure!(
+        text.trim().len() == text.len(),
+        "the key {} starts or ends with white space; --trim removes it",
+        quote_excerpt(text)
+    );
+    Ok(match text.starts_with(HEX_PREFIX) {
+        true => parse_bytes(text)?.into(),
+        false => text.as_bytes().into(),
+    })
+}
+
+/// Accepts a fraction of one or two zeros, which programs add to columns that have nulls. Three
+/// zeros could be a group of thousands.
+pub fn parse_integer(text: &str) -> Result<i64> {
+    let digits = text.trim();
+    let digits = (digits.strip_suffix(".0").or(digits.strip_suffix(".00"))).unwrap_or(digits);
+    digits.parse().or_else(|error: std::num::ParseIntError| {
+        let excerpt = quote_excerpt(text);
+        match error.kind() {
+            IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
+                bail!("{excerpt} is outside the range of a signed 64-bit integer")
+            }
+            _ if !text.contains(char::is_numeric) => {
+                bail!("expected an integer, got {excerpt}; --null names a value that means null")
+            }
+            _ => bail!(
+                "expected an integer without digit grouping, fraction, exponent or unit, \
+                 got {excerpt}"
+            ),
+        }
+    })
+}
+
+/// Returns whether `text`, after any leading apostrophes, is empty or starts as a formula does.
+fn needs_apostrophe(text: &str) -> bool {
+    let first_byte = text.bytes().find(|&byte| byte != b'\'');
+    first_byte.is_none_or(|byte| b"=+-@\t\r".contains(&byte))
+}
+
+/// Prepends an apostrophe to text that a spreadsheet would evaluate as a formula, and to empty
+/// text, because an empty CSV cell is null.
+pub fn escape_cell(text: &str) -> Cow<'_, str> {
+    match needs_apostrophe(text) {
+        true => format!("'{text}").into(),
+        false => text.into(),
+    }
+}
+
+/// Reverses [`escape_cell`]. Other leading apostrophes are data, as in `'s-Hertogenbosch`.
+pub fn unescape_cell(cell: &str) -> &str {
+    let text = cell.strip_prefix('\'');
+    text.filter(|text| needs_apostrophe(text)).unwrap_or(cell)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn cell_round_trips_and_is_never_empty_or_a_formula(text in "['=+@\t\r a-]{0,4}") {
+            let cell = escape_cell(&text);
+            prop_assert!(cell.starts_with(['\'', ' ', 'a']));
+            prop_assert_eq!(unescape_cell(&cell), &text);
+        }
+
+        #[test]
+        fn key_round_trips(key in proptest::string::bytes_regex(r"(?-u)(\\x)?[ \n\xff0ak]{0,4}").unwrap()) {
+            let text = format_key(&key, "k");
+            prop_assert_ne!(&text, "k");
+            prop_assert_eq!(&*parse_key(&text).unwrap(), &key[..]);
+        }
+    }
+
+    #[test]
+    fn parses_only_unambiguous_integers() {
+        for (text, expected) in [(" -7 ", -7), ("+7", 7), ("007", 7), ("7.0", 7), ("7.00", 7)] {
+            assert_eq!(parse_integer(text).unwrap(), expected);
+        }
+        for text in ["7.000", "7,000", "7.5", "7e3", "9223372036854775808", ".0"] {
+            assert!(parse_integer(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! `waybill export`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use waybill_transfer::{ExportOptions, export_table};
+
+use crate::discovery::AddressOptions;
+use crate::runtime::StopSignals;
+
+const TEMPLATE: &str = "{spinner} {human_pos} rows, {elapsed}";
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    export: ExportOptions,
+    #[command(flatten)]
+    nodes: AddressOptions,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let client = options.nodes.connect_client().await?;
+    if options.export.is_stream() {
+        let report = export_table(&client, &options.export, |_| {}).await?;
+        writeln!(io::stderr(), "{report}")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let bar = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template(TEMPLATE)?)
+        .with_finish(ProgressFinish::AndClear);
+    let report_progress = move |row_count| bar.set_position(row_count);
+    // Dropping the export removes its temporary file.
+    let mut signals = StopSignals::install()?;
+    let report = tokio::select! {
+        report = export_table(&client, &options.export, report_progress) => report?,
+        () = signals.wait_for_signal() => bail!("interrupted; the file is unchanged"),
+    };
+    writeln!(io::stdout(), "{report}")?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,40 @@
+//! `waybill import`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use waybill_transfer::{ImportOptions, import_file};
+
+use crate::discovery::AddressOptions;
+
+const FILE_TEMPLATE: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
+const PIPE_TEMPLATE: &str = "{spinner} {bytes}, {bytes_per_sec}";
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    import: ImportOptions,
+    #[command(flatten)]
+    nodes: AddressOptions,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let client = options.nodes.connect_client().await?;
+    let file_style = ProgressStyle::with_template(FILE_TEMPLATE)?;
+    let bar = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template(PIPE_TEMPLATE)?)
+        .with_finish(ProgressFinish::AndClear);
+    let report_progress = move |offset, length: Option<u64>| {
+        if let Some(length) = length.filter(|_| bar.length().is_none()) {
+            bar.set_length(length);
+            bar.set_style(file_style.clone());
+        }
+        bar.set_position(offset);
+    };
+    let report = import_file(&client, &options.import, report_progress).await?;
+    writeln!(io::stdout(), "{report}")?;
+    Ok(ExitCode::SUCCESS)
+}
