@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::check::check_history;
-use crate::cluster::{Cluster, ClusterOptions, copy_directory};
+use crate::cluster::{Cluster, ClusterOptions, Node, copy_directory};
 use crate::history::{Exchange, write_history};
 use crate::load::{LoadOptions, Recorder, record_history};
 
@@ -134,6 +135,17 @@ impl RunArguments {
             .nodes
             .iter()
             .try_for_each(|node| node.lock().check_health().map(drop));
+        let get_peak_mib = |mut node: MutexGuard<Node>| {
+            node.measure_peak_memory();
+            node.peak_memory_bytes >> 20
+        };
+        let peaks: Vec<_> = cluster
+            .nodes
+            .iter()
+            .map(Mutex::lock)
+            .map(get_peak_mib)
+            .collect();
+        println!("  peak memory of each node in MiB: {peaks:?}");
         let verdict = print_verdict(&history);
         if verdict.is_err() {
             write_history(&directory.join("history"), &history)?;

@@ -49,7 +49,7 @@ pub enum Promise {
     Serializability,
     /// A read equals the model at its LSN. This covers lost, partial and repeated commits.
     ReadState,
-    /// A read's LSN is the LSN of a commit, or of the empty commit with which a primary starts.
+    /// A read's LSN is the LSN of a commit.
     ReportedLsn,
     /// A `CONFLICT` or `ERR` is right in some state that the request can have seen.
     JustifiedError,

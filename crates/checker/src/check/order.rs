@@ -150,14 +150,6 @@ impl<'a> Timeline<'a> {
         get_lsn(self.get_node_floor(exchange)).max(min_lsn)..=self.get_ceiling(exchange)
     }
 
-    /// Returns the LSNs from each connection's first commit to its last. No primary started there,
-    /// because a restart closes all connections.
-    pub fn list_connection_spans(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
-        let get_span =
-            |commits: &Vec<_>| get_lsn(commits.first().copied())..=get_lsn(commits.last().copied());
-        self.connection_commits.values().map(get_span)
-    }
-
     pub fn check_commits(&self, commits: &[Commit<'a>], report: &mut Report) {
         for &Commit { lsn, entry, .. } in commits {
             if let Some((floor, earlier)) = self.cluster_floor.get_before(entry.exchange.sent_ns)

@@ -14,7 +14,7 @@ use super::order::Timeline;
 use super::outcomes::{Outcomes, RejectedAttempt};
 use super::{Entry, Promise, Report};
 use crate::history::Exchange;
-use crate::resp::{Value, is_null, parse_number};
+use crate::resp::{Value, parse_number};
 
 /// What happens at one LSN, in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,9 +47,7 @@ struct Replay<'a, 'r> {
     /// Tables whose definition is unknown in a range of LSNs, because a reply to DDL was lost.
     uncertain_tables: Vec<(&'a [u8], RangeInclusive<u64>)>,
     /// Where the primary may have logged a commit whose LSN no client learned.
-    hidden_commit_windows: LsnSet,
-    /// Where no primary started, which would count as an empty commit.
-    connection_spans: LsnSet,
+    hidden_commit_windows: Vec<RangeInclusive<u64>>,
     /// The reads at the current LSN that matched the model, by the address of the reply's bytes.
     /// The recorder shares these bytes among the nodes' identical pages of a full scan.
     matched_reads: HashMap<*const u8, &'a Exchange>,
@@ -69,7 +67,6 @@ pub fn replay_history<'a>(
         pending_errors: Vec::new(),
         uncertain_tables: find_uncertain_tables(entries, timeline),
         hidden_commit_windows: find_hidden_commit_windows(entries, timeline),
-        connection_spans: LsnSet::new(timeline.list_connection_spans()),
         matched_reads: HashMap::new(),
         report,
     };
@@ -167,10 +164,13 @@ fn find_uncertain_tables<'a>(
     tables
 }
 
-/// `COMMIT.RESOLVE` logs that an id cannot commit, and DDL whose reply was lost logs a definition,
-/// without a client learning the LSN.
-fn find_hidden_commit_windows<'a>(entries: &'a [Entry<'a>], timeline: &Timeline<'a>) -> LsnSet {
-    let windows = entries
+/// Returns disjoint ascending ranges. `COMMIT.RESOLVE` logs that an id cannot commit, and DDL whose
+/// reply was lost logs a definition, without a client learning the LSN.
+fn find_hidden_commit_windows<'a>(
+    entries: &'a [Entry<'a>],
+    timeline: &Timeline<'a>,
+) -> Vec<RangeInclusive<u64>> {
+    let mut windows: Vec<_> = entries
         .iter()
         .filter(|entry| {
             matches!(
@@ -178,32 +178,20 @@ fn find_hidden_commit_windows<'a>(entries: &'a [Entry<'a>], timeline: &Timeline<
                 Command::Resolve { .. } | Command::DefineColumns { .. }
             )
         })
-        .filter(|entry| entry.exchange.is_indeterminate() || is_null(&entry.exchange.reply))
-        .map(|entry| timeline.get_write_window(entry.exchange));
-    LsnSet::new(windows)
-}
-
-/// Disjoint ascending ranges.
-struct LsnSet(Vec<RangeInclusive<u64>>);
-
-impl LsnSet {
-    fn new(ranges: impl Iterator<Item = RangeInclusive<u64>>) -> Self {
-        let mut ranges: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
-        ranges.sort_by_key(|range| *range.start());
-        ranges.dedup_by(|next, merged| {
-            let overlaps = next.start() <= merged.end();
-            if overlaps {
-                *merged = *merged.start()..=*merged.end().max(next.end());
-            }
-            overlaps
-        });
-        Self(ranges)
-    }
-
-    fn contains(&self, lsn: u64) -> bool {
-        let index = self.0.partition_point(|range| *range.end() < lsn);
-        self.0.get(index).is_some_and(|range| range.contains(&lsn))
-    }
+        .filter(|entry| {
+            entry.exchange.is_indeterminate() || crate::resp::is_null(&entry.exchange.reply)
+        })
+        .map(|entry| timeline.get_write_window(entry.exchange))
+        .collect();
+    windows.sort_by_key(|window| *window.start());
+    windows.dedup_by(|next, merged| {
+        let overlaps = next.start() <= merged.end();
+        if overlaps {
+            *merged = *merged.start()..=*merged.end().max(next.end());
+        }
+        overlaps
+    });
+    windows
 }
 
 impl<'a> Replay<'a, '_> {
@@ -246,8 +234,13 @@ impl<'a> Replay<'a, '_> {
     fn check_read(&mut self, lsn: u64, entry: &Entry<'a>) {
         let exchange = entry.exchange;
         self.report.statistics.read_count += 1;
-        let is_hidden_commit =
-            self.hidden_commit_windows.contains(lsn) || !self.connection_spans.contains(lsn);
+        let window_index = self
+            .hidden_commit_windows
+            .partition_point(|window| *window.end() < lsn);
+        let is_hidden_commit = self
+            .hidden_commit_windows
+            .get(window_index)
+            .is_some_and(|window| window.contains(&lsn));
         let last_commit_lsn = self.comparator.commit_lsns.last().copied().unwrap_or(0);
         if lsn != last_commit_lsn && !is_hidden_commit {
             let message = format!(

@@ -107,20 +107,11 @@ fn detects_lost_partial_and_repeated_commits() {
             ("[s v]", "[s v n '0]", ReadState),
             ("[x 3", "[x 2", ReadState),
             ("[3 [[", "[2 [[", ReadState),
+            ("[3 [[", "[4 [[", ReportedLsn),
             ("-> 3", "-> 2", Durability),
             ("-> 3", "-> -CORRUPT file", Protocol),
             ("-> 3", "-> 9007199254740992", Protocol),
         ],
-    );
-}
-
-#[test]
-fn accepts_an_unknown_lsn_only_where_a_primary_may_have_started() {
-    assert_detects(
-        "COMMIT a DELETE t x -> 2
-         1.0 READ GET t x -> [3 [nil]]
-         0.1 COMMIT b DELETE t x -> 4",
-        &[("0.1", "0.0", ReportedLsn)],
     );
 }
 

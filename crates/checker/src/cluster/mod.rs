@@ -62,6 +62,7 @@ impl Cluster {
                 arguments: options.arguments.clone(),
                 output_path: options.directory.join(format!("node-{index}.log")),
                 may_exit: false,
+                peak_memory_bytes: 0,
                 process: None,
             }));
         }

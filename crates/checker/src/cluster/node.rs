@@ -41,6 +41,8 @@ pub struct Node {
     pub output_path: PathBuf,
     /// Whether a fault since the last start permits the process to exit with an ordinary error.
     pub may_exit: bool,
+    /// The highest result of `measure_peak_memory` over all processes of this node.
+    pub peak_memory_bytes: u64,
     pub process: Option<Child>,
 }
 
@@ -96,6 +98,7 @@ impl Node {
     }
 
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
+        self.measure_peak_memory();
         // Once a process is reaped, its id may belong to another one.
         if let (None, Some(process)) = (self.get_exit_status()?, &self.process) {
             kill_process(Pid::from_child(process), signal)?;
@@ -196,18 +199,17 @@ impl Node {
         )
     }
 
-    /// Returns the most memory that the running process has had resident.
-    pub fn get_peak_memory_bytes(&self) -> Result<u64> {
-        let process = self.process.as_ref().context("the node is not running")?;
-        let status = fs::read_to_string(format!("/proc/{}/status", process.id()))?;
+    /// Returns the most memory that the process has had resident, or `None` if it has exited.
+    pub fn measure_peak_memory(&mut self) -> Option<u64> {
+        let process = self.process.as_mut()?;
+        let id = process.try_wait().ok()?.is_none().then(|| process.id())?;
+        let status = fs::read_to_string(format!("/proc/{id}/status")).ok()?;
         let kib = status
             .lines()
-            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        Ok(kib
-            .context("the process status has no VmHWM")?
-            .trim()
-            .parse::<u64>()?
-            << 10)
+            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
+        let bytes = kib.trim().parse::<u64>().ok()? << 10;
+        self.peak_memory_bytes = self.peak_memory_bytes.max(bytes);
+        Some(bytes)
     }
 
     /// Calls `visit` for each frame in the log of the stopped node.

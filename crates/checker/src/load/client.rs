@@ -228,7 +228,10 @@ impl Client<'_> {
             replies.push(reply);
         }
         self.session = is_open.then_some(session);
-        if replies.iter().any(|reply| is_refusal(reply)) {
+        if replies
+            .iter()
+            .any(|reply| is_refusal(reply) || get_error_code(reply) == Some(b"UNKNOWN"))
+        {
             thread::sleep(RETRY_INTERVAL);
         }
         replies

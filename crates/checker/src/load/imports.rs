@@ -14,6 +14,8 @@ use crate::resp::{Request, Value};
 /// A lower bound on the size of a shipment in the log: its key and values.
 pub const SHIPMENT_BYTES: u64 = 200;
 pub const PART_ROW_COUNT: u64 = 1000;
+const MAX_PIPELINED_PARTS: u64 = 32;
+const OK_REPLY: &str = "+OK\r\n";
 
 /// An open import.
 pub struct Import {
@@ -43,27 +45,45 @@ impl Import {
         let mut request = self.create_part(self.part_count);
         add_rows(&mut request, &mut client.random);
         self.part_count += 1;
-        (client.execute_with_retries(&request) == "+OK\r\n").then_some(request)
+        (client.execute_with_retries(&request) == OK_REPLY).then_some(request)
     }
 
-    /// Sends the next part of a manifest. One row in 16 replaces a live shipment, so tracking reads
-    /// detect a partial import. The others replace those of the previous manifest.
-    pub fn send_manifest_part(
+    /// Pipelines `part_count` parts of a manifest. Returns `None` if the import was aborted.
+    ///
+    /// One row in 16 replaces a live shipment, so tracking reads detect a partial import. The
+    /// others replace those of the previous manifest.
+    pub fn send_manifest(
         &mut self,
         client: &mut Client,
+        part_count: u64,
         shipment_count: u64,
-    ) -> Option<Request> {
-        let first_index = shipment_count + self.part_count * PART_ROW_COUNT;
-        self.send_part(client, |request, random| {
-            for index in first_index..first_index + PART_ROW_COUNT {
-                let index = if index % 16 == 0 {
-                    random.random_range(0..shipment_count)
-                } else {
-                    index
-                };
-                add_shipment(request, random, index);
+    ) -> Option<()> {
+        while self.part_count < part_count {
+            let indexes = self.part_count..part_count.min(self.part_count + MAX_PIPELINED_PARTS);
+            self.part_count = indexes.end;
+            let build_part = |part_index| {
+                let mut request = self.create_part(part_index);
+                let first_index = shipment_count + part_index * PART_ROW_COUNT;
+                for index in first_index..first_index + PART_ROW_COUNT {
+                    let index = if index % 16 == 0 {
+                        client.random.random_range(0..shipment_count)
+                    } else {
+                        index
+                    };
+                    add_shipment(&mut request, &mut client.random, index);
+                }
+                request
+            };
+            let parts: Vec<_> = indexes.map(build_part).collect();
+            let replies =
+                client.execute_pipeline(&Vec::from_iter(parts.iter().map(Request::encode)));
+            for (part, reply) in parts.iter().zip(replies) {
+                if reply != OK_REPLY && client.execute_with_retries(part) != OK_REPLY {
+                    return None;
+                }
             }
-        })
+        }
+        Some(())
     }
 
     /// Builds the commit that publishes the import and then runs what `add_operations` adds.
@@ -108,11 +128,11 @@ pub fn run_manifest_importer(
     let mut size_bytes = max_bytes;
     while client.recorder.sleep_while_running(interval) {
         if let Some(mut import) = Import::begin(&mut client)
-            && (0..count_manifest_parts(size_bytes)).all(|_| {
-                import
-                    .send_manifest_part(&mut client, shipment_count)
-                    .is_some()
-            })
+            && let Some(()) = import.send_manifest(
+                &mut client,
+                count_manifest_parts(size_bytes),
+                shipment_count,
+            )
         {
             import.publish(&mut client);
         }

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 
 pub use audit::wait_for_recovery;
 pub use client::{Client, Commit, RECOVERY_TIMEOUT, Recorder, Target};
@@ -111,10 +111,12 @@ fn run_load(
         scope.spawn(move || mixed::run_large_writer(large_writer));
         scope.spawn(move || schema::run_schema_changer(schema_changer));
         scope.spawn(move || mixed::run_operator(operator, options.commit_rate));
-        scope.spawn(|| {
+        let monitor = scope.spawn(|| {
             while recorder.sleep_while_running(Duration::from_millis(200)) {
                 recorder.discover_primary();
+                check_available_memory().inspect_err(|_| recorder.stop_load())?;
             }
+            Ok(())
         });
 
         let (start, first_count) = (recorder.get_elapsed(), recorder.get_commit_count());
@@ -129,11 +131,35 @@ fn run_load(
             println!("  stopping the load: {error:#}");
         }
         recorder.stop_load();
-        (writers.map(join_thread).concat(), result)
+        (
+            writers.map(join_thread).concat(),
+            join_thread(monitor).and(result),
+        )
     });
     // The marker reads let the checker judge the history of a failed run too.
     result.and(audit::read_markers(recorder, &markers))?;
     audit::read_final_state(recorder)
+}
+
+/// The history and in-memory disks grow for as long as the load runs, and checking needs as much
+/// again. Failing here is better than letting the kernel choose a process to kill.
+fn check_available_memory() -> Result<()> {
+    let text = std::fs::read_to_string("/proc/meminfo")?;
+    let get_kib = |name| -> Result<u64> {
+        let value = text
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"));
+        Ok(value
+            .with_context(|| format!("/proc/meminfo has no {name}"))?
+            .trim()
+            .parse()?)
+    };
+    let (available_kib, total_kib) = (get_kib("MemAvailable:")?, get_kib("MemTotal:")?);
+    ensure!(
+        available_kib >= total_kib / 3,
+        "only {available_kib} of {total_kib} KiB of memory are available; use a smaller --scale or a shorter run"
+    );
+    Ok(())
 }
 
 /// Returns the thread's result, or continues its panic.

@@ -48,20 +48,24 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
         ..arguments.load.get_options()
     };
     let mut random = SmallRng::seed_from_u64(arguments.load.seed);
-    arguments.with_cluster(FOLLOWER_COUNT, &[], |cluster, directory| {
-        arguments.check_under_load(cluster, directory, load, |recorder| {
-            let reseed_counts = get_reseed_counts(cluster)?;
-            for point in CRASH_POINTS {
-                crash_during_import(cluster, recorder, load, point, &mut random)
-                    .with_context(|| format!("at {point:?}"))?;
-                ensure!(
-                    get_reseed_counts(cluster)? == reseed_counts,
-                    "a follower re-seeded after the crash at {point:?}"
-                );
-            }
-            Ok(())
-        })
-    })
+    arguments.with_cluster(
+        FOLLOWER_COUNT,
+        &["--log-retention=1GiB".to_owned()],
+        |cluster, directory| {
+            arguments.check_under_load(cluster, directory, load, |recorder| {
+                let reseed_counts = get_reseed_counts(cluster)?;
+                for point in CRASH_POINTS {
+                    crash_during_import(cluster, recorder, load, point, &mut random)
+                        .with_context(|| format!("at {point:?}"))?;
+                    ensure!(
+                        get_reseed_counts(cluster)? == reseed_counts,
+                        "a follower re-seeded after the crash at {point:?}"
+                    );
+                }
+                Ok(())
+            })
+        },
+    )
 }
 
 /// Covers the followers that never crash, because a restart may reset the count.
@@ -90,11 +94,11 @@ fn crash_during_import(
     };
     let mut client = recorder.create_client(Target::Primary);
     let mut import = Import::begin(&mut client).context("IMPORT.BEGIN failed")?;
-    for index in 0..sent_count {
-        import
-            .send_manifest_part(&mut client, load.shipment_count)
-            .with_context(|| format!("part {index} failed"))?;
-    }
+    let upload_start = recorder.get_elapsed();
+    import
+        .send_manifest(&mut client, sent_count, load.shipment_count)
+        .context("IMPORT.PART failed")?;
+    let upload_time = recorder.get_elapsed() - upload_start;
     let rate = (recorder.get_commit_count() - first_count) as f64
         / (recorder.get_elapsed() - start).as_secs_f64();
     let commit = import.build_commit(&mut client, |_, _| {});
@@ -135,7 +139,7 @@ fn crash_during_import(
     );
     wait_for_recovery(recorder)?;
     println!(
-        "  {point:?}: {sent_count} of {part_count} parts at {rate:.0} commits/s; primary serving after {restart_time:.2?}; import {}",
+        "  {point:?}: {sent_count} of {part_count} parts in {upload_time:.1?} at {rate:.0} commits/s; primary serving after {restart_time:.2?}; import {}",
         match lsn {
             Some(_) if was_acknowledged => "acknowledged and present",
             Some(_) => "unacknowledged and present",

@@ -48,6 +48,7 @@ fn resume_followers(cluster: &Cluster, recorder: &Recorder, lag_count: u64) -> R
 
     let (start, first_count) = (recorder.get_elapsed(), recorder.get_commit_count());
     let is_behind = wait_until(10 * RECOVERY_TIMEOUT, || {
+        ensure!(recorder.is_running(), "the load has stopped");
         Ok(recorder.get_commit_count() - first_count >= lag_count)
     })?;
     ensure!(

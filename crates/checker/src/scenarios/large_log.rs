@@ -322,7 +322,12 @@ fn check_recovery(primary: &mut Node, log: &Log, random: &mut SmallRng) -> Resul
         "recovery did not finish{}",
         primary.read_last_output()
     );
-    let (duration, peak_bytes) = (start.elapsed(), primary.get_peak_memory_bytes()?);
+    let (duration, peak_bytes) = (
+        start.elapsed(),
+        primary
+            .measure_peak_memory()
+            .context("cannot read the peak memory")?,
+    );
     let state = read_state(primary)?;
     ensure!(
         state == log.state,
