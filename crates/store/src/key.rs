@@ -7,16 +7,6 @@ pub(crate) fn get_suffix(key_prefix: KeyPrefix, key: &[u8]) -> Option<&[u8]> {
     Some(&key[key_prefix.get_complete_prefix(key)?.len()..])
 }
 
-/// Returns the first 16 bytes of `key`, padded with zeros. Unequal heads order like their keys.
-pub(crate) fn get_head(key: &[u8]) -> u128 {
-    let mut head = [0; 16];
-    match key.first_chunk() {
-        Some(chunk) => head = *chunk,
-        None => head.iter_mut().zip(key).for_each(|(to, from)| *to = *from),
-    }
-    u128::from_be_bytes(head)
-}
-
 /// What a point lookup derives from its key once, for all layers.
 pub(crate) struct LookupKey<'a> {
     pub hashed: HashedKey<'a>,

@@ -9,7 +9,7 @@ use waybill_sstable::{ReadError, StoredValue};
 use waybill_vfs::StorageError;
 
 use crate::directory::{Directory, TableFile};
-use crate::key::{LookupKey, get_head};
+use crate::key::LookupKey;
 use crate::manifest::{FileRecord, RunRecord};
 use crate::range_tombstones::RangeTombstones;
 use crate::{IoMode, Result};
@@ -28,8 +28,6 @@ pub(crate) struct Run {
     pub record: Arc<RunRecord>,
     /// Parallel to `record.files`.
     pub files: Vec<Arc<TableFile>>,
-    /// The heads of the first and the last key of each file. They let a search stay in one array.
-    key_heads: Vec<(u128, u128)>,
     pub range_tombstone_file: Option<Arc<TableFile>>,
     pub range_tombstones: RangeTombstones,
     pub totals: RunTotals,
@@ -61,15 +59,8 @@ impl Run {
             totals.tombstone_count += file.info.tombstone_count;
             totals.max_version = totals.max_version.max(file.max_version);
         }
-        let get_heads = |file: &Arc<TableFile>| {
-            (
-                get_head(file.get_first_key()),
-                get_head(file.get_last_key()),
-            )
-        };
         Arc::new(Self {
             record: Arc::new(record),
-            key_heads: files.iter().map(get_heads).collect(),
             files,
             range_tombstone_file,
             range_tombstones,
@@ -117,23 +108,13 @@ impl Run {
 
     /// Returns the index of the first file that ends at or after `key`.
     pub fn find_file_index(&self, key: &[u8]) -> usize {
-        let head = get_head(key);
-        let start = self.key_heads.partition_point(|(_, last)| *last < head);
-        match self.key_heads.get(start) {
-            Some((_, last)) if *last == head => {
-                start + self.files[start..].partition_point(|file| file.get_last_key() < key)
-            }
-            _ => start,
-        }
+        self.files.partition_point(|file| file.get_last_key() < key)
     }
 
     /// Returns the first file whose key range intersects `first_key..=last_key`.
     pub fn find_file(&self, first_key: &[u8], last_key: &[u8]) -> Option<&Arc<TableFile>> {
-        let index = self.find_file_index(first_key);
-        let file = self.files.get(index)?;
-        let order = self.key_heads[index].0.cmp(&get_head(last_key));
-        let order = order.then_with(|| file.get_first_key().cmp(last_key));
-        order.is_le().then_some(file)
+        let file = self.files.get(self.find_file_index(first_key))?;
+        (file.get_first_key() <= last_key).then_some(file)
     }
 
     /// Returns the row or point tombstone of `key`.

@@ -33,7 +33,6 @@ pub fn create_options() -> StoreOptions {
     }
 }
 
-/// Keys share their first 16 bytes in groups of 1,000, which the search for a file must handle.
 pub fn format_key(index: u64) -> Vec<u8> {
     format!("{index:019}").into_bytes()
 }
