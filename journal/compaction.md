@@ -1,0 +1,115 @@
+# Compaction and the read path
+
+## Problem
+
+Five nodes share one disk. Leveled compaction of 2 TB is estimated to write each byte 15 to 25
+times, which would take the whole disk at 400,000 commits/s. Tiering writes less, but leaves more
+runs, and the tracking read scans a prefix that is in every run. Tiering alone also never reclaims
+what small deletions remove from a large run.
+
+All CPU figures are from `examples/ledger.rs` on one thread of a 32-core VM with a load average of 20
+to 140. Variants ran side by side, three times, so compare within a trial and not across trials.
+
+## The size rule
+
+Adjacent runs are merged once their total is `merge_ratio` times the largest. Unlike a rule that
+counts runs per tier, this needs no tiers, and handles imports and shrinking runs without a special
+case. A ratio of 3.5 merges four similar runs.
+
+Simulated, with merges that take no time (the test in `tiering.rs`). Events are 50,000 flushes of
+40 MB. Commit ids are 900 live flushes of 10 MB, with merges limited to a third of the table.
+
+| Ratio | Events: write amplification | Runs, mean / max | Ids: write amplification | Runs, mean / max | Space |
+|---|---|---|---|---|---|
+| 1.9 | 9.9 | 7.0 / 13 | 6.1 | 7.5 / 11 | 1.34 |
+| 2.5 | 9.2 | 7.9 / 12 | 5.7 | 7.8 / 14 | 1.44 |
+| **3.5** | 7.2 | 10.0 / 17 | 4.4 | 10.0 / 16 | 1.23 |
+| 4.5 | 7.0 | 11.9 / 22 | 3.7 | 13.7 / 20 | 1.13 |
+| 5.5 | 6.2 | 13.6 / 26 | 3.8 | 12.2 / 30 | 1.24 |
+| 7.5 | 5.1 | 16.7 / 31 | 2.9 | 19.7 / 31 | 1.17 |
+
+Measured, with 5 million commits:
+
+| Ratio | Write amplification | Compaction, µs per commit | Tracking scan, µs |
+|---|---|---|---|
+| 1.9 | 2.64 | 1.52, 2.09, 2.66 | 5.9, 7.5, 10.7 |
+| **3.5** | 2.04 | 1.18, 1.65, 1.78 | 6.6, 7.8, 13.1 |
+| 5.5 | 1.70 | 0.91, 1.04, 1.26 | 7.0, 8.9, 11.7 |
+
+At ten commits per read, 5.5 uses less CPU in total. We chose 3.5 because the brief's own load has
+about one read per commit on each follower, where the two are close, and because at 2 TB each extra
+run that holds a prefix is a disk read. Raise it if the disk's write bandwidth is the limit.
+
+## Garbage
+
+The first version (9dcb666) had only the size rule. Four tests failed on it: deletions alone freed
+nothing, disk use under steady expiry or overwrites exceeded 2.5 times the live data, and a scan at
+the head of a queue stepped over thousands of tombstones.
+
+Counting tombstones was not enough, because it sees neither overwrites nor the size of a range
+delete. So each run keeps up to 64 keys, weighted by bytes, and each is looked up once in each newer
+run (4a0c01f). A sample in turn misses the head of a queue in a large table, so point tombstones also
+count as one deleted row each. The garbage is compared with the files that the merge must rewrite,
+not with the table: a queue then rewrites one boundary file.
+
+With the size rule alone, the 230 MB shipments table had reached 740 MB in 7 runs after 8 million
+commits. With the garbage rule it was at 291, 315 and 461 MB after 3, 3.5 and 5 million. These are
+points on a sawtooth, not a like-for-like comparison.
+
+## Incremental merges
+
+A merge of 1 TB cannot need 1 TB of free space, or restart from zero. After each output file, the
+manifest lists the output above the inputs, and gives the inputs a start key. The inputs keep all of
+their range tombstones until the end: those still hide older runs and cannot hide the output, which is
+above them, so they never need clipping. No cursor survives a step, so the scheduler can always run
+the smallest merge next, even on one thread.
+
+The manifest is rewritten whole. With 8,850 files it has 795 kB, and a checkpoint without new rows
+takes 9 to 18 ms, syncs included. An edit log was not worth its second recovery path. Range tombstones
+are in a sorted file per run to keep it that small.
+
+## Reads
+
+Each row of the table is one change, against its predecessor, in µs.
+
+| Change | Operation | Before | After |
+|---|---|---|---|
+| Skip runs by their greatest key suffix (89db01d) | Tracking scan | 14.8, 15.2, 14.7 | 9.6, 9.5, 8.7 |
+| | Lookup of a new event key | 1.25, 1.27, 1.24 | 0.29, 0.30, 0.28 |
+| | Lookup of a new commit id | 1.25, 1.25, 1.19 | 1.66, 1.68, 1.62 |
+| Prefetch all filters (89db01d) | Lookup of a new commit id | 1.66, 1.68, 1.62 | 1.68, 1.59, 1.61 |
+| No comparison with an empty start key (81407ad) | Lookup of a new commit id | 1.61, 1.57, 1.63 | 0.71, 0.83, 0.77 |
+| Prefetch, measured again after that | Lookup of a new commit id | 1.03, 1.12, 1.07 | 0.71, 0.83, 0.77 |
+| | Tracking scan | 8.8, 8.9, 8.5 | 8.3, 9.4, 8.5 |
+| Search files by 16-byte key heads (e3cc396) | Tracking scan | 8.9, 8.5, 5.5 | 8.5, 8.0, 6.0 |
+| | Absent key, 8,850 files | 5.5, 3.3, 2.0 | 7.9, 8.0, 2.6 |
+
+- **Suffixes.** We had assumed that only fewer runs could speed up a hot prefix. But event ids
+  increase, so a run's greatest suffix bounds its keys under every prefix, and the newest layers
+  usually supply ten events before any older run is opened.
+- **Prefetching seemed useless, which was wrong.** It doubled the number of comparisons with the
+  run's start key, an empty `Vec`. Those cost more than 100 ns each; our explanation is that glibc's
+  AVX-512 `memcmp` does a masked load from the dangling pointer, and the CPU must suppress the fault.
+  With the start key as an `Option`, prefetching gains 0.3 µs per miss, and nothing measurable for
+  scans.
+- **Key heads failed.** They were meant to save pointer chasing. The ledger load has too few files to
+  gain, and keys with a long common start tie and pay twice. Removed in 2a52d98. A run of thousands of
+  files with scattered keys, where they should help, was not measured.
+
+The remaining tracking read has no hot spot. It is spread over cache misses in the memtable, index and
+blocks, copies from the page cache, and first touches of memory as the block cache grows.
+
+## Range tombstones
+
+Each layer has a persistent map of disjoint fragments, and each view a clone of it, so readers need
+neither locks nor versions. With 500,000 scattered tombstones (`examples/scale.rs`, wall time, three
+noisy trials), one range delete with its own publication takes 7 to 13 µs, against 0.2 to 0.4 µs for a
+bare publication. Their flush takes 0.8 to 2.8 s, and loading them adds about 0.5 s to a restart. They
+stay in memory until a merge includes the oldest run, so their size is itself a trigger.
+
+## Checking the tests
+
+The model tests passed 600 seeds each. Five deliberate faults were each caught by the default seeds:
+no directory sync before removing unreferenced files; none before the manifest; deleting the files of
+a manifest whose write had an uncertain outcome; an off-by-one in the suffix bound; and moving a file
+that a newer range tombstone covers.
