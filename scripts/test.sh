@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs what is missing and runs all tests. Arguments are passed on to `cargo test`.
+# Installs what is missing and runs the Rust tests. Arguments are passed on to `cargo test`.
+# test-clients.sh runs the others.
 set -euo pipefail
 # shellcheck source=scripts/toolchain.sh
 source "$(dirname "$0")/toolchain.sh"

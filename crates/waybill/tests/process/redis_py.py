@@ -17,7 +17,11 @@ def connect(address):
 def get_columns(row):
     """Accepts both protocols: the default is RESP2 in old releases and RESP3 in new ones."""
     columns = row[2]
-    return columns if isinstance(columns, dict) else dict(zip(columns[::2], columns[1::2]))
+    return (
+        columns
+        if isinstance(columns, dict)
+        else dict(zip(columns[::2], columns[1::2], strict=True))
+    )
 
 
 def get_error(client, *request):

@@ -1,0 +1,102 @@
+"""Connections to one node. The only module that uses redis-py, whose own retries are off."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import closing
+from typing import Any
+from urllib.parse import urlsplit
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+from waybill.errors import ConflictError, ConnectError, DisconnectedError, ServerError
+
+Command = Sequence[bytes]
+
+
+def _convert_error_reply(error: redis.RedisError) -> ServerError | None:
+    """Restores an error reply, from which redis-py removes the codes that it knows."""
+    code, message = error.status_code, str(error)
+    if code is None and isinstance(error, redis.AuthenticationError):
+        code = "WRONGPASS"
+    if code is None:
+        return None
+    if not message.startswith(code):
+        message = f"{code} {message}"
+    return ConflictError(message) if code == "CONFLICT" else ServerError(message)
+
+
+class Connection:
+    """A connection that one thread has borrowed from a node's pool. Commands may be pipelined.
+
+    After an exception it can only be closed, because redis-py would silently reconnect.
+    """
+
+    def __init__(self, address: str, pool: redis.ConnectionPool) -> None:
+        self._address = address
+        self._pool = pool
+        self._unanswered_count = 0
+        try:
+            self._connection: Any = pool.get_connection()
+        except redis.RedisError as error:
+            message = f"cannot connect to {address}: {error}"
+            raise _convert_error_reply(error) or ConnectError(message) from error
+
+    def send_command(self, command: Command) -> None:
+        self._unanswered_count += 1
+        try:
+            self._connection.send_command(*command)
+        except redis.RedisError as error:
+            raise self._describe_failure(error) from error
+
+    def receive_reply(self) -> Any:
+        try:
+            reply = self._connection.read_response()
+        except redis.RedisError as error:
+            if server_error := _convert_error_reply(error):
+                self._unanswered_count -= 1
+                raise server_error from None
+            raise self._describe_failure(error) from error
+        self._unanswered_count -= 1
+        return reply
+
+    def close(self) -> None:
+        """Returns the connection to the pool. Its next user must not receive our replies."""
+        if self._unanswered_count > 0:
+            self._connection.disconnect()
+        self._pool.release(self._connection)
+
+    def _describe_failure(self, error: redis.RedisError) -> DisconnectedError:
+        return DisconnectedError(f"connection to {self._address} failed: {error}")
+
+
+class Node:
+    """The connection pool of the node at `address`, given as `HOST:PORT`."""
+
+    def __init__(self, address: str, redis_options: Mapping[str, Any]) -> None:
+        parts = urlsplit(f"//{address}")
+        if not parts.hostname or not parts.port:
+            raise ValueError(f"expected an address of the form HOST:PORT, got {address!r}")
+        self.address = address
+        self.suspended_until = 0.0
+        """The monotonic time until which reads avoid this node."""
+        self._redis = redis.Redis(
+            host=parts.hostname,
+            port=parts.port,
+            protocol=3,
+            decode_responses=False,
+            retry=Retry(NoBackoff(), 0),
+            **redis_options,
+        )
+
+    def open_connection(self) -> Connection:
+        return Connection(self.address, self._redis.connection_pool)
+
+    def execute_command(self, command: Command) -> Any:
+        """Sends `command` once and returns its reply."""
+        with closing(self.open_connection()) as connection:
+            connection.send_command(command)
+            return connection.receive_reply()
+
+    def close(self) -> None:
+        self._redis.close()

@@ -1,0 +1,71 @@
+"""Exceptions. A failed commit was not applied unless it raises `OutcomeUnknownError`."""
+
+import re
+
+
+class WaybillError(Exception):
+    """The base class of the client's exceptions."""
+
+    is_transient = False
+    """Whether the same request may succeed later or on another node."""
+    is_ambiguous = False
+    """Whether the request may have taken effect despite this error."""
+
+
+class ServerError(WaybillError):
+    """An error reply. `code` is its first word, such as `ERR` or `DIVERGED`."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.code = message.partition(" ")[0]
+        self.is_transient = self.code in {"READONLY", "LOADING", "TRYAGAIN", "UNKNOWN"}
+        self.is_ambiguous = self.code == "UNKNOWN"
+
+    @property
+    def operation_index(self) -> int | None:
+        """The index of the operation that caused the rejection of a commit."""
+        match = re.match(r"\S+ operation=(\d+)", str(self))
+        return int(match[1]) if match else None
+
+    @property
+    def primary_address(self) -> str | None:
+        """The address that a `READONLY` reply names."""
+        match = re.match(r"READONLY .*primary=(\S+)$", str(self))
+        return match[1] if match else None
+
+
+class ConflictError(ServerError):
+    """The condition of an `insert`, `update`, `check_version` or `require` failed."""
+
+
+class ConnectError(WaybillError):
+    """No connection could be opened, so the request was not sent."""
+
+    is_transient = True
+
+
+class DisconnectedError(WaybillError):
+    """The connection failed or timed out. The node may have executed the request."""
+
+    is_transient = True
+    is_ambiguous = True
+
+
+class OutcomeUnknownError(WaybillError):
+    """The retry timeout expired while a commit may have been applied.
+
+    Commit the transaction again with `commit_id`, or pass that to `Client.resolve_commit`.
+    """
+
+    is_ambiguous = True
+
+    def __init__(self, commit_id: bytes) -> None:
+        super().__init__(commit_id)
+        self.commit_id = commit_id
+
+    def __str__(self) -> str:
+        return f"the outcome of commit {self.commit_id!r} is unknown"
+
+
+class ColumnTypeError(WaybillError):
+    """A stored value does not convert to the type of its dataclass field."""

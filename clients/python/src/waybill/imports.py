@@ -1,0 +1,141 @@
+"""Streaming imports: one transaction of any size, sent in pipelined parts."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from waybill.connection import Command, Connection, Node
+from waybill.errors import WaybillError
+from waybill.router import Target
+from waybill.session import Session
+from waybill.table import Key, T, Table, encode_integer
+from waybill.transaction import Transaction
+
+PART_SIZE_BYTES = 256 * 1024
+MAX_UNACKNOWLEDGED_PARTS = 8
+
+
+class Import:
+    """An open import, for one thread. Its rows are invisible until `commit`.
+
+    Leaving its `with` statement without a commit aborts it. It holds a few megabytes whatever its
+    size, and survives a lost connection. A restart of the primary, or 60 s without a part, aborts
+    it, which the next exchange reports as a `ServerError`.
+    """
+
+    def __init__(self, session: Session) -> None:
+        import_id, node = session.router.execute(Target.PRIMARY, [b"IMPORT.BEGIN"])
+        self._session = session
+        self._id = encode_integer(import_id)
+        self._part = Transaction()
+        self._part_size_bytes = 0
+        self._part_count = 0
+        # Parts are kept until they are acknowledged, so that they can be resent.
+        self._unacknowledged: deque[Command] = deque()
+        # Every unacknowledged part has been sent on this connection, unless it is `None`.
+        self._connection: Connection | None = None
+        self._is_poisoned = False
+        self._is_finished = False
+        self._reconnect(node)
+
+    def __enter__(self) -> Import:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        if not self._is_finished:
+            # If this fails, the primary aborts the import after its timeout.
+            with suppress(WaybillError):
+                self.abort()
+
+    def put(self, table: Table[T], key: Key, row: T) -> None:
+        """Creates or replaces a row. Keys may come in any order; the last write to a key wins."""
+        start = len(self._part.arguments)
+        self._part.put(table, key, row)
+        self._send_full_part(start)
+
+    def delete(self, table: Table[Any], key: Key) -> None:
+        """Deletes a row if it exists."""
+        start = len(self._part.arguments)
+        self._part.delete(table, key)
+        self._send_full_part(start)
+
+    def flush(self) -> None:
+        """Sends the buffered rows and waits until the primary has accepted all parts."""
+        self._exchange_parts(max_unacknowledged=0)
+
+    def commit(self, operations: Transaction | None = None, commit_id: Key | None = None) -> int:
+        """Publishes all rows, and returns the LSN of the commit when it is durable.
+
+        `operations` are part of the same transaction and see the imported rows. After a
+        `ConflictError` the import remains open.
+        """
+        self.flush()
+        arguments = [b"IMPORT", self._id, encode_integer(self._part_count)]
+        arguments += operations.arguments if operations else []
+        lsn = self._session.execute_commit(b"COMMIT", commit_id, arguments)
+        self._finish()
+        return lsn
+
+    def abort(self) -> None:
+        """Discards all rows."""
+        self._finish()
+        self._session.execute_on_primary([b"IMPORT.ABORT", self._id])
+
+    def _finish(self) -> None:
+        self._is_finished = self._is_poisoned = True
+        self._close_connection()
+
+    def _send_full_part(self, first_new_index: int) -> None:
+        self._part_size_bytes += sum(map(len, self._part.arguments[first_new_index:]))
+        if self._part_size_bytes >= PART_SIZE_BYTES or self._is_poisoned:
+            self._exchange_parts(MAX_UNACKNOWLEDGED_PARTS)
+
+    def _exchange_parts(self, max_unacknowledged: int) -> None:
+        if self._is_poisoned:
+            raise RuntimeError("this import has ended, or an earlier call on it failed")
+        # It stays set after any exception, so that an import with a missing part cannot commit.
+        self._is_poisoned = True
+        if self._part.operation_count > 0:
+            index = encode_integer(self._part_count)
+            command = [b"IMPORT.PART", self._id, index, *self._part.arguments]
+            self._part, self._part_size_bytes = Transaction(), 0
+            self._part_count += 1
+            self._unacknowledged.append(command)
+            if self._connection:
+                with self._close_on_transient_error():
+                    self._connection.send_command(command)
+        while len(self._unacknowledged) > max_unacknowledged:
+            self._wait_for_oldest_part()
+        self._is_poisoned = False
+
+    def _wait_for_oldest_part(self) -> None:
+        command = self._unacknowledged.popleft()
+        if self._connection:
+            with self._close_on_transient_error():
+                self._connection.receive_reply()
+                return
+        # The primary ignores a part that it already has, and has refused those behind a gap.
+        self._reconnect(self._session.router.execute(Target.PRIMARY, command)[1])
+
+    def _reconnect(self, node: Node) -> None:
+        with self._close_on_transient_error():
+            self._connection = node.open_connection()
+            for command in self._unacknowledged:
+                self._connection.send_command(command)
+
+    @contextmanager
+    def _close_on_transient_error(self) -> Iterator[None]:
+        try:
+            yield
+        except WaybillError as error:
+            if not error.is_transient:
+                raise
+            self._close_connection()
+
+    def _close_connection(self) -> None:
+        if self._connection:
+            self._connection.close()
+            self._connection = None

@@ -1,0 +1,135 @@
+"""Tables whose rows are dataclass instances."""
+
+import dataclasses
+import operator
+import types
+import typing
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from waybill.errors import ColumnTypeError
+
+T = TypeVar("T")
+
+Key = str | bytes
+"""A key or a commit id. Text is encoded as UTF-8."""
+Value = int | str | bytes
+
+
+def encode_key(key: Key) -> bytes:
+    return key.encode() if isinstance(key, str) else _encode_bytes(key)
+
+
+def encode_integer(value: int) -> bytes:
+    # Formatting alone would truncate a float.
+    return b"%d" % operator.index(value)
+
+
+def _encode_bytes(value: bytes) -> bytes:
+    # `bytes(value)` alone would turn an integer into zeros.
+    return bytes(memoryview(value))
+
+
+_COLUMN_TYPES: dict[type, tuple[bytes, Callable[[Any], bytes], Callable[[bytes], Value]]] = {
+    int: (b"INT", encode_integer, int),
+    str: (b"TEXT", str.encode, bytes.decode),
+    bytes: (b"BYTES", _encode_bytes, bytes),
+}
+
+
+class _Column:
+    def __init__(self, name: str, annotation: Any) -> None:
+        is_union = typing.get_origin(annotation) in (typing.Union, types.UnionType)
+        members = typing.get_args(annotation) if is_union else (annotation,)
+        value_types = [member for member in members if member is not types.NoneType]
+        if len(value_types) != 1 or value_types[0] not in _COLUMN_TYPES:
+            raise TypeError(f"field {name} is {annotation}; expected int, str or bytes [| None]")
+        self.encoded_name = name.encode()
+        self.is_optional = types.NoneType in members
+        self.keyword, self.encode, self.decode = _COLUMN_TYPES[value_types[0]]
+
+
+@dataclass(frozen=True, slots=True)
+class Row(Generic[T]):
+    """A row that was read."""
+
+    key: bytes
+    version: int
+    """Changes whenever the row is written. Pass it to `Transaction.check_version`."""
+    value: T
+
+
+class Table(Generic[T]):
+    """A table whose columns are the fields of the dataclass `row_type`.
+
+    A field is `int`, `str` or `bytes`, with `| None` if the column may be null. Reads ignore
+    columns that the dataclass lacks, and `put` sets them to null.
+
+    Keys that share their first `key_prefix_length` bytes are the fastest to scan together. By
+    default the prefix ends at the first `/`.
+    """
+
+    def __init__(self, name: str, row_type: type[T], *, key_prefix_length: int | None = None):
+        annotations = typing.get_type_hints(row_type)
+        fields = dataclasses.fields(typing.cast(Any, row_type))
+        self.name = name
+        self.encoded_name = name.encode()
+        self._row_type = row_type
+        self._key_prefix_length = key_prefix_length
+        self._columns = {
+            field.name: _Column(field.name, annotations[field.name]) for field in fields
+        }
+
+    def encode_definition(self) -> list[bytes]:
+        """Returns the arguments of `TABLE.CREATE`."""
+        arguments = [self.encoded_name]
+        for column in self._columns.values():
+            arguments += (column.encoded_name, column.keyword)
+        if self._key_prefix_length is not None:
+            arguments += (b"KEYPREFIX", encode_integer(self._key_prefix_length))
+        return arguments
+
+    def encode_column_definition(self, name: str) -> list[bytes]:
+        """Returns the arguments of `TABLE.ADDCOLUMN`."""
+        return [self.encoded_name, name.encode(), self._get_column(name).keyword]
+
+    def encode_value(self, name: str, value: Value) -> bytes:
+        column = self._get_column(name)
+        try:
+            return column.encode(value)
+        except TypeError:
+            expected = column.keyword.decode()
+            raise TypeError(f"column {name} is {expected}, got {value!r:.60}") from None
+
+    def encode_columns(self, values: Iterable[tuple[str, Value]]) -> list[bytes]:
+        """Returns the number of pairs, followed by each column's name and value."""
+        arguments = [b""]
+        for name, value in values:
+            arguments += (name.encode(), self.encode_value(name, value))
+        arguments[0] = b"%d" % (len(arguments) // 2)
+        return arguments
+
+    def encode_row(self, row: T) -> list[bytes]:
+        return self.encode_columns(
+            [(name, value) for name in self._columns if (value := getattr(row, name)) is not None]
+        )
+
+    def decode_row(self, reply: Any) -> Row[T]:
+        key, version, stored = reply
+        values = {}
+        for name, column in self._columns.items():
+            value = stored.get(column.encoded_name)
+            try:
+                if value is None and not column.is_optional:
+                    raise ValueError("it is null, and the field does not allow None")
+                values[name] = None if value is None else column.decode(value)
+            except ValueError as error:
+                location = f"column {name} of row {key!r} in table {self.name}"
+                raise ColumnTypeError(f"cannot convert {location}: {error}") from None
+        return Row(key, version, self._row_type(**values))
+
+    def _get_column(self, name: str) -> _Column:
+        if column := self._columns.get(name):
+            return column
+        raise ValueError(f"{self._row_type.__name__} has no field {name!r}")

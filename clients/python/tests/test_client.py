@@ -1,0 +1,151 @@
+"""The client on a healthy cluster."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import pytest
+from conftest import Shipment
+
+from waybill import (
+    Client,
+    ColumnTypeError,
+    ConflictError,
+    Get,
+    Row,
+    Scan,
+    ServerError,
+    Table,
+    Transaction,
+)
+
+
+def test_row_round_trips_with_its_types(client, shipments):
+    full, sparse = Shipment(-(2**63), "Köln", b"\xff\r\n"), Shipment(status="")
+    lsn = client.commit(Transaction().put(shipments, b"\xff", full).put(shipments, "é", sparse))
+    assert client.get(shipments, b"\xff") == Row(b"\xff", lsn, full)
+    assert client.get(shipments, "é").value == sparse
+    assert client.get(shipments, "absent") is None
+
+
+@pytest.mark.parametrize("row", [Shipment(1.5), Shipment(status=b"x"), Shipment(label=3)])
+def test_value_of_another_type_is_refused(shipments, row):
+    transaction = Transaction()
+    with pytest.raises(TypeError, match=r"column \w+ is (INT|TEXT|BYTES), got"):
+        transaction.put(shipments, "a", row)
+    assert transaction.arguments == []
+
+
+def test_null_in_a_required_field_is_reported(client, shipments):
+    @dataclass
+    class Tracked:
+        status: str
+
+    client.commit(Transaction().put(shipments, "a", Shipment()))
+    with pytest.raises(ColumnTypeError, match="column status of row b'a'"):
+        client.get(Table(shipments.name, Tracked), "a")
+
+
+def test_operations_apply_in_order(client, shipments):
+    transaction = Transaction()
+    for key in "abcde":
+        transaction.insert(shipments, key, Shipment(status="accepted"))
+    transaction.delete(shipments, "b").delete_range(shipments, "c", "e")
+    transaction.increment(shipments, "a", "scan_count", 5).check_version(shipments, "a", "*")
+    for limit, status in [(6, "sorted"), (5, "skipped")]:
+        body = Transaction().update(shipments, "a", status=status)
+        transaction.apply_if(shipments, "a", ("scan_count", "LT", limit), body)
+    client.commit(transaction)
+    rows = client.scan(Scan(shipments, limit=10))
+    assert {row.key: row.value for row in rows} == {
+        b"a": Shipment(5, "sorted"),
+        b"e": Shipment(0, "accepted"),
+    }
+
+
+def test_conflict_names_its_operation_and_applies_nothing(client, shipments):
+    lsn = client.commit(Transaction().put(shipments, "a", Shipment()))
+    transaction = Transaction().check_version(shipments, "a", lsn).delete(shipments, "a")
+    with pytest.raises(ConflictError) as raised:
+        client.commit(transaction.require(shipments, "b", ("scan_count", "GE", 1)))
+    assert raised.value.operation_index == 2
+    assert client.get(shipments, "a").version == lsn
+
+
+def test_commit_id_deduplicates(client, shipments):
+    increment = Transaction().increment(shipments, "a", "scan_count")
+    lsn = client.commit(increment, shipments.name)
+    assert client.commit(increment, shipments.name) == client.resolve_commit(shipments.name) == lsn
+    assert client.get(shipments, "a").value.scan_count == 1
+    with pytest.raises(ValueError, match="disables deduplication"):
+        client.commit(increment, "-")
+
+
+def test_schema_changes(client, shipments):
+    @dataclass
+    class Weighed(Shipment):
+        weight: int | None = None
+
+    weighed = Table(shipments.name, Weighed)
+    client.add_column(weighed, "weight")
+    client.commit(Transaction().put(weighed, "a", Weighed(weight=7)))
+    assert client.get(weighed, "a").value.weight == 7
+    client.drop_table(weighed)
+    with pytest.raises(ServerError, match=r"^ERR .*no such table"):
+        client.get(weighed, "a")
+
+
+def test_threads_read_their_writes_through_a_follower_address(cluster, shipments):
+    def count_scans(key: str) -> None:
+        session = client.start_session()
+        for expected in range(1, 51):
+            session.commit(Transaction().increment(shipments, key, "scan_count"))
+            assert session.get(shipments, key).value.scan_count == expected
+
+    with Client(cluster.addresses[1:], max_lag=60) as client, ThreadPoolExecutor(4) as executor:
+        list(executor.map(count_scans, "abcd"))
+
+
+def test_queries_of_one_read_share_an_lsn(client, shipments):
+    lsn = client.commit(Transaction().put(shipments, "a/1", Shipment()))
+    get, scan = Get(shipments, "a/1"), Scan(shipments, prefix="a/", limit=5)
+    reply = client.read(get, scan)
+    assert (reply.lsn, [reply[get]]) == (lsn, reply[scan])
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+@pytest.mark.parametrize("page_size", [2, 4])
+def test_paged_scan_ignores_later_commits(client, shipments, reverse, page_size):
+    transaction = Transaction()
+    for key in "abcdefgh":
+        transaction.put(shipments, key, Shipment())
+    lsn = client.commit(transaction)
+    scan = Scan(shipments, start_at="b", end_before="h", reverse=reverse, limit=page_size)
+    with client.open_snapshot() as snapshot:
+        client.commit(Transaction().delete_range(shipments, "a", "z"))
+        keys = [row.key.decode() for row in snapshot.scan_all(scan)]
+    assert (snapshot.lsn, keys) == (lsn, sorted("bcdefg", reverse=reverse))
+
+
+def test_import_is_invisible_until_its_commit_and_survives_a_conflict(client, shipments):
+    with client.begin_import() as manifest:
+        for index in range(3000):
+            manifest.put(shipments, f"{index:04}", Shipment(index, label=bytes(1000)))
+        manifest.delete(shipments, "0000")
+        with pytest.raises(ConflictError):
+            manifest.commit(Transaction().check_version(shipments, "0001", 0))
+        assert client.get(shipments, "0001") is None
+        manifest.commit()
+    rows = client.scan(Scan(shipments, limit=5000))
+    assert [row.value.scan_count for row in rows] == list(range(1, 3000))
+
+
+def test_import_with_a_rejected_part_cannot_commit(client, shipments):
+    with client.begin_import() as manifest:
+        manifest.put(shipments, "a", Shipment())
+        manifest.flush()
+        manifest.put(shipments, "b", Shipment(2**63))
+        with pytest.raises(ServerError, match="scan_count"):
+            manifest.flush()
+        with pytest.raises(RuntimeError):
+            manifest.commit()
+    assert client.scan(Scan(shipments, limit=1)) == []

@@ -1,0 +1,154 @@
+"""The client while connections and nodes fail."""
+
+import itertools
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import Shipment
+from proxy import Proxy
+
+from waybill import (
+    Client,
+    ConflictError,
+    OutcomeUnknownError,
+    Scan,
+    ServerError,
+    Table,
+    Transaction,
+)
+
+
+@pytest.fixture
+def proxy(cluster):
+    """A proxy in front of the primary."""
+    with Proxy(cluster.addresses[0]) as proxy:
+        yield proxy
+
+
+def lose_replies(proxy: Proxy, prefix: bytes, indexes: set[int]) -> None:
+    """Loses the replies that have `indexes` among those that start with `prefix`."""
+    counter = itertools.count()
+    proxy.is_reply_lost = lambda chunk: chunk.startswith(prefix) and next(counter) in indexes
+
+
+def reply_to_command(proxy: Proxy, name: bytes, reply: bytes) -> None:
+    proxy.intercept_request = lambda chunk: reply if b"\r\n%s\r\n" % name in chunk else None
+
+
+def test_commit_with_lost_replies_applies_once(proxy, shipments):
+    with Client(proxy.address) as client:
+        lose_replies(proxy, b":", {0, 1})
+        client.commit(Transaction().increment(shipments, "a", "scan_count"))
+        assert client.get(shipments, "a").value.scan_count == 1
+
+
+def test_rejection_after_a_lost_reply_is_final(proxy, shipments):
+    update = Transaction().update(shipments, "a", status="sorted")
+    with Client(proxy.address) as client:
+        lose_replies(proxy, b"-CONFLICT", {0})
+        with pytest.raises(ConflictError):
+            client.commit(update, shipments.name)
+        # The first attempt could arrive only now, when its condition holds.
+        client.commit(Transaction().put(shipments, "a", Shipment()))
+        with pytest.raises(ServerError, match=r"^ERR"):
+            client.commit(update, shipments.name)
+
+
+def test_unknown_outcome_can_be_resolved(proxy, client, shipments):
+    proxy.is_reply_lost = lambda chunk: chunk.startswith(b":")
+    with (
+        Client(proxy.address, retry_timeout=0) as sender,
+        pytest.raises(OutcomeUnknownError) as raised,
+    ):
+        sender.commit(Transaction().put(shipments, "a", Shipment()))
+    assert client.resolve_commit(raised.value.commit_id) == client.get(shipments, "a").version
+
+
+@pytest.mark.parametrize("code", ["LOADING", "TRYAGAIN"])
+def test_refused_commit_is_not_reported_as_unknown(proxy, shipments, code):
+    reply_to_command(proxy, b"COMMIT", b"-%s reason\r\n" % code.encode())
+    with Client(proxy.address, retry_timeout=0) as client, pytest.raises(ServerError) as raised:
+        client.commit(Transaction().delete(shipments, "a"))
+    assert (raised.value.code, str(raised.value)) == (code, f"{code} reason")
+
+
+def test_primary_with_the_highest_term_is_chosen(cluster, proxy, shipments):
+    with Proxy(cluster.addresses[0]) as replaced:
+        info = b"role:primary\r\nterm:0\r\n"
+        replies = {b"INFO": b"$%d\r\n%s\r\n" % (len(info), info), b"COMMIT": b"-ERR replaced\r\n"}
+        replaced.intercept_request = lambda chunk: replies.get(chunk.split(b"\r\n")[2])
+        with Client([replaced.address, proxy.address]) as client:
+            assert client.commit(Transaction().delete(shipments, "a")) > 0
+
+
+def test_reads_are_spread_over_followers(cluster, proxy, shipments):
+    def record_reads(node: Proxy) -> None:
+        def intercept_request(chunk: bytes) -> None:
+            if b"\r\nREAD\r\n" in chunk:
+                readers.append(node)
+
+        node.intercept_request = intercept_request
+
+    readers = []
+    with Proxy(cluster.addresses[1]) as first, Proxy(cluster.addresses[2]) as second:
+        nodes = [proxy, first, second]
+        for node in nodes:
+            record_reads(node)
+        with Client([node.address for node in nodes]) as client:
+            client.commit(Transaction().delete(shipments, "a"))
+            for _ in range(10):
+                client.get(shipments, "a")
+    assert set(readers) == {first, second}
+
+
+def test_divergence_is_reported_once(proxy, shipments):
+    with Client(proxy.address) as client:
+        client.observe_lsn(2**50)
+        reply_to_command(proxy, b"%d" % 2**50, b"-DIVERGED discarded\r\n")
+        with pytest.raises(ServerError, match=r"^DIVERGED"):
+            client.get(shipments, "a")
+        assert client.get(shipments, "a") is None
+
+
+def test_credentials_are_sent_and_their_rejection_is_raised(proxy):
+    reply_to_command(proxy, b"depot\r\n$5\r\nwrong", b"-WRONGPASS invalid password\r\n")
+    with pytest.raises(ServerError, match=r"^WRONGPASS"):
+        Client(proxy.address, username="depot", password="wrong")
+
+
+def test_import_survives_lost_connections(proxy, shipments):
+    with Client(proxy.address) as client, client.begin_import() as manifest:
+        lose_replies(proxy, b"+OK", {1, 5, 6})
+        for index in range(8000):
+            manifest.put(shipments, f"{index:04}", Shipment(index, label=bytes(1000)))
+        manifest.commit()
+        rows = client.scan(Scan(shipments, limit=10_000))
+    assert [row.value.scan_count for row in rows] == list(range(8000))
+
+
+def test_commits_count_once_across_a_crash_of_the_primary(private_cluster):
+    def count_scans(thread_index: int) -> None:
+        for index in range(100):
+            if (thread_index, index) == (0, 50):
+                os.kill(private_cluster.pids[0], signal.SIGKILL)
+            client.commit(Transaction().increment(shipments, "a", "scan_count"))
+
+    shipments = Table("shipments", Shipment)
+    with Client(private_cluster.addresses) as client, ThreadPoolExecutor(4) as executor:
+        client.create_table(shipments)
+        list(executor.map(count_scans, range(4)))
+        assert client.get(shipments, "a").value.scan_count == 400
+
+
+def test_read_avoids_a_frozen_follower(private_cluster):
+    shipments = Table("shipments", Shipment)
+    with Client(private_cluster.addresses, request_timeout=1) as client:
+        client.create_table(shipments)
+        os.kill(private_cluster.pids[1], signal.SIGSTOP)
+        try:
+            lsn = client.commit(Transaction().put(shipments, "a", Shipment()))
+            assert client.get(shipments, "a").version == lsn
+        finally:
+            os.kill(private_cluster.pids[1], signal.SIGCONT)

@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Lints all Python, JavaScript and Go. Then tests the Python client, installed from its wheel, the
+# examples and the tutorial against a debug build. Arguments are passed on to pytest.
+# It installs what is missing; the Go example uses Debian's and Ubuntu's package of Redigo.
+set -euo pipefail
+# shellcheck source=scripts/toolchain.sh
+source "$(dirname "$0")/toolchain.sh"
+
+install_toolchain
+install_stock_clients
+python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv python3 python python3
+has_command npm || install_package npm npm npm npm
+has_command go || install_package golang-go golang go go
+export GO111MODULE=off GOPATH=/usr/share/gocode
+redigo=golang-github-gomodule-redigo
+[[ -d $GOPATH/src/github.com/gomodule/redigo ]] ||
+    install_package $redigo-dev $redigo-devel $redigo $redigo
+
+cargo build --locked --package waybill-db
+target_directory=$(realpath "${CARGO_TARGET_DIR:-target}")
+export WAYBILL_BINARY=$target_directory/debug/waybill
+
+python3 -m venv "$target_directory/python"
+PATH=$target_directory/python/bin:$PATH
+# pip builds the wheel and installs that, also if the version has not changed.
+pip install --quiet --disable-pip-version-check './clients/python[dev]'
+npm install --silent --prefix examples/node
+
+ruff format --check
+ruff check
+mypy --strict clients/python/src examples/python
+npm run --silent --prefix examples/node lint
+gofmt -d examples/go | diff /dev/null -
+go vet ./examples/go/...
+pytest clients/python/tests "$@"
