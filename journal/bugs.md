@@ -31,4 +31,5 @@
   them and a 16 MiB budget, the waiters' own buffers keep the budget exceeded, and the log shows two
   disconnects every 5 s. A large request behind them waits that long; small ones do not wait. A shorter
   timeout would also disconnect a healthy importer that pauses, so this stays, as a documented limit.
-- **Test:** `clients_that_stall_mid_request_leave_memory_bounded_and_others_served`.
+- **Test:** `clients_that_stall_mid_request_leave_memory_bounded_and_others_served`. Without the timeout,
+  its first client is still connected after 75 s.
