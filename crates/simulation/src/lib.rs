@@ -9,8 +9,16 @@
 //! ```
 //!
 //! The seed decides everything: the settings, the requests, which step runs next and which fault
-//! strikes. A failure therefore replays from its seed. `docs/simulation.md` explains how to run
-//! and extend the simulation.
+//! strikes. A failure therefore replays from its seed, as long as the code is unchanged. [`Check`]
+//! lists the properties, and `journal/simulation.md` has the design and its limits.
+//!
+//! To extend it:
+//! - A fault or an operator's action is a function in the table of `faults.rs`.
+//! - A thread of a node is a `Task` in `node/process.rs`, and a role is a `Duty` there.
+//! - A check is a method of the `Observer`, which runs after every step that did work.
+//! - Clients use whichever node is writable, and the model follows whichever node has the primary's
+//!   role. The model assumes a history that only grows, so a promotion that discards frames must
+//!   first remove them from it.
 
 mod bit_flips;
 mod cluster;

@@ -34,6 +34,8 @@ pub struct Settings {
     pub importer_count: usize,
     /// The number of distinct keys in a table.
     pub key_count: u64,
+    /// The number of equal bytes after the prefix of each key. Long keys make deep indexes.
+    pub key_padding_bytes: usize,
     /// The limit on the length of an ordinary value.
     pub max_value_bytes: u64,
     /// One in this many commits exceeds a frame.
@@ -70,7 +72,7 @@ impl Settings {
                 tail_cache_bytes: choose_size(256..1 << 20) as usize,
             },
         };
-        Self {
+        let mut settings = Self {
             seed,
             upstreams,
             database,
@@ -83,8 +85,20 @@ impl Settings {
             max_network_delay: Duration::from_micros(choose_size(10..5000)),
             fault_interval_steps: choose_size(200..4000) as u32,
             allows_stale_reads: random.random_ratio(1, 4),
+            key_padding_bytes: if random.random_ratio(1, 16) {
+                random.random_range(0..4000)
+            } else {
+                0
+            },
             prints_trace: false,
+        };
+        // A few runs have files of several megabytes, which a seed sends in several chunks.
+        if random.random_ratio(1, 64) {
+            settings.database.memory_limit_bytes = 32 << 20;
+            settings.database.checkpoint_interval_bytes = 2 << 20;
+            (settings.key_count, settings.max_value_bytes) = (512, 128 << 10);
         }
+        settings
     }
 
     pub(crate) fn get_database_id(&self) -> DatabaseId {

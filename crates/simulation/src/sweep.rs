@@ -21,6 +21,7 @@ pub(crate) fn create_small_settings(seed: u64) -> Settings {
         client_count: 1,
         importer_count: 1,
         key_count: 16,
+        key_padding_bytes: 0,
         max_value_bytes: 32,
         chained_commit_interval: u32::MAX,
         max_step_time: Duration::from_millis(1),

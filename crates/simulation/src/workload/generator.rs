@@ -23,7 +23,12 @@ pub fn generate_key(world: &mut World) -> String {
         true => world.choose_size(0..key_count),
         false => world.random.random_range(0..key_count),
     };
-    format!("{:02}/{}", index / KEYS_PER_PREFIX, index % KEYS_PER_PREFIX)
+    let padding = "-".repeat(world.settings.key_padding_bytes);
+    format!(
+        "{:02}/{padding}{}",
+        index / KEYS_PER_PREFIX,
+        index % KEYS_PER_PREFIX
+    )
 }
 
 /// Returns the request that will be added to the model next. `view` is the primary's state.
@@ -57,7 +62,7 @@ pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
             operations.insert(index, generate_large_put(world));
         }
     }
-    // The tag of a commit without an id must be in its commit frame, so the commit reads no row.
+    // Without an id, the tag is a record. Only a small commit has its records in the commit frame.
     let has_id = is_chained || !world.choose_one_in(10);
     if !has_id {
         let key = format_tag(world.model.get_request_count());
@@ -66,7 +71,15 @@ pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
             key,
             action: Action::Delete,
         };
-        operations = vec![generate_import_operation(world), tag];
+        let action = Action::Put(vec![generate_data_column(world, 8)]);
+        operations = vec![
+            Operation {
+                table: choose_table(world),
+                key: generate_key(world),
+                action,
+            },
+            tag,
+        ];
     }
     Ok(Request::Commit {
         has_id,
@@ -78,7 +91,8 @@ pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
 /// Returns the operations of a small commit.
 pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operation>> {
     let mut operations = Vec::new();
-    let operation_count = world.choose_size(1..12) as usize;
+    let count_limit = if world.choose_one_in(32) { 64 } else { 12 };
+    let operation_count = world.choose_size(1..count_limit) as usize;
     for index in 0..operation_count {
         let (table, key) = (choose_table(world), generate_key(world));
         let action = match world.random.random_range(0..40) {
