@@ -5,6 +5,7 @@ from contextlib import closing
 from typing import Any
 from urllib.parse import urlsplit
 
+import hiredis
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
@@ -43,9 +44,12 @@ class Connection:
             raise _convert_error_reply(error) or ConnectError(message) from error
 
     def send_command(self, command: Command) -> None:
+        # redis-py would first convert each argument in Python, although all are bytes.
+        # The type stub of hiredis declares a tuple of exactly one element.
+        request = hiredis.pack_command(tuple(command))  # type: ignore[arg-type, unused-ignore]
         self._unanswered_count += 1
         try:
-            self._connection.send_command(*command)
+            self._connection.send_packed_command([request])
         except redis.RedisError as error:
             raise self._describe_failure(error) from error
 
