@@ -1,0 +1,90 @@
+# Import and export
+
+## Never applying a file twice
+
+An import whose reply is lost has an unknown outcome. Applying it again is not harmless although it
+only has `PUT`s: it would undo every change made since.
+
+| Option | Verdict |
+|---|---|
+| A commit id derived from the file | Ids expire after 10 minutes. The rerun also has another `import_id`, so the primary would reject it as the same id with other operations |
+| A state file beside the input | Not atomic with the commit, and absent on another machine |
+| Read a receipt, then import | Two concurrent runs both find none |
+| **`INSERT` a receipt in the import's commit** | Chosen. Atomic, replicated, and needs nothing from the server |
+
+The hash in the receipt is computed from the very bytes that were parsed, so a pipe works and a file
+that changes while it is read cannot get another file's receipt. A regular file is also hashed in
+advance, only to skip the upload: a rerun on 203 MB takes 0.07 s.
+
+The hash covers bytes and not parsed rows, because a change to the parser must not invalidate old
+receipts. It is XXH3-128: a crafted collision could only make its author's own import be skipped.
+
+A plain `--force` was the first idea for importing again on purpose. But the forced run can have an
+unknown outcome too, and repeating it would apply it twice. `--run-id` names the repetition instead.
+
+Known gap: the protocol does not expose table ids, so a receipt survives dropping and creating its
+table. An empty table with a receipt is an error; a table that was filled again is not detected.
+
+## The `csv` crate accepts everything
+
+It has no syntax errors. After a missing closing quote in the last column it merges the following
+rows into one cell and the cell count still fits, so rows vanish silently. Its line numbers are
+those of the position where reading began, which is before blank lines and before the LF of a CRLF.
+
+A sentinel after the input would detect only a quote that is still open at the end, not one that a
+later row's opening quote closes. So the reader keeps the raw bytes of the current record and checks
+each quoted cell against them. The same bytes give the line number and bound a record's memory. In
+a profile of the 203 MB import the check is 1% of the client's CPU time.
+
+## Null, empty text and formulas
+
+| Option for empty text | Verdict |
+|---|---|
+| `""` is empty and an unquoted cell is null, as in PostgreSQL | Programs that quote every cell would turn nulls into text, and a spreadsheet drops the difference |
+| `\N` is null | People's files use the empty cell |
+| **`'` is empty text** | Chosen. It is the formula escape, applied to one more case |
+
+Stripping every leading apostrophe on import would damage `'s-Hertogenbosch`. Export therefore adds
+one exactly if the text matches `'*([=+\-@\t\r]|$)`, and import removes one only if the rest matches.
+A property test checks that this round-trips.
+
+Binary keys are marked per cell with `\x`. A flag or a header suffix would need to know in advance
+whether any key is binary, which an export learns only at its end.
+
+## Duplicate keys
+
+The server lets the last write win, but in a file a repeated key usually means the wrong `--key`, or
+tracking numbers that a spreadsheet rounded to `1.23E+17`. A hash set would report it at once, for
+at least twice the memory and a cache miss per row. A vector of 16-byte (hash, line) entries is
+sorted once at the end, which is 1% of the client's CPU time. Only the vector was built.
+
+## Variants of a sample
+
+A CSV and a JSON Lines sample were rewritten in 122 ways, as people and spreadsheets save files.
+
+- One was misread silently: a `Total` row became a shipment. It is refused now, and an export writes
+  such a key in hexadecimal so that it still round-trips.
+- Two ordinary forms stay refused on purpose. `1.2E+03` is how a spreadsheet prints a number whose
+  digits it has dropped. An unknown field may be a misspelt column; an option skips it.
+- `N/A` and title rows were refused with messages that did not name the fix. They do now.
+
+## Speed
+
+One thread reads, parses and encodes; the main thread sends. The baseline is a client that writes
+prepared bytes to the socket (0.13 s of CPU). All runs were on a shared machine.
+
+| Load average | Protocol, seconds | `import` of CSV, seconds |
+|---|---|---|
+| 89 to 99 | 2.20, 2.28, 6.00 | 2.05, 4.28, 2.15 |
+| 23 to 44 | 1.91, 0.98, 1.25, 1.17, 1.33 | 1.07, 1.07, 1.17, 1.22, 1.69 |
+
+The client uses 1.27 s of CPU, two thirds of it on the parsing thread. That thread is thus the limit
+only if the server takes under 0.85 s, and misses the goal of 1.5 times the protocol's time only
+below about 0.6 s. The next step would be to split parsing from encoding; it was not needed.
+
+An export takes twice as long as an import. Two thirds of its CPU time are on the thread that parses
+replies into reference-counted values, which is where to start if that matters.
+
+The Python client's import fell from 14.0 s to 8.1 s (medians of the two sessions above, so partly
+from the lower load) when it began to call `hiredis.pack_command` itself: redis-py first converts
+each argument in Python. Back to back on 200,000 rows, the change gave 2.41 s against 1.66 s.
