@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use waybill_vfs::{IoContext, StorageError};
-use waybill_wal::{Log, LogScrubber, Lsn};
+use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 
 use crate::{Database, Stage};
 
@@ -40,6 +40,9 @@ pub(crate) struct Background {
     pub checkpoint: watch::Sender<CheckpointStatus>,
     pub corruption: Mutex<Option<StorageError>>,
     pub last_error: Mutex<Option<StorageError>>,
+    /// Whether the last frames came from upstream.
+    pub is_following: AtomicBool,
+    pub has_log_readers: AtomicBool,
     is_disk_low: AtomicBool,
     /// The time and the written log bytes when the log last grew by `IDLE_LOG_BYTES`.
     last_activity: Mutex<(Duration, u64)>,
@@ -58,6 +61,8 @@ impl Background {
             checkpoint: watch::Sender::default(),
             corruption: Mutex::default(),
             last_error: Mutex::default(),
+            is_following: AtomicBool::new(false),
+            has_log_readers: AtomicBool::new(false),
             is_disk_low: AtomicBool::new(false),
             last_activity: Mutex::new((now, 0)),
             scrub: Mutex::new(scrub),
@@ -136,18 +141,25 @@ impl Database {
             // Wakes a follower's receiver, which waits for capacity.
             self.applied_lsn.send_modify(|_| {});
         }
+        let mut retention_bytes = self.options.log_retention_bytes;
+        if self.background.is_following.load(Relaxed)
+            && !self.background.has_log_readers.load(Relaxed)
+        {
+            retention_bytes = retention_bytes.min(self.options.leaf_log_retention_bytes);
+        }
         // Log kept for followers is given up before writes are refused: they can re-seed.
-        let spare_bytes = available_bytes.saturating_sub(2 * self.options.disk_reserve_bytes);
-        let retention_bytes = match spare_bytes {
-            0 => self
-                .options
-                .log_retention_bytes
-                .min(self.log.get_retained_bytes() / 2),
-            _ => self.options.log_retention_bytes,
-        };
+        if available_bytes < 2 * self.options.disk_reserve_bytes {
+            retention_bytes = retention_bytes.min(self.log.get_retained_bytes() / 2);
+        }
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
         self.log.truncate(required_after, retention_bytes)?;
-        Ok(!is_disk_low && self.log.prepare_segment()?)
+        // Only a primary's replies wait for its syncs, so only it pays for writing a segment twice.
+        let space = if self.is_primary() {
+            SpareSpace::ZeroFilled
+        } else {
+            SpareSpace::Allocated
+        };
+        Ok(!is_disk_low && self.log.prepare_segment(space)?)
     }
 
     pub(crate) fn run_scrub(&self) -> Result<bool, StorageError> {

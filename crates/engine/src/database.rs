@@ -93,6 +93,12 @@ impl Database {
         &self.log
     }
 
+    /// Notes that a follower or another reader uses this node's log, so that it gets the full
+    /// [`DatabaseOptions::log_retention_bytes`].
+    pub fn register_log_reader(&self) {
+        self.background.has_log_readers.store(true, SeqCst);
+    }
+
     /// Returns the LSN of the last replayed frame. The current view reflects the last commit at or
     /// below it.
     pub fn get_applied_lsn(&self) -> Lsn {
@@ -252,6 +258,7 @@ impl Database {
     /// Queues frames from upstream, which must continue [`Self::get_appended_position`].
     pub fn append_frames(&self, batch: FrameBatch) {
         if !batch.is_empty() {
+            self.background.is_following.store(true, SeqCst);
             self.pipeline.record_epochs(&batch);
             self.pipeline.append(batch);
             self.signals.write.notify();
@@ -295,13 +302,20 @@ impl Database {
         let lsn = frames.get_last().lsn;
         self.append_frames(frames);
         *active_sequencer = Some(sequencer);
+        self.pipeline.is_primary.store(true, SeqCst);
+        self.background.is_following.store(false, SeqCst);
         lsn
+    }
+
+    pub(crate) fn is_primary(&self) -> bool {
+        self.pipeline.is_primary.load(SeqCst)
     }
 
     /// Refuses writes from now on. Those already sequenced still complete.
     pub fn end_epoch(&self) {
         *self.pipeline.sequencer.lock() = None;
-        self.signals.write.notify();
+        self.pipeline.is_primary.store(false, SeqCst);
+        self.signals.sequence.notify();
     }
 
     /// Reads the rows that `batch` needs. Returns `false` if `io_mode` forbids a necessary disk
@@ -325,7 +339,7 @@ impl Database {
         let is_first = submissions.len() == 1;
         drop(submissions);
         if is_first {
-            self.signals.write.notify();
+            self.signals.sequence.notify();
         }
         outcomes
     }

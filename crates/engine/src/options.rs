@@ -12,6 +12,8 @@ pub struct DatabaseOptions {
     pub memory_limit_bytes: u64,
     /// Log kept for followers, beyond what recovery needs.
     pub log_retention_bytes: u64,
+    /// The lower retention of a follower whose log nobody has read since its start.
+    pub leaf_log_retention_bytes: u64,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
     /// Writes are refused while the disk has less free space than this.
@@ -33,6 +35,7 @@ impl Default for DatabaseOptions {
         Self {
             memory_limit_bytes: 4 << 30,
             log_retention_bytes: 4 << 30,
+            leaf_log_retention_bytes: 256 << 20,
             checkpoint_interval_bytes: 256 << 20,
             disk_reserve_bytes: 512 << 20,
             commit_id_retention: Duration::from_secs(600),

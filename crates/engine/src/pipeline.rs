@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;
-use waybill_wal::{FrameBatch, FrameKind, LogPosition, LogWriter, Lsn, SyncedGroup, WitnessWriter};
+use waybill_wal::{
+    FRAME_HEADER_BYTES, FrameBatch, FrameKind, LogPosition, LogWriter, Lsn, MAX_PAYLOAD_BYTES,
+    SyncedGroup, WitnessWriter,
+};
 
 use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submission};
 use crate::format::payload::EpochPayload;
@@ -21,7 +24,8 @@ use crate::replay::{Epoch, Replayer, StagedImports};
 use crate::{Database, View};
 
 /// One apply step replays about this much, so that a backlog does not delay its oldest replies.
-const APPLY_STEP_BYTES: usize = 256 << 10;
+const APPLY_STEP_BYTES: usize = 128 << 10;
+const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
 
 /// Frames that wait for the log writer.
 pub(crate) struct AppendQueue {
@@ -56,7 +60,11 @@ pub(crate) struct Pipeline {
     pub prefetch_pins: PrefetchPins,
     pub staged_imports: ArcSwap<StagedImports>,
     commit_id_expiry_lsn: AtomicU64,
+    /// The length of all frames appended since the start, and of those that are not yet applied.
+    appended_bytes: AtomicU64,
     unapplied_bytes: AtomicU64,
+    /// Whether `sequencer` is set, for threads that must not wait for its lock.
+    pub is_primary: AtomicBool,
     /// Whether the sequencer has work that the next apply step may unblock.
     is_sequencer_waiting: AtomicBool,
     pub is_checkpoint_requested: AtomicBool,
@@ -88,7 +96,9 @@ impl Pipeline {
             completions: Mutex::default(),
             prefetch_pins: PrefetchPins::default(),
             staged_imports: ArcSwap::default(),
+            appended_bytes: AtomicU64::new(0),
             unapplied_bytes: AtomicU64::new(0),
+            is_primary: AtomicBool::new(false),
             is_sequencer_waiting: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
@@ -106,7 +116,17 @@ impl Pipeline {
         queue.position = batch.get_last();
         self.unapplied_bytes
             .fetch_add(batch.get_length() as u64, SeqCst);
+        self.appended_bytes
+            .fetch_add(batch.get_length() as u64, SeqCst);
         queue.batches.push(batch);
+    }
+
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.appended_bytes.load(SeqCst)
+    }
+
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.unapplied_bytes.load(SeqCst)
     }
 
     /// Notes the epochs that start in `batch`. Replay reports an epoch frame that is malformed.
@@ -137,7 +157,7 @@ impl Pipeline {
 impl Database {
     /// Returns whether the frames that are not yet applied fit in their memory budget.
     pub(crate) fn has_pipeline_capacity(&self) -> bool {
-        self.pipeline.unapplied_bytes.load(SeqCst) < self.options.get_pipeline_budget_bytes()
+        self.pipeline.get_unapplied_bytes() < self.options.get_pipeline_budget_bytes()
     }
 
     pub(crate) fn run_sequence(&self) -> bool {
@@ -166,6 +186,7 @@ impl Database {
             unix_time: self.clock.get_unix_time(),
             applied_lsn: self.get_applied_lsn(),
             commit_id_expiry_lsn: pipeline.commit_id_expiry_lsn.load(SeqCst),
+            unapplied_bytes: pipeline.get_unapplied_bytes() as usize,
             is_disk_low: self.background.is_disk_low(),
             staged_imports: &pipeline.staged_imports.load(),
             prefetch_pins: &pipeline.prefetch_pins,
@@ -221,9 +242,9 @@ impl Database {
             replayer,
             view_requests,
         } = &mut *pipeline.applier.lock();
-        let batch = self.take_witnessed_frames(view_requests.front().map(|request| request.0));
-        if let Some(batch) = &batch {
-            replayer.apply_batch(batch)?;
+        let batches = self.take_witnessed_frames(view_requests.front().map(|request| request.0));
+        if let Some(batch) = batches.last() {
+            replayer.apply_batches(&batches)?;
             if let Some(imports) = replayer.take_changed_imports() {
                 pipeline.staged_imports.store(Arc::new(imports));
             }
@@ -232,9 +253,10 @@ impl Database {
                 self.store.set_expiry_lsn(expiry_lsn);
             }
             let applied_lsn = batch.get_last().lsn;
+            let applied_bytes: usize = batches.iter().map(FrameBatch::get_length).sum();
             pipeline
                 .unapplied_bytes
-                .fetch_sub(batch.get_length() as u64, SeqCst);
+                .fetch_sub(applied_bytes as u64, SeqCst);
             self.applied_lsn.send_replace(applied_lsn);
             self.send_completions();
             let is_reached = |request: &mut (Lsn, _)| request.0 <= applied_lsn;
@@ -249,7 +271,7 @@ impl Database {
                 let _ = sender.send(self.store.get_view());
             }
             if pipeline.is_sequencer_waiting.load(SeqCst) {
-                self.signals.write.notify();
+                self.signals.sequence.notify();
             }
             replayer.begin_checkpoint_if_due(self.options.checkpoint_interval_bytes);
         }
@@ -259,25 +281,32 @@ impl Database {
         if replayer.take_background_work_flag() {
             self.signals.flush.notify();
         }
-        Ok(batch.is_some())
+        Ok(!batches.is_empty())
     }
 
-    /// Returns the frames for one apply step. They end at `stop_lsn` at the latest, and are empty
-    /// if the LSNs jump past it.
-    fn take_witnessed_frames(&self, stop_lsn: Option<Lsn>) -> Option<FrameBatch> {
+    /// Returns the frames for one apply step. They end at `stop_lsn` at the latest. The last batch
+    /// is empty if the LSNs jump past it.
+    fn take_witnessed_frames(&self, stop_lsn: Option<Lsn>) -> Vec<FrameBatch> {
+        let (mut batches, mut length) = (Vec::new(), 0);
         if self.store.get_pressure() >= 1.0 {
-            return None;
+            return batches;
         }
         let mut queue = self.pipeline.witnessed.lock();
-        let batch = queue.pop_front()?;
-        let (mut step, mut rest) = batch.split_at_length(APPLY_STEP_BYTES);
-        if let Some(stop_lsn) = stop_lsn.filter(|&lsn| lsn < step.get_last().lsn) {
-            (step, rest) = batch.split_after(stop_lsn);
+        while length < APPLY_STEP_BYTES
+            && let Some(batch) = queue.pop_front()
+        {
+            let (mut step, mut rest) = batch.split_at_length(APPLY_STEP_BYTES);
+            length += step.get_length();
+            if let Some(stop_lsn) = stop_lsn.filter(|&lsn| lsn <= step.get_last().lsn) {
+                (step, rest) = batch.split_after(stop_lsn);
+                length = APPLY_STEP_BYTES;
+            }
+            if !rest.is_empty() {
+                queue.push_front(rest);
+            }
+            batches.push(step);
         }
-        if !rest.is_empty() {
-            queue.push_front(rest);
-        }
-        Some(step)
+        batches
     }
 
     fn send_completions(&self) {

@@ -110,7 +110,7 @@ pub(crate) fn recover(
                 CursorError::Storage(error) => error,
                 CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
             })?;
-        replayer.apply_batch(&batch)?;
+        replayer.apply_batches(&[batch])?;
         replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
         // Flushing is left to the background threads unless memory runs out first.
         while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}

@@ -34,7 +34,7 @@ impl Signal {
 /// One signal per kind of worker thread.
 #[derive(Debug, Default)]
 pub struct Signals {
-    /// For sequencing and writing, which share a thread.
+    pub sequence: Signal,
     pub write: Signal,
     pub witness: Signal,
     pub apply: Signal,
@@ -47,6 +47,7 @@ pub struct Signals {
 impl Signals {
     pub fn notify_all(&self) {
         let Self {
+            sequence,
             write,
             witness,
             apply,
@@ -55,8 +56,10 @@ impl Signals {
             maintain,
             scrub,
         } = self;
-        [write, witness, apply, flush, compact, maintain, scrub]
-            .into_iter()
-            .for_each(Signal::notify);
+        [
+            sequence, write, witness, apply, flush, compact, maintain, scrub,
+        ]
+        .into_iter()
+        .for_each(Signal::notify);
     }
 }

@@ -1,11 +1,16 @@
 //! Runs the stages of a database on threads.
+//!
+//! Under load each stage of the pipeline has its own thread, so that they overlap. A lone commit
+//! instead passes all of them on the sequencer's thread, because waking a thread on an idle core
+//! takes a third as long as a sync.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use waybill_vfs::StorageError;
+use waybill_store::prepare_spare_page;
+use waybill_vfs::{StorageError, set_bulk_idle_ratio};
 
 use crate::signal::{Signal, Signals};
 use crate::{Database, Stage};
@@ -13,12 +18,22 @@ use crate::{Database, Stage};
 /// An idle worker runs a step this often, for timeouts and for releasing memory and files.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// While the log grows, segments are prepared and disk space is checked this often.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a stop waits for appended frames to be applied.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The rate to which a primary is slowed just before the store's pressure stops it.
 const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
+/// A step that sequences at most this much into an empty pipeline is carried through by its thread.
+const MAX_INLINE_BYTES: u64 = 1536;
+/// While a group is being written, the sequencer polls at this interval. Being woken by every
+/// submission would cost the connections more than the sequencing does.
+const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
+/// The minimum time between a follower's groups. No reply waits for them, and each takes up to six
+/// requests from a device that the primary may share.
+const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(8);
+/// The idle time after each bulk request, as a multiple of its duration, while the log is active.
+const BULK_IDLE_RATIO: f64 = 2.0;
 /// The nice value of threads that no reply waits for.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -40,7 +55,13 @@ impl Database {
             is_stopping: Arc::default(),
             threads: Vec::new(),
         };
-        workers.spawn("log", 0, |signals| &signals.write, run_log_step);
+        workers.spawn(
+            "sequence",
+            0,
+            |signals| &signals.sequence,
+            run_sequence_step,
+        );
+        workers.spawn("write", 0, |signals| &signals.write, run_write_step);
         workers.spawn("witness", 0, |signals| &signals.witness, run_witness_step);
         workers.spawn(
             "apply",
@@ -54,6 +75,7 @@ impl Database {
             |signals| &signals.maintain,
             run_maintenance_step,
         );
+        workers.spawn("pace", 0, |signals| &signals.maintain, run_pacing_step);
         workers.spawn(
             "scrub",
             BACKGROUND_NICENESS,
@@ -95,6 +117,7 @@ impl Workers {
         }
         self.is_stopping.store(true, SeqCst);
         database.store.interrupt();
+        set_bulk_idle_ratio(0.0);
         database.signals.notify_all();
         for thread in self.threads {
             thread.join().expect("a worker thread has panicked");
@@ -149,22 +172,42 @@ fn run_step(database: &Database, stage: Stage) -> Result<Duration, StorageError>
     database.run_stage(stage).map(get_wait_time)
 }
 
-fn run_log_step(database: &Database) -> Result<Duration, StorageError> {
-    let initial_bytes = database.log.get_written_bytes();
-    let has_sequenced = database.run_stage(Stage::Sequence)?;
-    let has_written = database.run_stage(Stage::Write)?;
-    if has_written {
-        database.signals.witness.notify();
+fn run_sequence_step(database: &Database) -> Result<Duration, StorageError> {
+    let pipeline = &database.pipeline;
+    let (was_empty, initial_bytes) = (
+        pipeline.get_unapplied_bytes() == 0,
+        pipeline.get_appended_bytes(),
+    );
+    if !database.run_stage(Stage::Sequence)? {
+        return Ok(IDLE_INTERVAL);
     }
+    let appended_bytes = pipeline.get_appended_bytes() - initial_bytes;
+    if was_empty && appended_bytes <= MAX_INLINE_BYTES {
+        for stage in [Stage::Write, Stage::Witness, Stage::Apply] {
+            database.run_stage(stage)?;
+        }
+        return Ok(Duration::ZERO);
+    }
+    database.signals.write.notify();
     // Slows admission in proportion to the store's backlog, so that writes never hit a full stop.
     let pressure = database.store.get_pressure().min(1.0);
-    if has_sequenced && pressure > 0.0 {
-        let written_bytes = (database.log.get_written_bytes() - initial_bytes) as f64;
-        thread::sleep(Duration::from_secs_f64(
-            pressure.powi(2) * written_bytes / THROTTLED_BYTES_PER_SECOND,
-        ));
+    let delay = Duration::from_secs_f64(
+        pressure.powi(2) * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND,
+    );
+    thread::sleep(delay.max(SEQUENCER_POLL_INTERVAL));
+    Ok(Duration::ZERO)
+}
+
+fn run_write_step(database: &Database) -> Result<Duration, StorageError> {
+    let start_time = Instant::now();
+    if !database.run_stage(Stage::Write)? {
+        return Ok(IDLE_INTERVAL);
     }
-    Ok(get_wait_time(has_sequenced || has_written))
+    database.signals.witness.notify();
+    if !database.is_primary() && database.has_pipeline_capacity() {
+        thread::sleep(FOLLOWER_GROUP_INTERVAL.saturating_sub(start_time.elapsed()));
+    }
+    Ok(Duration::ZERO)
 }
 
 fn run_witness_step(database: &Database) -> Result<Duration, StorageError> {
@@ -176,12 +219,29 @@ fn run_witness_step(database: &Database) -> Result<Duration, StorageError> {
 }
 
 fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {
-    let initial_bytes = database.log.get_written_bytes();
     if database.run_stage(Stage::Maintain)? {
         return Ok(Duration::ZERO);
     }
+    Ok(get_wait_time(observe_log_activity(database)))
+}
+
+/// Takes work off the commit path that must not wait behind the disk: it paces bulk I/O while the
+/// log is active and the store keeps up, and faults in the memory of future memtables.
+fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
+    while prepare_spare_page() {}
+    let is_active = observe_log_activity(database);
+    let slack = (1.0 - 4.0 * database.store.get_pressure()).max(0.0);
+    set_bulk_idle_ratio(if is_active {
+        (BULK_IDLE_RATIO * slack) as f32
+    } else {
+        0.0
+    });
+    Ok(get_wait_time(is_active))
+}
+
+/// Sleeps for one maintenance interval, and returns whether the log grew meanwhile.
+fn observe_log_activity(database: &Database) -> bool {
+    let initial_bytes = database.pipeline.get_appended_bytes();
     thread::sleep(MAINTENANCE_INTERVAL);
-    Ok(get_wait_time(
-        database.log.get_written_bytes() != initial_bytes,
-    ))
+    database.pipeline.get_appended_bytes() != initial_bytes
 }

@@ -49,7 +49,7 @@ pub struct ReplicationTimings {
 impl Default for ReplicationTimings {
     fn default() -> Self {
         Self {
-            send_interval: Duration::from_micros(500),
+            send_interval: Duration::from_millis(2),
             heartbeat_interval: Duration::from_millis(50),
             reconnect_interval: Duration::from_millis(50),
             fallback_delay: Duration::from_millis(200),

@@ -34,9 +34,10 @@ pub struct ServeOptions {
     /// Memory of the process, without the page cache
     #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_memory_limit)]
     pub memory_limit: u64,
-    /// Log kept for followers, beyond what recovery needs
-    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_size)]
-    pub log_retention: u64,
+    /// Log kept for followers, beyond what recovery needs [default: 4GiB, but 256MiB on a follower
+    /// whose log nobody reads]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub log_retention: Option<u64>,
     /// Maximum log between two checkpoints
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
     pub checkpoint_interval: u64,
@@ -68,6 +69,7 @@ pub struct ServeOptions {
 
 impl ServeOptions {
     pub(crate) fn get_node_options(&self, bound_address: SocketAddr) -> NodeOptions {
+        let defaults = DatabaseOptions::default();
         NodeOptions {
             data_directory: self.data_dir.clone(),
             advertise_address: self
@@ -79,14 +81,17 @@ impl ServeOptions {
             trust_copied_directory: self.trust_copied_directory,
             database: DatabaseOptions {
                 memory_limit_bytes: self.memory_limit,
-                log_retention_bytes: self.log_retention,
+                log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
+                leaf_log_retention_bytes: self
+                    .log_retention
+                    .unwrap_or(defaults.leaf_log_retention_bytes),
                 checkpoint_interval_bytes: self.checkpoint_interval,
                 disk_reserve_bytes: self.disk_reserve,
                 commit_id_retention: self.commit_id_retention,
                 import_timeout: self.import_timeout,
                 import_log_limit_bytes: self.import_log_limit,
                 scrub_interval: self.scrub_interval,
-                ..DatabaseOptions::default()
+                ..defaults
             },
             ..NodeOptions::default()
         }

@@ -61,6 +61,7 @@ impl Settings {
         let database = DatabaseOptions {
             memory_limit_bytes: choose_size(64 << 10..16 << 20),
             log_retention_bytes: choose_size(1 << 10..4 << 20),
+            leaf_log_retention_bytes: choose_size(1 << 10..4 << 20),
             checkpoint_interval_bytes: choose_size(1 << 10..512 << 10),
             disk_reserve_bytes: choose_size(1 << 10..256 << 10),
             commit_id_retention: Duration::from_millis(choose_size(200..60_000)),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_vfs::{OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{BlockBuilder, get_common_length};
 use crate::extent::Extent;
@@ -47,8 +47,18 @@ impl SstableBuilder {
         path: &Path,
         key_prefix: KeyPrefix,
     ) -> Result<Self, StorageError> {
+        Self::open(file_system, path, key_prefix, OpenMode::Create)
+    }
+
+    /// As [`Self::create`], or with [`OpenMode::Write`] overwrites an existing file in place.
+    pub fn open(
+        file_system: &SharedFileSystem,
+        path: &Path,
+        key_prefix: KeyPrefix,
+        mode: OpenMode,
+    ) -> Result<Self, StorageError> {
         Ok(Self {
-            writer: ExtentWriter::create(file_system.as_ref(), path)?,
+            writer: ExtentWriter::open(file_system.as_ref(), path, mode)?,
             key_prefix,
             block: BlockBuilder::default(),
             filter: FilterBuilder::default(),

@@ -1,9 +1,11 @@
-//! Appends extents to a new file in large writes.
+//! Appends extents to a file in large writes.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use waybill_vfs::{Advice, File, FileSystem, IoContext, OpenMode, StorageError};
+use waybill_vfs::{
+    Advice, BULK_REQUEST_BYTES, File, FileSystem, IoContext, OpenMode, StorageError,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::extent::{self, Extent, PAGE_BYTES};
@@ -11,8 +13,6 @@ use crate::footer::{Footer, extend_digest};
 
 /// Small enough to stay in the L2 cache until the kernel has copied it.
 const WRITE_BYTES: usize = 256 * 1024;
-/// Bounds the dirty data that a sync of the log on the same device can queue behind.
-const WRITE_BACK_BYTES: u64 = 1024 * 1024;
 
 #[derive(Debug)]
 pub struct ExtentWriter {
@@ -27,11 +27,13 @@ pub struct ExtentWriter {
 }
 
 impl ExtentWriter {
-    pub fn create(file_system: &dyn FileSystem, path: &Path) -> Result<Self, StorageError> {
+    pub fn open(
+        file_system: &dyn FileSystem,
+        path: &Path,
+        mode: OpenMode,
+    ) -> Result<Self, StorageError> {
         Ok(Self {
-            file: file_system
-                .open(path, OpenMode::Create)
-                .context("create", path)?,
+            file: file_system.open(path, mode).context("create", path)?,
             path: path.to_owned(),
             buffer: Vec::with_capacity(WRITE_BYTES + PAGE_BYTES),
             written_length: 0,
@@ -88,6 +90,9 @@ impl ExtentWriter {
         };
         self.buffer.extend(footer.encode());
         self.flush_buffer()?;
+        self.file
+            .shrink(self.written_length)
+            .context("truncate", &self.path)?;
         self.file.sync_data().context("sync", &self.path)?;
         Ok((footer, self.written_length))
     }
@@ -99,7 +104,7 @@ impl ExtentWriter {
         self.written_length += self.buffer.len() as u64;
         self.buffer.clear();
         let dirty_length = self.written_length - self.written_back_length;
-        if dirty_length >= WRITE_BACK_BYTES {
+        if dirty_length >= BULK_REQUEST_BYTES as u64 {
             // The kernel reports a write-back error once, so the final sync would not repeat it.
             self.file
                 .advise(Advice::WriteBack, self.written_back_length, dirty_length)

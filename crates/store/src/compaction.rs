@@ -75,9 +75,12 @@ impl<S> Store<S> {
             if self.is_interrupted() {
                 return Ok(false);
             }
-            let has_warmed_file = self.compactor.warm_file()?;
+            let is_idle = self.compactor.is_idle.load(Ordering::Relaxed);
+            let spare_budget_bytes = if is_idle { 0 } else { self.options.spare_bytes };
+            let has_worked = self.compactor.warm_file()?
+                | self.directory.remove_excess_spare(spare_budget_bytes)?;
             let Some(job) = self.claim_job()? else {
-                return Ok(has_warmed_file);
+                return Ok(has_worked);
             };
             let result = self.run_job(&job);
             let is_damaged = result.as_ref().is_err_and(|error| error.is_corruption());
@@ -186,7 +189,13 @@ impl<S> Store<S> {
     /// Returns the runs that replace those of `job`, or `None` if the step was interrupted.
     fn run_merge_step(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
         let file_bytes = self.options.file_bytes;
-        let mut builder = RunBuilder::new(&self.directory, job.options.key_prefix, file_bytes);
+        let input_bytes = job.runs.iter().map(|run| run.totals.length).sum();
+        let mut builder = RunBuilder::new(
+            &self.directory,
+            job.options.key_prefix,
+            file_bytes,
+            input_bytes,
+        );
         let mut inputs = &job.runs[..];
         if inputs[0].record.merge_input_count > 0 {
             builder.resume(&inputs[0]);

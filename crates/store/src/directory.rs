@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use waybill_sstable::{BlockCache, Sstable};
-use waybill_vfs::{IoContext, SharedFileSystem};
+use waybill_sstable::{BlockCache, KeyPrefix, Sstable, SstableBuilder};
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
 use crate::Result;
 use crate::manifest::FileRecord;
+use crate::spare_files::SpareFiles;
 
 pub(crate) fn format_file_name(number: u64) -> String {
     format!("{number:012}.sst")
@@ -71,6 +72,7 @@ pub(crate) struct Directory {
     pub path: PathBuf,
     cache: Arc<BlockCache>,
     next_number: AtomicU64,
+    spares: Mutex<SpareFiles>,
     obsolete_files: Arc<Mutex<Vec<ObsoleteFile>>>,
 }
 
@@ -86,6 +88,7 @@ impl Directory {
             path,
             cache: BlockCache::new(cache_bytes),
             next_number: AtomicU64::new(next_number),
+            spares: Mutex::default(),
             obsolete_files: Arc::default(),
         }
     }
@@ -111,6 +114,30 @@ impl Directory {
         }
     }
 
+    /// Begins a file of about `expected_length`, in the space of a spare if one fits.
+    pub fn create_file(
+        &self,
+        key_prefix: KeyPrefix,
+        expected_length: u64,
+    ) -> Result<(SstableBuilder, FileGuard)> {
+        let guard = self.create_guard(self.allocate_number());
+        let path = self.get_file_path(guard.number);
+        let spare_number = self.spares.lock().take_best_fit(expected_length);
+        let mut mode = OpenMode::Create;
+        if let Some(number) = spare_number {
+            // Removes the spare if the rename fails.
+            let spare_guard = self.create_guard(number);
+            self.file_system
+                .rename(&self.get_file_path(spare_guard.number), &path)
+                .context("recycle", &path)?;
+            mode = OpenMode::Write;
+        }
+        Ok((
+            SstableBuilder::open(&self.file_system, &path, key_prefix, mode)?,
+            guard,
+        ))
+    }
+
     pub fn open_file(
         &self,
         record: Arc<FileRecord>,
@@ -125,12 +152,36 @@ impl Directory {
         }))
     }
 
-    /// Removes the files whose guard was dropped. Returns whether there were any.
-    pub fn remove_obsolete_files(&self) -> Result<bool> {
+    /// Removes one spare if they exceed `budget_bytes`. Returns whether it did.
+    pub fn remove_excess_spare(&self, budget_bytes: u64) -> Result<bool> {
+        let Some(number) = self.spares.lock().take_excess(budget_bytes) else {
+            return Ok(false);
+        };
+        // Dropping the guard queues the removal of what is left.
+        let guard = self.create_guard(number);
+        let path = self.get_file_path(guard.number);
+        self.file_system
+            .open(&path, OpenMode::Write)
+            .and_then(|file| file.shrink(0))
+            .context("truncate", &path)?;
+        Ok(true)
+    }
+
+    /// Removes the files whose guard was dropped, or makes them spares if they have at least
+    /// `min_spare_bytes`. Returns whether there were any.
+    pub fn remove_obsolete_files(&self, min_spare_bytes: u64) -> Result<bool> {
         let mut files = std::mem::take(&mut *self.obsolete_files.lock());
         let has_files = !files.is_empty();
         while let Some(file) = files.last_mut() {
-            drop(file.sstable.take());
+            let length = file
+                .sstable
+                .take()
+                .map_or(0, |sstable| sstable.get_info().length);
+            if length >= min_spare_bytes {
+                self.spares.lock().add(file.number, length);
+                files.pop();
+                continue;
+            }
             let path = self.get_file_path(file.number);
             // A file whose creation failed does not exist.
             if let Err(error) = self.file_system.remove_file(&path)

@@ -116,7 +116,7 @@ impl<S> Store<S> {
             return Ok(false);
         };
         if let Some(slot) = sealed.slot.upgrade()
-            && let Err(error) = self.flush_slot(&slot)
+            && let Err(error) = self.flush_slot(&slot, sealed.memory_bytes)
         {
             queue.sealed_slots.lock().push_front(sealed);
             return Err(error);
@@ -127,10 +127,16 @@ impl<S> Store<S> {
         Ok(true)
     }
 
-    fn flush_slot(&self, slot: &LayerSlot) -> Result<()> {
+    fn flush_slot(&self, slot: &LayerSlot, memory_bytes: u64) -> Result<()> {
         let layers = [slot.get_layer()];
-        let mut builder =
-            RunBuilder::new(&self.directory, slot.key_prefix, self.options.file_bytes);
+        // A file is about two thirds of the size of its memtable.
+        let expected_bytes = memory_bytes * 2 / 3;
+        let mut builder = RunBuilder::new(
+            &self.directory,
+            slot.key_prefix,
+            self.options.file_bytes,
+            expected_bytes,
+        );
         if let Some(origin) = slot.origin {
             builder.set_origin(origin);
         }

@@ -29,6 +29,7 @@ mod run;
 mod run_builder;
 mod run_cursor;
 mod scheduler;
+mod spare_files;
 mod staging;
 mod state;
 mod store;
@@ -45,6 +46,7 @@ pub use options::{StoreOptions, TableOptions};
 pub use staging::{StagedRow, StagedView, Staging};
 pub use store::{Store, StoreStatistics, TableStatistics};
 pub use view::View;
+pub use waybill_memtable::prepare_spare_page;
 pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
 pub use writer::{RowWrite, StoreWriter};
 

@@ -29,6 +29,8 @@ pub struct StoreOptions {
     pub staging_copy_bytes: u64,
     /// The length at which a file is finished. One compaction step writes about one file.
     pub file_bytes: u64,
+    /// The total length of the obsolete files that are kept for reuse while the store is busy.
+    pub spare_bytes: u64,
     /// Runs are merged once the result is this many times larger than the largest of them.
     pub merge_ratio: f64,
     /// The number of runs in a table at which compaction merges regardless of `merge_ratio`.
@@ -45,6 +47,7 @@ impl StoreOptions {
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
+            spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
             merge_ratio: 3.5,
             max_run_count: 32,
         }
@@ -59,6 +62,14 @@ impl StoreOptions {
     /// Returns the memory of one table's range tombstones at which all of its runs are merged.
     pub(crate) fn get_range_tombstone_bytes(&self) -> u64 {
         self.memory_limit_bytes / 16
+    }
+
+    /// Returns the length below which removing a file is too cheap to avoid.
+    pub(crate) fn get_min_spare_bytes(&self) -> u64 {
+        match self.spare_bytes {
+            0 => u64::MAX,
+            _ => (self.file_bytes / 64).max(1),
+        }
     }
 
     pub(crate) fn get_cache_bytes(&self) -> u64 {

@@ -25,11 +25,10 @@ struct FileBuilder {
 }
 
 impl FileBuilder {
-    fn create(directory: &Directory, key_prefix: KeyPrefix) -> Result<Self> {
-        let guard = directory.create_guard(directory.allocate_number());
-        let path = directory.get_file_path(guard.number);
+    fn create(directory: &Directory, key_prefix: KeyPrefix, expected_length: u64) -> Result<Self> {
+        let (sstable, guard) = directory.create_file(key_prefix, expected_length)?;
         Ok(Self {
-            sstable: SstableBuilder::create(&directory.file_system, &path, key_prefix)?,
+            sstable,
             max_version: 0,
             entry_count: 0,
             guard,
@@ -51,6 +50,8 @@ pub(crate) struct RunBuilder<'a> {
     directory: &'a Directory,
     key_prefix: KeyPrefix,
     file_bytes: u64,
+    /// An estimate of what the builder will write, for choosing spare files.
+    expected_bytes: u64,
     record: RunRecord,
     files: Vec<Arc<TableFile>>,
     open_file: Option<FileBuilder>,
@@ -58,12 +59,18 @@ pub(crate) struct RunBuilder<'a> {
 }
 
 impl<'a> RunBuilder<'a> {
-    pub fn new(directory: &'a Directory, key_prefix: KeyPrefix, file_bytes: u64) -> Self {
+    pub fn new(
+        directory: &'a Directory,
+        key_prefix: KeyPrefix,
+        file_bytes: u64,
+        expected_bytes: u64,
+    ) -> Self {
         let id = directory.allocate_number();
         Self {
             directory,
             key_prefix,
             file_bytes,
+            expected_bytes,
             record: RunRecord {
                 id,
                 origin: id,
@@ -93,7 +100,17 @@ impl<'a> RunBuilder<'a> {
     pub fn add_entry(&mut self, entry: MergeEntry<'_>) -> Result<()> {
         let file = match &mut self.open_file {
             Some(file) => file,
-            none => none.insert(FileBuilder::create(self.directory, self.key_prefix)?),
+            none => {
+                let expected_length = self
+                    .expected_bytes
+                    .saturating_sub(self.written_bytes)
+                    .min(self.file_bytes);
+                none.insert(FileBuilder::create(
+                    self.directory,
+                    self.key_prefix,
+                    expected_length,
+                )?)
+            }
         };
         file.sstable.add(entry.key, entry.version, entry.value)?;
         file.max_version = file.max_version.max(entry.version);
@@ -165,7 +182,7 @@ impl<'a> RunBuilder<'a> {
         if range_tombstones.is_empty() {
             return Ok(None);
         }
-        let mut builder = FileBuilder::create(self.directory, KeyPrefix::None)?;
+        let mut builder = FileBuilder::create(self.directory, KeyPrefix::None, 0)?;
         for fragment in range_tombstones.iter() {
             builder
                 .sstable

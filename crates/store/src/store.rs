@@ -272,7 +272,9 @@ impl<S> Store<S> {
     pub(crate) fn run_with_cleanup(&self, step: impl FnOnce() -> Result<bool>) -> Result<bool> {
         let step_result = step();
         let has_freed_memory = self.flush_queue.free_unused_memtables();
-        let removal_result = self.directory.remove_obsolete_files();
+        let removal_result = self
+            .directory
+            .remove_obsolete_files(self.options.get_min_spare_bytes());
         Ok(step_result? | removal_result? | has_freed_memory)
     }
 }

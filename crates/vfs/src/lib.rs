@@ -7,6 +7,7 @@
 mod aligned_buffer;
 mod error;
 mod os;
+mod pacing;
 mod sealed_file;
 
 use std::any::Any;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 pub use aligned_buffer::AlignedBuffer;
 pub use error::{IoContext, StorageError};
 pub use os::OsFileSystem;
+pub use pacing::{BULK_REQUEST_BYTES, run_bulk_request, set_bulk_idle_ratio};
 pub use sealed_file::{SealedFormat, replace_file};
 
 /// Alignment of the offsets, lengths and buffers of direct I/O.
@@ -51,7 +53,8 @@ pub enum Advice {
     WillNeed,
     /// Evicts the clean pages of the range from the page cache.
     DontNeed,
-    /// Writes the range to the device, so that a later sync has little left to write.
+    /// Writes the range to the device as one bulk request, so that a later sync has little left to
+    /// write.
     WriteBack,
 }
 
@@ -111,6 +114,12 @@ pub trait File: Debug + Send + Sync {
 
     /// Truncates the file or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Truncates the file to `length` from a background thread. Freeing blocks can cost the device
+    /// as much as writing them, so it is paced as bulk I/O.
+    fn shrink(&self, length: u64) -> io::Result<()> {
+        self.set_length(length)
+    }
 
     /// Reserves space for the first `length` bytes, extending the file with zeros if necessary.
     fn allocate(&self, length: u64) -> io::Result<()>;

@@ -13,7 +13,7 @@ use std::time::UNIX_EPOCH;
 use rustix::fs::FallocateFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::{Advice, File, FileSystem, OpenMode};
+use crate::{Advice, BULK_REQUEST_BYTES, File, FileSystem, OpenMode, run_bulk_request};
 
 /// The file system of the operating system.
 #[derive(Clone, Copy, Debug, Default)]
@@ -145,6 +145,14 @@ impl File for OsFile {
         self.0.set_len(length)
     }
 
+    fn shrink(&self, length: u64) -> io::Result<()> {
+        let step_bytes = 4 * BULK_REQUEST_BYTES;
+        let lengths = (0..self.get_length()?.saturating_sub(length) as usize).step_by(step_bytes);
+        lengths
+            .rev()
+            .try_for_each(|excess| run_bulk_request(|| self.set_length(length + excess as u64)))
+    }
+
     fn allocate(&self, length: u64) -> io::Result<()> {
         match rustix::fs::fallocate(&self.0, FallocateFlags::empty(), 0, length) {
             Err(Errno::OPNOTSUPP) => self.set_length(length.max(self.get_length()?)),
@@ -157,7 +165,7 @@ impl File for OsFile {
             Advice::RandomAccess => rustix::fs::Advice::Random,
             Advice::WillNeed => rustix::fs::Advice::WillNeed,
             Advice::DontNeed => rustix::fs::Advice::DontNeed,
-            Advice::WriteBack => return self.write_back(offset, length),
+            Advice::WriteBack => return run_bulk_request(|| self.write_back(offset, length)),
         };
         Ok(rustix::fs::fadvise(
             &self.0,

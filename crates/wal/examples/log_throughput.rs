@@ -48,7 +48,7 @@ fn write_groups(arguments: &Arguments, opened: OpenedLog) -> Result<LogPosition>
         });
         let preparing = scope.spawn(|| {
             while !witnessing.is_finished() {
-                log.prepare_segment()?;
+                log.prepare_segment(waybill_wal::SpareSpace::ZeroFilled)?;
                 thread::sleep(Duration::from_millis(10));
             }
             witnessing.join().expect("the thread does not panic")

@@ -40,6 +40,7 @@ pub use position::{DatabaseId, LogPosition, Lsn};
 pub use recovery::{OpenedLog, create_log, open_log};
 pub use scanner::{LogScanner, RecoveryReport, ScannedFrame, TornTail};
 pub use scrubber::LogScrubber;
+pub use spare_pool::SpareSpace;
 pub use witness::WitnessWriter;
 pub use writer::{LogWriter, SyncedGroup};
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
 use crate::segment::{Location, Segment, align_down, align_up};
-use crate::spare_pool::{Spare, SparePool};
+use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
 use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
 
@@ -140,8 +140,8 @@ impl Log {
 
     /// Background step: creates a spare segment if too few are ready, and returns whether it did.
     /// Without spares, the writer creates segments itself. A failed step can be repeated.
-    pub fn prepare_segment(&self) -> Result<bool> {
-        self.spares.prepare(self.choose_segment_bytes())
+    pub fn prepare_segment(&self, space: SpareSpace) -> Result<bool> {
+        self.spares.prepare(self.choose_segment_bytes(), space)
     }
 
     /// Background step: removes or recycles the oldest segments. Keeps all frames after

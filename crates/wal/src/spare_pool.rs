@@ -4,16 +4,28 @@
 //! rejects those wherever they are found. A spare from before a restart has no such guarantee (a
 //! crash can leave it as a second name of a live segment), so opening the log removes all spares.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
+use waybill_vfs::{
+    AlignedBuffer, BULK_REQUEST_BYTES, IoContext, OpenMode, SharedFileSystem, run_bulk_request,
+};
 
 use crate::Result;
 
 /// How many spares [`SparePool::prepare`] keeps ready.
 const READY_COUNT: usize = 2;
+
+/// How a new spare segment gets its space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpareSpace {
+    /// Costs no transfer, but every sync in the segment must also write file system metadata.
+    Allocated,
+    /// Writes the segment once in the background, which halves the latency of its syncs.
+    ZeroFilled,
+}
 
 #[derive(Debug)]
 pub(crate) struct Spare {
@@ -54,15 +66,15 @@ impl SparePool {
     /// Takes a spare, or creates one of `length` bytes if none is ready.
     pub fn take(&self, length: u64) -> Result<Spare> {
         let spare = self.spares.lock().pop();
-        spare.map_or_else(|| self.create_spare(length), Ok)
+        spare.map_or_else(|| self.create_spare(length, SpareSpace::Allocated), Ok)
     }
 
     /// Adds a spare of `length` bytes if too few are ready. Returns whether it did.
-    pub fn prepare(&self, length: u64) -> Result<bool> {
+    pub fn prepare(&self, length: u64, space: SpareSpace) -> Result<bool> {
         if self.spares.lock().len() >= READY_COUNT {
             return Ok(false);
         }
-        let spare = self.create_spare(length)?;
+        let spare = self.create_spare(length, space)?;
         self.add(spare);
         Ok(true)
     }
@@ -90,13 +102,30 @@ impl SparePool {
         self.directory.join(format!("{number}.spare"))
     }
 
-    fn create_spare(&self, length: u64) -> Result<Spare> {
+    fn fill_with_zeros(&self, path: &Path, length: u64) -> io::Result<()> {
+        let file = self.file_system.open(path, OpenMode::WriteDirect)?;
+        // A buffer of this size is one huge page, which the device takes as one segment.
+        let mut buffer = AlignedBuffer::default();
+        let zeros = buffer.get_slice(2 << 20);
+        (0..length)
+            .step_by(BULK_REQUEST_BYTES)
+            .try_for_each(|offset| {
+                let zeros = &zeros[..BULK_REQUEST_BYTES.min((length - offset) as usize)];
+                run_bulk_request(|| file.write_all_at(zeros, offset))
+            })
+    }
+
+    fn create_spare(&self, length: u64, space: SpareSpace) -> Result<Spare> {
         let path = self.allocate_path();
         let file = self
             .file_system
             .open(&path, OpenMode::Create)
             .context("create", &path)?;
-        if let Err(error) = file.allocate(length).and_then(|()| file.sync_data()) {
+        let result = file.allocate(length).and_then(|()| match space {
+            SpareSpace::Allocated => Ok(()),
+            SpareSpace::ZeroFilled => self.fill_with_zeros(&path, length),
+        });
+        if let Err(error) = result.and_then(|()| file.sync_data()) {
             // A partial allocation would keep a full disk full. The first error is the cause.
             let _ = self.file_system.remove_file(&path);
             return Err(error).context("allocate", &path);

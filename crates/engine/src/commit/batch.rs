@@ -196,6 +196,34 @@ impl CommitBatch {
         self.push_commit(id, xxh3_64_with_seed(table, 1), Ok(body));
     }
 
+    /// Reads a byte of each cache line at the start of the batch; the processor prefetches the rest.
+    pub(super) fn load_into_cache(&self) {
+        let arena_bytes = self
+            .arena
+            .iter()
+            .step_by(64)
+            .take(16)
+            .map(|&byte| usize::from(byte));
+        let rows = self.rows.iter().take(8).map(|row| row.key.start);
+        let operations = self
+            .operations
+            .iter()
+            .take(8)
+            .map(|operation| operation.row_index);
+        let commits = self
+            .commits
+            .iter()
+            .take(2)
+            .map(|commit| usize::from(commit.id.is_some()) + usize::from(commit.body.is_ok()));
+        std::hint::black_box(
+            arena_bytes
+                .chain(rows)
+                .chain(operations)
+                .chain(commits)
+                .sum::<usize>(),
+        );
+    }
+
     /// Returns the ids of the imports that the batch publishes.
     pub(super) fn list_imports(&self) -> impl Iterator<Item = u64> {
         self.commits.iter().filter_map(|commit| match &commit.body {

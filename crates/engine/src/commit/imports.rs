@@ -9,7 +9,7 @@ use waybill_store::TableId;
 use waybill_wal::{BatchBuilder, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
 
 use super::batch::encode_row;
-use super::{Completion, Outcome, Outcomes};
+use super::{Completion, Outcome, Outcomes, SequencerInput};
 use crate::DatabaseOptions;
 use crate::catalog::Catalog;
 use crate::format::payload::ChainSummary;
@@ -22,10 +22,12 @@ const CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES - size_of::<u64>();
 /// Staging a row costs about as much as writing and copying this many bytes.
 const ROW_COST_BYTES: usize = 256;
 /// The cost of the import frames that may be logged but not yet staged. It bounds how long a small
-/// commit waits behind them, to about 1 ms.
-const WINDOW_COST_BYTES: usize = 1 << 20;
-/// The cost of the import frames in one group.
-const GROUP_COST_BYTES: usize = WINDOW_COST_BYTES / 3;
+/// commit waits behind them, to about 2 ms.
+const MAX_WINDOW_COST_BYTES: usize = 2 << 20;
+/// The window shrinks to this as other frames fill the pipeline.
+const MIN_WINDOW_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 4;
+/// The cost of the import frames of one step.
+const STEP_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 8;
 
 /// An `IMPORT.PART`, encoded as records.
 #[derive(Debug)]
@@ -216,23 +218,23 @@ impl OpenImports {
         });
     }
 
-    /// Appends as many import frames as the group's share and the window allow.
+    /// Appends as many import frames as the step's share and the window allow.
     pub fn log_queued_parts(
         &mut self,
         builder: &mut BatchBuilder,
-        applied_lsn: Lsn,
-        now: Duration,
+        input: &SequencerInput<'_>,
         completions: &mut Vec<Completion>,
     ) {
         while self
             .window
-            .pop_front_if(|frame| frame.0 <= applied_lsn)
+            .pop_front_if(|frame| frame.0 <= input.applied_lsn)
             .is_some()
         {}
         let window_cost: usize = self.window.iter().map(|frame| frame.1).sum();
-        let mut budget = WINDOW_COST_BYTES
-            .saturating_sub(window_cost)
-            .min(GROUP_COST_BYTES);
+        let window_size = MAX_WINDOW_COST_BYTES
+            .saturating_sub(input.unapplied_bytes)
+            .max(MIN_WINDOW_COST_BYTES);
+        let mut budget = window_size.saturating_sub(window_cost).min(STEP_COST_BYTES);
         while let Some(QueuedPart {
             part,
             logged_length,
@@ -241,10 +243,10 @@ impl OpenImports {
         {
             let mut outcome = Err(());
             if let Some(import) = self.imports.get_mut(&part.import_id) {
-                import.last_part_time = now;
+                import.last_part_time = input.now;
                 let cost_per_byte =
                     1 + (part.row_count * ROW_COST_BYTES).div_ceil(part.records.len().max(1));
-                let chunk_length = CHUNK_BYTES.min(GROUP_COST_BYTES / cost_per_byte).max(1);
+                let chunk_length = CHUNK_BYTES.min(STEP_COST_BYTES / cost_per_byte).max(1);
                 for chunk in part.records[*logged_length..].chunks(chunk_length) {
                     if budget == 0 {
                         return;

@@ -70,6 +70,14 @@ impl Submission {
         )
     }
 
+    /// Starts moving the request from the cache of the core that built it. Done for many requests
+    /// in a row, the cache misses overlap.
+    fn load_into_cache(&self) {
+        if let WriteRequest::Commits(batch) = &self.request {
+            batch.load_into_cache();
+        }
+    }
+
     /// Answers a request that was not sequenced.
     pub fn reject(self, error: Error) {
         let outcomes = vec![Err(error); self.request.get_outcome_count()];

@@ -24,6 +24,8 @@ pub struct SequencerInput<'a> {
     pub applied_lsn: Lsn,
     /// The ids of commits below this LSN have expired.
     pub commit_id_expiry_lsn: Lsn,
+    /// The length of the frames that are sequenced but not applied.
+    pub unapplied_bytes: usize,
     pub is_disk_low: bool,
     pub staged_imports: &'a StagedImports,
     pub prefetch_pins: &'a PrefetchPins,
@@ -141,6 +143,7 @@ impl Sequencer {
             input.now,
             self.log_offset,
         );
+        submissions.iter().for_each(Submission::load_into_cache);
         let mut completions = Vec::with_capacity(submissions.len());
         for submission in std::mem::take(&mut self.deferred)
             .into_iter()
@@ -148,12 +151,8 @@ impl Sequencer {
         {
             completions.extend(self.sequence_submission(input, submission));
         }
-        self.imports.log_queued_parts(
-            &mut self.logger.builder,
-            input.applied_lsn,
-            input.now,
-            &mut completions,
-        );
+        self.imports
+            .log_queued_parts(&mut self.logger.builder, input, &mut completions);
         self.recent_writes
             .drop_unneeded_writes(input.applied_lsn, input.prefetch_pins);
         completions

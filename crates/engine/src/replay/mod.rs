@@ -96,18 +96,32 @@ impl Replayer {
         &self.state
     }
 
-    /// Applies `batch` and publishes the state at its last commit. After an error, the replayer
+    /// Applies `batches` and publishes the state at their last commit. After an error, the replayer
     /// must not be used.
-    pub fn apply_batch(&mut self, batch: &FrameBatch) -> Result<(), StorageError> {
+    pub fn apply_batches(&mut self, batches: &[FrameBatch]) -> Result<(), StorageError> {
+        let mut pending = PendingRows::default();
+        batches
+            .iter()
+            .try_for_each(|batch| self.apply_batch(batch, &mut pending))?;
+        pending.write_to(&mut self.writer);
+        self.writer
+            .publish(self.state.commit_lsn, &self.state.catalog);
+        Ok(())
+    }
+
+    fn apply_batch<'a>(
+        &mut self,
+        batch: &'a FrameBatch,
+        pending: &mut PendingRows<'a>,
+    ) -> Result<(), StorageError> {
         assert_eq!(
             batch.get_previous(),
             self.position,
             "the batch must continue the replayed log"
         );
-        let mut pending = PendingRows::default();
         for frame in batch.iter() {
             if frame.lsn > self.state.position.lsn {
-                self.apply_frame(&frame, &mut pending)
+                self.apply_frame(&frame, pending)
                     .map(|()| self.state.position = frame.get_position())
             } else {
                 self.restage_frame(&frame)
@@ -118,9 +132,6 @@ impl Replayer {
             })?;
             self.position = frame.get_position();
         }
-        pending.write_to(&mut self.writer);
-        self.writer
-            .publish(self.state.commit_lsn, &self.state.catalog);
         self.bytes_since_checkpoint += batch.as_bytes().len() as u64;
         Ok(())
     }

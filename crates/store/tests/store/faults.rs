@@ -72,6 +72,7 @@ fn continues_after_transient_io_errors() {
         file_system.clear_faults();
         let mut fixture = workload.into_fixture();
         fixture.complete_checkpoint();
+        fixture.run_until_idle();
         fixture.assert_no_unreferenced_files();
         fixture.recover(file_system.simulate_power_loss());
     }

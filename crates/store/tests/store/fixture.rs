@@ -29,6 +29,7 @@ pub type ScannedRow = (Vec<u8>, u64, Vec<u8>);
 pub fn create_options() -> StoreOptions {
     StoreOptions {
         file_bytes: 64 << 10,
+        spare_bytes: 0,
         ..StoreOptions::with_memory_limit(8 << 20)
     }
 }
@@ -250,6 +251,12 @@ impl Fixture {
         let paths = self.file_system.list_files().into_keys();
         let names = paths.map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
         names.filter(|name| name.ends_with(".sst")).collect()
+    }
+
+    /// An idle store releases its spare files.
+    pub fn run_until_idle(&mut self) {
+        self.store.set_idle(true);
+        self.run_compactions();
     }
 
     #[track_caller]

@@ -44,6 +44,7 @@ fn views_and_recovered_checkpoints_match_model() {
         fixture.complete_checkpoint();
         fixture.run_compactions();
         assert_matches_model(&fixture.store.get_view());
+        fixture.run_until_idle();
         fixture.assert_no_unreferenced_files();
         assert_eq!(fixture.store.get_statistics().memtable_bytes, 0);
         assert_eq!(fixture.store.get_pressure(), 0.0);

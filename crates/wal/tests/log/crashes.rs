@@ -22,7 +22,9 @@ fn run_workload(log: &mut TestLog) -> Result {
         let third = log.write_frames(&[9000, 6000 * round])?;
         let position = log.opened.witness.record(&[second, third])?;
         if round == 0 {
-            log.opened.log.prepare_segment()?;
+            log.opened
+                .log
+                .prepare_segment(waybill_wal::SpareSpace::ZeroFilled)?;
         }
         log.opened.log.truncate(position.lsn - 3, 10_000)?;
     }

@@ -123,7 +123,9 @@ fn recovers_large_groups_and_torn_tail_with_direct_io_on_a_real_file_system() ->
     };
     let mut log = TestLog::create_in(&file_system, directory, &options)?;
     for _ in 0..8 {
-        log.opened.log.prepare_segment()?;
+        log.opened
+            .log
+            .prepare_segment(waybill_wal::SpareSpace::ZeroFilled)?;
         log.commit_frames(&[MAX_PAYLOAD_BYTES; 80])?;
     }
     log.write_frames(&[100, 100])?;

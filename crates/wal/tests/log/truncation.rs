@@ -10,7 +10,11 @@ use crate::harness::*;
 fn idle_log_uses_less_than_one_mebibyte() -> Result {
     let (file_system, mut test) = TestLog::create_with(0, &LogOptions::default());
     test.commit_groups(1)?;
-    while test.opened.log.prepare_segment()? {}
+    while test
+        .opened
+        .log
+        .prepare_segment(waybill_wal::SpareSpace::ZeroFilled)?
+    {}
     assert!(file_system.get_used_bytes() < 1 << 20);
     Ok(())
 }
@@ -22,7 +26,7 @@ fn small_retention_is_roughly_honoured_with_default_segments() -> Result {
     let log = test.opened.log.clone();
     for _ in 0..10 {
         for _ in 0..20 {
-            log.prepare_segment()?;
+            log.prepare_segment(waybill_wal::SpareSpace::ZeroFilled)?;
             test.commit_frames(&[50_000; 3])?;
         }
         log.truncate(u64::MAX, RETENTION_BYTES)?;
@@ -109,7 +113,12 @@ fn failed_preparation_leaves_no_file_and_does_not_stop_the_writer() -> Result {
     let (file_system, mut test) = TestLog::create(0);
     let files = file_system.list_files();
     file_system.inject_fault(Fault::new(Operation::SyncFile, "spare"));
-    assert!(test.opened.log.prepare_segment().is_err());
+    assert!(
+        test.opened
+            .log
+            .prepare_segment(waybill_wal::SpareSpace::ZeroFilled)
+            .is_err()
+    );
     assert_eq!(file_system.list_files(), files);
     test.commit_groups(4)
 }

@@ -1,0 +1,46 @@
+//! Keeps bulk I/O from queueing ahead of the log's syncs.
+//!
+//! A device may serve requests first come, first served, and a commit makes at least four of them
+//! in a row. So a process issues its bulk requests one at a time, and after each one it leaves the
+//! device idle for a multiple of the time that the request took. That time includes queueing, so
+//! processes that share a device back off together. See `journal/disk-scheduling.md`.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// The size of one bulk request: about 150 µs of a fast device's time.
+pub const BULK_REQUEST_BYTES: usize = 512 << 10;
+
+/// Keeps one slow request from stopping the bulk I/O for long.
+const MAX_IDLE_TIME: Duration = Duration::from_millis(10);
+
+/// The bits of an `f32`.
+static IDLE_RATIO: AtomicU32 = AtomicU32::new(0);
+static NEXT_REQUEST_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Sets the idle time after each bulk request of this process, as a multiple of its duration. The
+/// initial value, 0, turns pacing off.
+pub fn set_bulk_idle_ratio(ratio: f32) {
+    IDLE_RATIO.store(ratio.to_bits(), Relaxed);
+}
+
+/// Runs `request`, which transfers or frees about [`BULK_REQUEST_BYTES`], when its turn comes.
+pub fn run_bulk_request<T>(request: impl FnOnce() -> T) -> T {
+    let idle_ratio = f32::from_bits(IDLE_RATIO.load(Relaxed));
+    if idle_ratio == 0.0 {
+        return request();
+    }
+    let mut next_request_time = NEXT_REQUEST_TIME.lock();
+    if let Some(time) = *next_request_time {
+        thread::sleep(time.saturating_duration_since(Instant::now()));
+    }
+    let start_time = Instant::now();
+    let result = request();
+    let idle_time = start_time.elapsed().mul_f32(idle_ratio).min(MAX_IDLE_TIME);
+    *next_request_time = Some(Instant::now() + idle_time);
+    parking_lot::MutexGuard::unlock_fair(next_request_time);
+    result
+}
