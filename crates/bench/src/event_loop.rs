@@ -5,7 +5,7 @@
 //! would. A request that finds no slot waits, and the wait counts as latency.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -22,9 +22,11 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
+use waybill_client::Connector;
 
 use crate::Statistics;
 use crate::pipeline::{Pipeline, Traffic};
+use crate::socket::Socket;
 
 const TIMER_TOKEN: Token = Token(usize::MAX);
 /// Bounds the timer interrupts of a thread, and so also the delay that pacing adds to a request.
@@ -46,8 +48,9 @@ pub(crate) struct Schedule {
 
 /// The part of the load that one thread generates.
 pub(crate) struct Assignment {
-    /// The index among all connections of the traffic, and the socket, of each connection.
-    pub sockets: Vec<(u32, std::net::TcpStream)>,
+    /// The index among all connections of the traffic, the address and the socket of each connection.
+    pub sockets: Vec<(u32, String, std::net::TcpStream)>,
+    pub connector: Connector,
     pub depth: u32,
     pub statistics: Arc<Mutex<Statistics>>,
     pub is_stopped: Arc<AtomicBool>,
@@ -55,14 +58,17 @@ pub(crate) struct Assignment {
 
 struct Link<T: Traffic> {
     connection_index: u32,
-    address: SocketAddr,
+    /// The address as it was given, which a certificate must name.
+    address: String,
+    resolved_address: SocketAddr,
     /// `None` while waiting to reconnect.
-    stream: Option<TcpStream>,
+    stream: Option<Socket>,
     pipeline: Pipeline<T>,
 }
 
 pub(crate) struct EventLoop<T: Traffic> {
     traffic: T,
+    connector: Connector,
     rng: SmallRng,
     poll: Poll,
     /// `epoll_wait` rounds its timeout up to a millisecond, which would count as latency.
@@ -91,13 +97,15 @@ impl<T: Traffic> EventLoop<T> {
         let mut timer_source = SourceFd(&timer.as_raw_fd());
         (poll.registry()).register(&mut timer_source, TIMER_TOKEN, Interest::READABLE)?;
         let mut links = Vec::new();
-        for (connection_index, socket) in assignment.sockets {
+        for (connection_index, address, socket) in assignment.sockets {
             socket.set_nonblocking(true)?;
-            let address = socket.peer_addr()?;
+            let resolved_address = socket.peer_addr()?;
             let stream = register_stream(&poll, TcpStream::from_std(socket), links.len())?;
+            let stream = Socket::new(stream, &address, &assignment.connector)?;
             links.push(Link {
                 connection_index,
                 address,
+                resolved_address,
                 stream: Some(stream),
                 pipeline: Pipeline::new(),
             });
@@ -108,6 +116,7 @@ impl<T: Traffic> EventLoop<T> {
             .zip(std::iter::repeat_n(Instant::now(), slot_count));
         Ok(Self {
             traffic,
+            connector: assignment.connector,
             rng: SmallRng::from_rng(&mut rand::rng()),
             poll,
             timer,
@@ -232,7 +241,7 @@ impl<T: Traffic> EventLoop<T> {
         };
         let initial_count = link.pipeline.get_unanswered_count();
         let result = loop {
-            let input = match stream.read(&mut self.receive_buffer) {
+            let input = match stream.receive(&mut self.receive_buffer) {
                 Ok(0) => break Err("the node closed the connection".to_owned()),
                 Ok(length) => &self.receive_buffer[..length],
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break Ok(()),
@@ -257,15 +266,10 @@ impl<T: Traffic> EventLoop<T> {
 
     fn flush_link(&mut self, link_index: usize) {
         let link = &mut self.links[link_index];
-        let output = &mut link.pipeline.output;
-        while let Some(stream) = &mut link.stream
-            && !output.is_empty()
+        if let Some(stream) = &mut link.stream
+            && let Err(error) = stream.send(&mut link.pipeline.output)
         {
-            match stream.write(output) {
-                Ok(length) => drop(output.drain(..length)),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) => return self.disconnect_link(link_index, &error.to_string()),
-            }
+            self.disconnect_link(link_index, &error.to_string());
         }
     }
 
@@ -280,8 +284,9 @@ impl<T: Traffic> EventLoop<T> {
     fn reconnect_link(&mut self, link_index: usize) {
         let link = &mut self.links[link_index];
         link.pipeline.restart();
-        let stream = TcpStream::connect(link.address);
-        match stream.and_then(|stream| register_stream(&self.poll, stream, link_index)) {
+        let stream = TcpStream::connect(link.resolved_address);
+        let stream = stream.and_then(|stream| register_stream(&self.poll, stream, link_index));
+        match stream.and_then(|stream| Socket::new(stream, &link.address, &self.connector)) {
             Ok(stream) => link.stream = Some(stream),
             Err(error) => self.disconnect_link(link_index, &error.to_string()),
         }

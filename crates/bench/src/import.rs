@@ -69,7 +69,7 @@ impl Observations {
 /// node. Returns when every node has applied the import.
 pub async fn run_checked_import(topology: &Topology, indexes: Range<u64>) -> Result<ImportReport> {
     let nodes = topology.get_addresses();
-    let nodes = try_join_all(nodes.map(|address| Client::connect([address]))).await?;
+    let nodes = try_join_all(nodes.map(|address| topology.connect_client(address))).await?;
     let row_count = indexes.end - indexes.start;
     let get_probe = |position| {
         let index = indexes.start + (row_count - 1) * position / (PROBE_ROW_COUNT - 1);
@@ -79,7 +79,7 @@ pub async fn run_checked_import(topology: &Topology, indexes: Range<u64>) -> Res
 
     let commit_lsn = Cell::new(None);
     let send_import = async {
-        let primary = Client::connect([&topology.primary]).await?;
+        let primary = topology.connect_client(&topology.primary).await?;
         let start = Instant::now();
         let mut import = primary.begin_import().await?;
         put_shipments(&mut import, indexes.clone()).await?;

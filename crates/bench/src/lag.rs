@@ -31,9 +31,9 @@ pub(crate) async fn measure_lag(
     statistics: &Mutex<Statistics>,
     is_stopped: &AtomicBool,
 ) -> Result<()> {
-    let primary = Client::connect([&topology.primary]).await?;
+    let primary = topology.connect_client(&topology.primary).await?;
     let followers = topology.followers.iter();
-    let followers = try_join_all(followers.map(|address| Client::connect([address]))).await?;
+    let followers = try_join_all(followers.map(|address| topology.connect_client(address))).await?;
     let (sender, _) = broadcast::channel(MAX_QUEUED_HEARTBEATS);
     let watchers = followers.iter();
     let watchers = watchers.map(|client| watch_follower(client, sender.subscribe(), statistics));

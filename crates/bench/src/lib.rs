@@ -20,6 +20,7 @@ mod reads;
 mod reply;
 mod report;
 mod run;
+mod socket;
 mod statistics;
 
 pub use audit::{count_shipments, sum_depot_counters, summarize_events};

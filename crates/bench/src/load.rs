@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use waybill_client::{Client, Connector};
 
 use crate::background::BackgroundThread;
 use crate::commits::CommitTraffic;
@@ -22,19 +23,26 @@ use crate::{LoadOptions, Rate, Statistics};
 const RATE_PER_THREAD: u32 = 50_000;
 const MAX_DEFAULT_THREAD_COUNT: u32 = 8;
 
-/// The addresses of a cluster's nodes.
+/// The addresses of a cluster's nodes, and how to connect to them.
 #[derive(Clone, Debug)]
 pub struct Topology {
     /// The address of the primary.
     pub primary: String,
     /// The addresses of the followers.
     pub followers: Vec<String>,
+    /// The password and the TLS settings.
+    pub connector: Connector,
 }
 
 impl Topology {
     /// Returns all addresses, the primary's first.
     pub fn get_addresses(&self) -> impl Iterator<Item = &String> {
         std::iter::once(&self.primary).chain(&self.followers)
+    }
+
+    /// Returns a client that reads from the node at `address`.
+    pub async fn connect_client(&self, address: &str) -> waybill_client::Result<Client> {
+        Client::connect_with([address], &self.connector).await
     }
 
     fn get_read_addresses(&self) -> &[String] {
@@ -86,6 +94,7 @@ impl LoadStatistics {
 /// The settings that commits and reads have in common.
 struct TrafficShape<'a> {
     addresses: &'a [String],
+    connector: &'a Connector,
     rate: Rate,
     connection_count: u32,
     depth: u32,
@@ -109,7 +118,7 @@ impl TrafficShape<'_> {
     }
 
     /// Returns the sockets of each thread.
-    fn open_sockets(&self) -> Result<Vec<Vec<(u32, TcpStream)>>> {
+    fn open_sockets(&self) -> Result<Vec<Vec<(u32, String, TcpStream)>>> {
         let thread_count = self.get_thread_count() as usize;
         let mut groups: Vec<_> = (0..thread_count).map(|_| Vec::new()).collect();
         for index in (0..self.connection_count).filter(|_| thread_count > 0) {
@@ -117,7 +126,11 @@ impl TrafficShape<'_> {
             let address = &self.addresses[index as usize % node_count];
             let socket = TcpStream::connect(address)
                 .with_context(|| format!("cannot open connection {index} to {address}"))?;
-            groups[index as usize / node_count % thread_count].push((index, socket));
+            groups[index as usize / node_count % thread_count].push((
+                index,
+                address.clone(),
+                socket,
+            ));
         }
         Ok(groups)
     }
@@ -144,6 +157,7 @@ impl Load {
         let reads = ReadTraffic::new(options, first_event_id)?;
         let commit_shape = TrafficShape {
             addresses: std::slice::from_ref(&topology.primary),
+            connector: &topology.connector,
             rate: options.commit_rate,
             connection_count: options.commit_connections,
             depth: options.commit_depth,
@@ -151,6 +165,7 @@ impl Load {
         };
         let read_shape = TrafficShape {
             addresses: topology.get_read_addresses(),
+            connector: &topology.connector,
             rate: options.read_rate,
             connection_count: options.read_connections,
             depth: options.read_depth,
@@ -206,6 +221,7 @@ impl Load {
             let statistics = Arc::<Mutex<Statistics>>::default();
             let assignment = Assignment {
                 sockets,
+                connector: shape.connector.clone(),
                 depth: shape.depth,
                 statistics: statistics.clone(),
                 is_stopped: self.is_stopped.clone(),

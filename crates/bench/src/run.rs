@@ -22,7 +22,7 @@ const FIRST_IMPORT_DELAY: Duration = Duration::from_secs(3);
 /// Runs the ledger load on `topology` and prints its report on standard output. No other client
 /// may write to the ledger's tables meanwhile.
 pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Result<Verdict> {
-    let primary = Client::connect([&topology.primary]).await?;
+    let primary = topology.connect_client(&topology.primary).await?;
     let start = Instant::now();
     let created_count = prepare_ledger(&primary, options.load.shipments).await;
     let created_count = created_count.context("cannot prepare the ledger")?;
@@ -170,7 +170,7 @@ fn start_import(topology: &Topology, row_count: u64) -> Result<BackgroundThread<
 async fn sum_counters_by_node(topology: &Topology, primary: &Client) -> Result<Vec<u64>> {
     let mut sums = vec![sum_depot_counters(primary).await?];
     for address in &topology.followers {
-        let follower = Client::connect([address]).await?;
+        let follower = topology.connect_client(address).await?;
         follower.observe_lsn(primary.get_session_lsn());
         let sum = sum_depot_counters(&follower).await;
         sums.push(sum.with_context(|| format!("cannot read the counters of {address}"))?);

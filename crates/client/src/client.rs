@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::router::{Router, Target};
 use crate::{
-    Command, Connection, Error, ErrorCode, FromRow, Lsn, Query, ReadReply, Result, Scan,
+    Command, Connection, Connector, Error, ErrorCode, FromRow, Lsn, Query, ReadReply, Result, Scan,
     Transaction, Value,
 };
 
@@ -22,6 +22,8 @@ pub struct ClientOptions {
     pub retry_timeout: Duration,
     /// If set, reads avoid followers that lag more than this. Default: `None`.
     pub max_lag: Option<Duration>,
+    /// The password and the TLS settings. Default: neither.
+    pub connector: Connector,
 }
 
 impl Default for ClientOptions {
@@ -31,6 +33,7 @@ impl Default for ClientOptions {
             request_timeout: Duration::from_secs(10),
             retry_timeout: Duration::from_secs(30),
             max_lag: None,
+            connector: Connector::default(),
         }
     }
 }
@@ -55,6 +58,18 @@ impl Client {
     /// must answer. The primary may be left out; reads use the followers that are listed.
     pub async fn connect(addresses: impl IntoIterator<Item: ToString>) -> Result<Self> {
         Self::connect_with_options(addresses, ClientOptions::default()).await
+    }
+
+    /// As [`Self::connect`], with the password and TLS settings of `connector`.
+    pub async fn connect_with(
+        addresses: impl IntoIterator<Item: ToString>,
+        connector: &Connector,
+    ) -> Result<Self> {
+        let options = ClientOptions {
+            connector: connector.clone(),
+            ..ClientOptions::default()
+        };
+        Self::connect_with_options(addresses, options).await
     }
 
     /// As [`Self::connect`], with other than the default settings.

@@ -12,11 +12,13 @@ use std::task::{Context, Poll};
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
+use waybill_net::Refusal;
 
-use crate::{Command, Error, Info, ReplyParser, Result, Value, encode_command};
+use crate::{
+    Command, Connector, Error, Info, ReplyParser, Result, ServerError, Value, encode_command,
+};
 
 const QUEUE_CAPACITY: usize = 256;
 const MAX_UNANSWERED_REQUESTS: usize = 16 * 1024;
@@ -45,19 +47,21 @@ impl Drop for Handle {
     }
 }
 
-/// The only function that opens sockets.
-async fn open_stream(address: &str) -> io::Result<impl AsyncRead + AsyncWrite + Send + use<>> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
-}
-
 impl Connection {
     /// Connects to the node at `address`, given as `HOST:PORT`.
     pub async fn connect(address: &str) -> Result<Self> {
-        let stream = open_stream(address).await.map_err(|cause| Error::Connect {
-            address: address.to_owned(),
-            cause: Arc::new(cause),
+        Self::connect_with(address, &Connector::default()).await
+    }
+
+    /// As [`Self::connect`], with the password and TLS settings of `connector`.
+    pub async fn connect_with(address: &str, connector: &Connector) -> Result<Self> {
+        let stream = connector.connect(address).await;
+        let stream = stream.map_err(|cause| match cause.downcast::<Refusal>() {
+            Ok(Refusal(reply)) => Error::Server(ServerError::parse(reply.as_bytes())),
+            Err(cause) => Error::Connect {
+                address: address.to_owned(),
+                cause: Arc::new(cause),
+            },
         })?;
         let (requests, mut queue) = mpsc::channel(QUEUE_CAPACITY);
         let failure = Arc::new(OnceLock::new());
@@ -161,6 +165,7 @@ async fn run_io_loop(
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (mut input, mut output) = (BytesMut::new(), BytesMut::new());
     let mut parser = ReplyParser::default();
+    let mut has_output = false;
     loop {
         if input.capacity() - input.len() < READ_BUFFER_BYTES / 8 {
             input.reserve(READ_BUFFER_BYTES);
@@ -174,6 +179,7 @@ async fn run_io_loop(
                 let Some((bytes, reply_sender)) = request else { return Ok(()) };
                 output.extend_from_slice(&bytes);
                 unanswered.push_back(reply_sender);
+                has_output = true;
             }
             result = reader.read_buf(&mut input) => {
                 if result? == 0 {
@@ -188,7 +194,20 @@ async fn run_io_loop(
                     let _ = reply_sender.send(reply);
                 }
             }
-            result = writer.write_buf(&mut output), if !output.is_empty() => { result?; }
+            result = send_some(&mut writer, &mut output), if has_output => has_output = result?,
         }
     }
+}
+
+/// Sends a part of `output`, and returns whether output remains, there or in the buffer of a TLS
+/// stream. Cancellation loses no bytes.
+async fn send_some(
+    writer: &mut (impl AsyncWrite + Unpin),
+    output: &mut BytesMut,
+) -> io::Result<bool> {
+    writer.write_buf(output).await?;
+    if output.is_empty() {
+        writer.flush().await?;
+    }
+    Ok(!output.is_empty())
 }

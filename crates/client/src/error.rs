@@ -19,7 +19,7 @@ pub enum Error {
     Connect {
         /// The address of the node.
         address: String,
-        /// The error of the operating system.
+        /// The error of the operating system or of the TLS handshake.
         cause: Arc<io::Error>,
     },
     /// The connection failed or timed out. The node may have executed the request.
@@ -101,6 +101,12 @@ pub enum ErrorCode {
     Corrupt,
     /// `UNKNOWN`: the commit may or may not have been applied.
     Unknown,
+    /// `NOAUTH`: the connection has not authenticated.
+    NoAuth,
+    /// `WRONGPASS`: the password or the user name is wrong.
+    WrongPassword,
+    /// `NOPERM`: the role of the connection does not allow the command.
+    NoPermission,
     /// A code that this release of the client does not know.
     Other,
 }
@@ -138,6 +144,9 @@ impl ServerError {
             "DIVERGED" => ErrorCode::Diverged,
             "CORRUPT" => ErrorCode::Corrupt,
             "UNKNOWN" => ErrorCode::Unknown,
+            "NOAUTH" => ErrorCode::NoAuth,
+            "WRONGPASS" => ErrorCode::WrongPassword,
+            "NOPERM" => ErrorCode::NoPermission,
             _ => ErrorCode::Other,
         };
         Self { code, message }

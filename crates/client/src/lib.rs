@@ -23,6 +23,19 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! With TLS and a password:
+//!
+//! ```no_run
+//! use waybill_client::{Client, Connector, Password};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let password = Password::new(std::env::var("WAYBILL_PASSWORD")?);
+//! let connector = Connector::default().with_tls("ca.pem")?.with_password(password);
+//! let client = Client::connect_with(["db1.example.com:7400"], &connector).await?;
+//! # Ok(())
+//! # }
+//! ```
 
 mod client;
 mod command;
@@ -52,6 +65,7 @@ pub use schema::{ColumnType, TableDefinition};
 pub use snapshot::{PagedScan, Snapshot};
 pub use transaction::{Comparison, ExpectedVersion, Transaction};
 pub use value::Value;
+pub use waybill_net::{Connector, LoadError, Password};
 
 /// A log sequence number. It identifies a commit, and the state of the database after that commit.
 pub type Lsn = u64;

@@ -52,13 +52,14 @@ impl Node {
         })
     }
 
-    async fn get_connection(&self, connect_timeout: Duration) -> Result<Connection> {
+    async fn get_connection(&self, options: &ClientOptions) -> Result<Connection> {
+        let connect_timeout = options.connect_timeout;
         let connect = async {
             let mut slot = self.connection.lock().await;
             match &*slot {
                 Some(connection) if !connection.is_closed() => Ok(connection.clone()),
                 _ => Ok(slot
-                    .insert(Connection::connect(&self.address).await?)
+                    .insert(Connection::connect_with(&self.address, &options.connector).await?)
                     .clone()),
             }
         };
@@ -143,7 +144,7 @@ impl Router {
     }
 
     async fn execute_on_node(&self, node: &Node, command: &Command) -> Result<(Value, Connection)> {
-        let connection = node.get_connection(self.options.connect_timeout).await?;
+        let connection = node.get_connection(&self.options).await?;
         let reply = self.limit_wait(&connection, connection.execute_command(command));
         Ok((reply.await?, connection))
     }
@@ -202,7 +203,9 @@ impl Router {
     async fn get_rank(&self, node: &Node) -> Result<(u64, bool)> {
         // A separate connection keeps `INFO` from waiting behind slow requests.
         let limit = self.options.connect_timeout;
-        let connection = Node::new(&node.address).get_connection(limit).await?;
+        let connection = Node::new(&node.address)
+            .get_connection(&self.options)
+            .await?;
         let info = wait_or_close(&connection, limit, connection.get_info()).await?;
         Ok((info.get_u64("term").unwrap_or(0), info.is_primary()))
     }

@@ -1,5 +1,7 @@
 //! The grammar of commands.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_COLUMN_COUNT, MAX_COMMIT_ID_BYTES, MAX_KEY_BYTES};
@@ -47,13 +49,27 @@ pub struct TableDefinition {
     pub key_prefix_length: Option<u16>,
 }
 
+/// The arguments of `AUTH`. The `Debug` output omits them.
+pub struct Credentials<'a> {
+    /// The user name.
+    pub user: Option<&'a [u8]>,
+    /// The password.
+    pub password: &'a [u8],
+}
+
+impl fmt::Debug for Credentials<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Credentials(..)")
+    }
+}
+
 /// The arguments of `HELLO`.
 #[derive(Debug, Default)]
 pub struct Hello<'a> {
     /// The version to switch to.
     pub version: Option<ProtocolVersion>,
     /// The user name and password.
-    pub credentials: Option<(&'a [u8], &'a [u8])>,
+    pub credentials: Option<Credentials<'a>>,
 }
 
 /// A parsed command. A commit `id` is `None` for `-`. `docs/commands.md` gives the semantics.
@@ -106,10 +122,7 @@ pub enum Command<'a> {
     Checkpoint,
     Info,
     Hello(Hello<'a>),
-    Authenticate {
-        user: Option<&'a [u8]>,
-        password: &'a [u8],
-    },
+    Authenticate(Credentials<'a>),
     Ping(Option<&'a [u8]>),
     Echo(&'a [u8]),
     Quit,
@@ -188,16 +201,13 @@ impl<'a> Command<'a> {
                 };
             }
             b"HELLO" => Self::Hello(arguments.take_hello()?),
-            b"AUTH" => match (arguments.take_bytes("password")?, arguments.next()) {
-                (user, Some(password)) => Self::Authenticate {
-                    user: Some(user),
-                    password,
-                },
-                (password, None) => Self::Authenticate {
-                    user: None,
-                    password,
-                },
-            },
+            b"AUTH" => {
+                let (user, password) = match (arguments.take_bytes("password")?, arguments.next()) {
+                    (user, Some(password)) => (Some(user), password),
+                    (password, None) => (None, password),
+                };
+                Self::Authenticate(Credentials { user, password })
+            }
             b"PING" => Self::Ping(arguments.next()),
             b"ECHO" => Self::Echo(arguments.take_bytes("message")?),
             b"QUIT" => Self::Quit,
@@ -293,7 +303,10 @@ impl<'a> Arguments<'a> {
         let mut credentials = None;
         loop {
             if self.take_if_keyword("AUTH") {
-                credentials = Some((self.take_bytes("user")?, self.take_bytes("password")?));
+                credentials = Some(Credentials {
+                    user: Some(self.take_bytes("user")?),
+                    password: self.take_bytes("password")?,
+                });
             } else if self.take_if_keyword("SETNAME") {
                 self.take_bytes("client name")?;
             } else {

@@ -23,6 +23,12 @@ pub enum ErrorCode {
     Unknown,
     /// `HELLO` named an unsupported protocol version.
     NoProtocol,
+    /// The connection has not authenticated.
+    NoAuth,
+    /// The password or the user name is wrong.
+    WrongPassword,
+    /// The role of the connection does not allow the command.
+    NoPermission,
 }
 
 impl ErrorCode {
@@ -38,6 +44,9 @@ impl ErrorCode {
             Self::Corrupt => "CORRUPT",
             Self::Unknown => "UNKNOWN",
             Self::NoProtocol => "NOPROTO",
+            Self::NoAuth => "NOAUTH",
+            Self::WrongPassword => "WRONGPASS",
+            Self::NoPermission => "NOPERM",
         }
     }
 }

@@ -10,7 +10,7 @@ mod reply;
 mod request;
 
 pub use arguments::{Arguments, OwnedArguments};
-pub use command::{Column, ColumnType, Command, Hello, TableDefinition};
+pub use command::{Column, ColumnType, Command, Credentials, Hello, TableDefinition};
 pub use error::{Error, ErrorCode, Quoted};
 pub use operation::{Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};

@@ -207,7 +207,9 @@ impl Driver {
                     wakes_on_capacity,
                 }) => (deadline, can_receive, wakes_on_capacity),
                 Ok(FollowerStep::Connect(address)) => {
-                    let result = self.limit_handshake(connect_to_peer(&address)).await;
+                    let result = self
+                        .limit_handshake(connect_to_peer(&self.state.options.connector, &address))
+                        .await;
                     let result = result.map(|connected| stream = Some(connected));
                     follower
                         .finish_connect(self.get_time(), result.map_err(|error| error.to_string()));
@@ -268,7 +270,7 @@ impl Driver {
 
     async fn run_probe(self, address: String) -> bool {
         let probe = async {
-            let mut stream = connect_to_peer(&address).await?;
+            let mut stream = connect_to_peer(&self.state.options.connector, &address).await?;
             let mut probe = Probe::new(&self.state, self.get_time());
             loop {
                 transfer_bytes(&mut stream, &mut probe.channel, true).await?;

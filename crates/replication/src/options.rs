@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
+use waybill_net::Connector;
 
 /// The configuration of a node.
 #[derive(Clone, Default)]
@@ -18,6 +19,8 @@ pub struct NodeOptions {
     pub allow_stale_reads: bool,
     /// Lets a primary whose directory may be outdated start although a follower is unreachable.
     pub trust_copied_directory: bool,
+    /// The password and TLS settings of connections to other nodes.
+    pub connector: Connector,
     /// The configuration of the database.
     pub database: DatabaseOptions,
     /// Intervals and timeouts.

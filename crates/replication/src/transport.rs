@@ -7,42 +7,27 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Buf;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+pub use waybill_net::Stream as PeerStream;
+use waybill_net::{Connector, create_closed_error, request_status};
 
 use crate::protocol::Channel;
 
 /// The RESP command that turns a client connection into a replication connection.
 const REPLICATE_COMMAND: &[u8] = b"*1\r\n$9\r\nREPLICATE\r\n";
-const MAX_REPLY_BYTES: usize = 512;
 const MAX_SLICES_PER_WRITE: usize = 64;
 /// How long the last message of a connection may take to reach the peer.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A connection between two nodes.
-pub trait PeerStream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> PeerStream for T {}
-
 /// Opens a replication connection to the node at `address`. All outgoing connections start here.
-pub(crate) async fn connect_to_peer(address: &str) -> io::Result<Box<dyn PeerStream>> {
-    let mut stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    stream.write_all(REPLICATE_COMMAND).await?;
-    // The upstream sends nothing after this line until it has received `Hello`.
-    let mut reply = Vec::with_capacity(MAX_REPLY_BYTES);
-    while !reply.ends_with(b"\r\n") && reply.len() < MAX_REPLY_BYTES {
-        if stream.read_buf(&mut reply).await? == 0 {
-            return Err(create_closed_error());
-        }
-    }
-    if reply != b"+OK\r\n" {
-        let reply = reply.trim_ascii_end().escape_ascii();
-        return Err(io::Error::other(format!(
-            "the reply to REPLICATE is \"{reply}\""
-        )));
-    }
-    Ok(Box::new(stream))
+pub(crate) async fn connect_to_peer(
+    connector: &Connector,
+    address: &str,
+) -> io::Result<Box<dyn PeerStream>> {
+    let mut stream = connector.connect(address).await?;
+    // The upstream sends nothing after its reply until it has received `Hello`.
+    request_status(&mut stream, REPLICATE_COMMAND).await?;
+    Ok(stream)
 }
 
 /// Returns once some output has been sent or, if `can_receive`, some input has been received.
@@ -88,11 +73,4 @@ pub(crate) async fn close_connection(mut stream: Box<dyn PeerStream>, mut channe
     };
     // A peer that misses the last message learns the same from its next connection.
     let _ = tokio::time::timeout(CLOSE_TIMEOUT, close).await;
-}
-
-fn create_closed_error() -> io::Error {
-    io::Error::new(
-        io::ErrorKind::UnexpectedEof,
-        "the peer closed the connection",
-    )
 }

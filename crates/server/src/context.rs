@@ -12,11 +12,13 @@ use waybill_replication::{Node, Unavailable};
 
 use crate::ServeOptions;
 use crate::budget::MemoryBudget;
+use crate::security::Security;
 use crate::snapshots::Snapshots;
 
 pub struct ServerContext {
     pub node: Arc<Node>,
     pub options: ServeOptions,
+    pub security: Security,
     pub budget: Arc<MemoryBudget>,
     pub snapshots: Snapshots,
     /// Limits the digests that run at once, as each reads the whole database.
@@ -29,10 +31,16 @@ pub struct ServerContext {
 }
 
 impl ServerContext {
-    pub fn new(node: Arc<Node>, options: ServeOptions, budget_bytes: u64) -> Self {
+    pub fn new(
+        node: Arc<Node>,
+        options: ServeOptions,
+        security: Security,
+        budget_bytes: u64,
+    ) -> Self {
         Self {
             node,
             options,
+            security,
             budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
             snapshots: Snapshots::default(),
             digest_permits: Arc::new(Semaphore::new(2)),

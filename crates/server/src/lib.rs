@@ -12,11 +12,13 @@ mod listener;
 mod options;
 mod read;
 mod reply_queue;
+mod security;
 mod session;
 mod snapshots;
 mod transport;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
 pub use options::ServeOptions;
+use security::Security;
+pub use security::SecurityOptions;
 
 /// How long the I/O threads get to send their last replies before the process exits.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(50);
@@ -40,11 +44,29 @@ pub enum ServerError {
     /// The address is invalid or in use.
     #[error("cannot listen on {address}: {cause}")]
     Listen {
-        /// The value of `--listen`.
+        /// The value of the option.
         address: String,
         /// The error of the operating system.
         cause: io::Error,
     },
+    /// A password, certificate or key cannot be loaded.
+    #[error(transparent)]
+    Load(#[from] waybill_net::LoadError),
+    /// Other machines could connect without a password.
+    #[error(
+        "refusing to listen on {0}, which is not a loopback address, without authentication; set \
+         --admin-password-file or WAYBILL_ADMIN_PASSWORD, or pass --insecure-no-auth"
+    )]
+    OpenAccess(SocketAddr),
+    /// Authentication is on, but no follower or operator could connect.
+    #[error(
+        "a read or write password needs an admin password too; set --admin-password-file or \
+         WAYBILL_ADMIN_PASSWORD"
+    )]
+    MissingAdminPassword,
+    /// A password would grant more than one of its holders should have.
+    #[error("two roles have the same password; each role needs its own")]
+    SharedPassword,
     /// A thread or a signal handler could not be created.
     #[error("cannot start the server: {0}")]
     Runtime(#[from] io::Error),
@@ -59,26 +81,28 @@ impl ServerError {
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
 pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
+    let security = Security::load(&options.security)?;
+    let connector = options.security.load_connector()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let (listener, mut interrupt, mut terminate) = runtime.block_on(async {
-        let listener = listener::bind(&options.listen).await;
-        let listener = listener.map_err(|cause| ServerError::Listen {
-            address: options.listen.clone(),
-            cause,
-        })?;
         Ok::<(TcpListener, _, _), ServerError>((
-            listener,
+            listener::bind(&options.listen, &security).await?,
             signal(SignalKind::interrupt())?,
             signal(SignalKind::terminate())?,
         ))
     })?;
     let address = listener.local_addr()?;
-    let node_options = options.get_node_options(address);
+    let node_options = options.get_node_options(address, connector);
     let budget_bytes = node_options.database.get_connection_budget_bytes();
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
-    let context = Arc::new(ServerContext::new(node.clone(), options, budget_bytes));
+    let context = Arc::new(ServerContext::new(
+        node.clone(),
+        options,
+        security,
+        budget_bytes,
+    ));
     println!("listening on {address}");
     tracing::info!(%address, version = env!("CARGO_PKG_VERSION"), "server started");
 

@@ -1,14 +1,17 @@
 //! Accepts connections and distributes them over the I/O threads.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 
+use crate::ServerError;
 use crate::connection::serve_connection;
 use crate::context::ServerContext;
+use crate::security::Security;
 
 /// Lets thousands of clients reconnect at once after a restart.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -16,11 +19,19 @@ const LISTEN_BACKLOG: u32 = 4096;
 const BLOCKING_THREAD_COUNT: usize = 32;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub async fn bind(address: &str) -> io::Result<TcpListener> {
-    let address = lookup_host(address)
-        .await?
-        .next()
-        .ok_or(io::ErrorKind::AddrNotAvailable)?;
+/// Listens on the first address that `name` resolves to, if `security` allows that address.
+pub async fn bind(name: &str, security: &Security) -> Result<TcpListener, ServerError> {
+    let describe = |cause| ServerError::Listen {
+        address: name.to_owned(),
+        cause,
+    };
+    let address = lookup_host(name).await.map_err(describe)?.next();
+    let address = address.ok_or_else(|| describe(io::ErrorKind::AddrNotAvailable.into()))?;
+    security.check_listen_address(address)?;
+    open_listener(address).map_err(describe)
+}
+
+fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {

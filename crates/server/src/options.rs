@@ -6,7 +6,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
+use waybill_net::Connector;
 use waybill_replication::NodeOptions;
+
+use crate::SecurityOptions;
 
 const MIN_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
 
@@ -65,10 +68,17 @@ pub struct ServeOptions {
     /// Threads that serve connections [default: the number of cores, at most 8]
     #[arg(long, value_name = "COUNT")]
     pub io_threads: Option<NonZeroUsize>,
+    /// TLS and passwords
+    #[command(flatten)]
+    pub security: SecurityOptions,
 }
 
 impl ServeOptions {
-    pub(crate) fn get_node_options(&self, bound_address: SocketAddr) -> NodeOptions {
+    pub(crate) fn get_node_options(
+        &self,
+        bound_address: SocketAddr,
+        connector: Connector,
+    ) -> NodeOptions {
         let defaults = DatabaseOptions::default();
         NodeOptions {
             data_directory: self.data_dir.clone(),
@@ -79,6 +89,7 @@ impl ServeOptions {
             follow: self.follow.clone(),
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
+            connector,
             database: DatabaseOptions {
                 memory_limit_bytes: self.memory_limit,
                 log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, Interval, interval_at, timeout};
 use waybill_replication::PeerStream;
 
@@ -32,6 +32,8 @@ pub struct Transport {
     pub replies: ReplyQueue,
     reservation: Reservation,
     input_capacity: usize,
+    /// Whether replies may remain in the buffer of a TLS stream.
+    needs_flush: bool,
     /// While the socket is full: since when, and the timer that checks the timeouts.
     stall: Option<(Instant, Interval)>,
 }
@@ -43,6 +45,7 @@ impl Transport {
             replies: ReplyQueue::default(),
             reservation: Reservation::new(budget),
             input_capacity: 0,
+            needs_flush: false,
             stall: None,
         }
     }
@@ -123,9 +126,13 @@ impl Transport {
 
     /// Waits until all replies are sent.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.wait_until(|transport| transport.replies.is_empty())
-            .await?;
-        poll_fn(|context| Pin::new(&mut self.stream).poll_flush(context)).await
+        self.wait_until(|transport| transport.replies.is_empty() && !transport.needs_flush)
+            .await
+    }
+
+    /// Tells the client that no more replies follow.
+    pub async fn close(mut self) -> io::Result<()> {
+        timeout(OVERLOAD_STALL_TIMEOUT, self.stream.shutdown()).await?
     }
 
     /// Sends as much as is ready, and registers for whatever blocks the rest.
@@ -142,7 +149,13 @@ impl Transport {
                 return Err(io::ErrorKind::WriteZero.into());
             }
             self.replies.mark_sent(length);
-            self.stall = None;
+            (self.stall, self.needs_flush) = (None, true);
+        }
+        if self.needs_flush && self.replies.get_unsent_bytes().is_empty() {
+            match Pin::new(&mut self.stream).poll_flush(context)? {
+                Poll::Ready(()) => (self.stall, self.needs_flush) = (None, false),
+                Poll::Pending => self.check_stall(context)?,
+            }
         }
         self.reservation.resize(
             self.input_capacity + self.replies.get_backlog_bytes() + self.replies.get_write_bytes(),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
-use waybill_client::{Command, Connection, ErrorCode, Lsn};
+use waybill_client::{Command, Connection, Connector, ErrorCode, Lsn};
 
 use crate::discovery::fetch_info;
 
@@ -35,11 +35,15 @@ enum Attempt {
 
 /// Returns the digests of the nodes at `addresses`. No new attempt starts after `retry_timeout`;
 /// hashing itself takes as long as reading all data does.
-pub async fn collect_digests(addresses: &[String], retry_timeout: Duration) -> Result<Digests> {
+pub async fn collect_digests(
+    addresses: &[String],
+    connector: &Connector,
+    retry_timeout: Duration,
+) -> Result<Digests> {
     let start = Instant::now();
     let mut lead_factor = 2;
     loop {
-        match attempt_collection(addresses, lead_factor, retry_timeout).await? {
+        match attempt_collection(addresses, connector, lead_factor, retry_timeout).await? {
             Attempt::Complete(digests) => return Ok(digests),
             Attempt::Repeat { reason } if start.elapsed() > retry_timeout => {
                 bail!("found no common LSN within {retry_timeout:?}: {reason}")
@@ -52,29 +56,30 @@ pub async fn collect_digests(addresses: &[String], retry_timeout: Duration) -> R
 /// Busy nodes are asked for the LSN that they reach in `lead_factor` sample intervals.
 async fn attempt_collection(
     addresses: &[String],
+    connector: &Connector,
     lead_factor: u32,
     catch_up_timeout: Duration,
 ) -> Result<Attempt> {
     let get_highest = |lsns: &[Lsn]| lsns.iter().copied().max().unwrap_or(0);
-    let initial_lsn = get_highest(&fetch_applied_lsns(addresses).await?);
+    let initial_lsn = get_highest(&fetch_applied_lsns(addresses, connector).await?);
     sleep(SAMPLE_INTERVAL).await;
-    let lsns = fetch_applied_lsns(addresses).await?;
+    let lsns = fetch_applied_lsns(addresses, connector).await?;
     let highest_lsn = get_highest(&lsns);
     if highest_lsn <= initial_lsn {
         if lsns.iter().any(|&lsn| lsn != highest_lsn) {
             let reason = format!("the nodes have applied LSNs {lsns:?}");
             return Ok(Attempt::Repeat { reason });
         }
-        return request_digests(addresses, None).await;
+        return request_digests(addresses, connector, None).await;
     }
 
     let target_lsn = highest_lsn + (highest_lsn - initial_lsn) * Lsn::from(lead_factor);
     let wait_for_stall = async {
         sleep(4 * lead_factor * SAMPLE_INTERVAL).await;
-        let mut lsns = fetch_applied_lsns(addresses).await?;
+        let mut lsns = fetch_applied_lsns(addresses, connector).await?;
         if get_highest(&lsns) >= target_lsn {
             sleep(catch_up_timeout).await;
-            lsns = fetch_applied_lsns(addresses).await?;
+            lsns = fetch_applied_lsns(addresses, connector).await?;
         }
         if lsns.iter().all(|&lsn| lsn >= target_lsn) {
             std::future::pending::<()>().await;
@@ -83,14 +88,14 @@ async fn attempt_collection(
         Ok(Attempt::Repeat { reason })
     };
     tokio::select! {
-        attempt = request_digests(addresses, Some(target_lsn)) => attempt,
+        attempt = request_digests(addresses, connector, Some(target_lsn)) => attempt,
         attempt = wait_for_stall => attempt,
     }
 }
 
-async fn fetch_applied_lsns(addresses: &[String]) -> Result<Vec<Lsn>> {
+async fn fetch_applied_lsns(addresses: &[String], connector: &Connector) -> Result<Vec<Lsn>> {
     let fetch_applied_lsn = async |address: &String| {
-        let info = fetch_info(address).await?;
+        let info = fetch_info(address, connector).await?;
         let lsn = info.get_u64("applied_lsn");
         let state = info.get("state").unwrap_or_default();
         lsn.with_context(|| format!("{address} has no applied LSN in state {state}"))
@@ -98,13 +103,17 @@ async fn fetch_applied_lsns(addresses: &[String]) -> Result<Vec<Lsn>> {
     try_join_all(addresses.iter().map(fetch_applied_lsn)).await
 }
 
-async fn request_digests(addresses: &[String], target_lsn: Option<Lsn>) -> Result<Attempt> {
+async fn request_digests(
+    addresses: &[String],
+    connector: &Connector,
+    target_lsn: Option<Lsn>,
+) -> Result<Attempt> {
     let mut command = Command::new("DB.DIGEST");
     if let Some(lsn) = target_lsn {
         command.add("AT").add_integer(lsn);
     }
     let request_digest = async |address: &String| -> waybill_client::Result<_> {
-        let connection = Connection::connect(address).await?;
+        let connection = Connection::connect_with(address, connector).await?;
         let [lsn, digest] = connection.execute_command(&command).await?.into_tuple()?;
         Ok((lsn.into_u64()?, digest.into_string()?))
     };

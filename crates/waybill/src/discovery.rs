@@ -1,6 +1,7 @@
 //! Finds the nodes of a cluster from the address of any one of them.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -8,7 +9,7 @@ use clap::Args;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 use waybill_bench::Topology;
-use waybill_client::{Client, Connection, Info};
+use waybill_client::{Client, Connection, Connector, Info, Password};
 
 const INFO_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -22,6 +23,12 @@ pub struct AddressOptions {
     /// Use only the listed nodes, without the primary and the followers that they name.
     #[arg(long)]
     no_discovery: bool,
+    /// Authenticate with the first line of this file. WAYBILL_PASSWORD can hold the password instead.
+    #[arg(long, env = "WAYBILL_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Connect with TLS, and trust the PEM certificates in this file.
+    #[arg(long, env = "WAYBILL_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
 }
 
 /// A node and its answer to `INFO`.
@@ -31,15 +38,33 @@ pub struct DiscoveredNode {
 }
 
 impl AddressOptions {
+    /// Loads the password and the trusted certificates.
+    pub fn load_connector(&self) -> Result<Connector> {
+        let mut connector = Connector::default();
+        if let Some(ca_file) = &self.tls_ca {
+            connector = connector.with_tls(ca_file)?;
+        }
+        let passwords = Password::load_all(self.password_file.as_deref(), "WAYBILL_PASSWORD")?;
+        Ok(match passwords.into_iter().next() {
+            Some(password) => connector.with_password(password),
+            None => connector,
+        })
+    }
+
     /// Returns each node once: the primary first, then the others by address.
-    pub async fn discover_nodes(&self) -> Vec<DiscoveredNode> {
+    pub async fn discover_nodes(&self, connector: &Connector) -> Vec<DiscoveredNode> {
         let mut nodes = Vec::new();
         let (mut known_addresses, mut known_ids) = (HashSet::new(), HashSet::new());
         let mut candidates = self.addresses.clone();
         while !candidates.is_empty() {
             let mut addresses = std::mem::take(&mut candidates);
             addresses.retain(|address| known_addresses.insert(address.clone()));
-            let answers = join_all(addresses.iter().map(|address| fetch_info(address))).await;
+            let answers = join_all(
+                addresses
+                    .iter()
+                    .map(|address| fetch_info(address, connector)),
+            )
+            .await;
             for (address, info) in addresses.into_iter().zip(answers) {
                 if let Ok(info) = &info {
                     // One node can have several addresses, such as a name and a number. Its
@@ -63,21 +88,27 @@ impl AddressOptions {
 
     /// Returns a client that writes to the primary and reads from the followers.
     pub async fn connect_client(&self) -> Result<Client> {
-        let nodes = self.discover_nodes().await;
-        Ok(Client::connect(nodes.iter().map(|node| &node.address)).await?)
+        let connector = self.load_connector()?;
+        let nodes = self.discover_nodes(&connector).await;
+        Ok(Client::connect_with(nodes.iter().map(|node| &node.address), &connector).await?)
     }
 
     /// Fails unless every node answers and exactly one is the primary.
     pub async fn discover_topology(&self) -> Result<Topology> {
         let (mut primaries, mut followers) = (Vec::new(), Vec::new());
-        for node in self.discover_nodes().await {
+        let connector = self.load_connector()?;
+        for node in self.discover_nodes(&connector).await {
             match node.info?.is_primary() {
                 true => primaries.push(node.address),
                 false => followers.push(node.address),
             }
         }
         match <[String; 1]>::try_from(primaries) {
-            Ok([primary]) => Ok(Topology { primary, followers }),
+            Ok([primary]) => Ok(Topology {
+                primary,
+                followers,
+                connector,
+            }),
             Err(primaries) => bail!("expected one primary, found {primaries:?}"),
         }
     }
@@ -90,8 +121,13 @@ fn get_peer_addresses(info: &Info) -> impl Iterator<Item = &str> {
 }
 
 /// Sends `INFO` to `address` on a new connection.
-pub async fn fetch_info(address: &str) -> Result<Info> {
-    let fetch = async { Connection::connect(address).await?.get_info().await };
+pub async fn fetch_info(address: &str, connector: &Connector) -> Result<Info> {
+    let fetch = async {
+        Connection::connect_with(address, connector)
+            .await?
+            .get_info()
+            .await
+    };
     let result = timeout(INFO_TIMEOUT, fetch).await.ok();
     Ok(result.with_context(|| format!("{address} did not answer within {INFO_TIMEOUT:?}"))??)
 }

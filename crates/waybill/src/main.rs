@@ -6,6 +6,7 @@ mod discovery;
 mod exit_status;
 mod logging;
 mod runtime;
+mod settings;
 mod supervisor;
 mod table;
 
@@ -27,7 +28,8 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let options = Options::parse();
+    let options = settings::parse_options(std::env::args_os().collect());
+    let options = options.unwrap_or_else(|error| error.exit());
     logging::install_subscriber(&options.logging);
     raise_open_file_limit();
     (options.command.run()).unwrap_or_else(|error| exit_status::report_error(&error))

@@ -4,6 +4,7 @@
 //! connection's earlier writes. Consecutive commits travel as one batch and do not wait for each
 //! other.
 
+mod authentication;
 mod reads;
 mod writes;
 
@@ -16,6 +17,7 @@ use waybill_protocol::{Arguments, Command, Error, Hello, ReplyWriter};
 
 use crate::context::ServerContext;
 use crate::info::{format_info, write_command_docs};
+use crate::security::Role;
 use crate::transport::Transport;
 
 /// What happens to the connection after a command.
@@ -49,6 +51,7 @@ impl From<io::Error> for Failure {
 pub struct Session<'a> {
     context: &'a Arc<ServerContext>,
     pub transport: Transport,
+    role: Role,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
     commits: Option<(Arc<Database>, CommitBatch)>,
     /// The database that this turn reads from.
@@ -60,6 +63,7 @@ impl<'a> Session<'a> {
         Self {
             context,
             transport,
+            role: context.security.get_initial_role(),
             commits: None,
             readable: None,
         }
@@ -72,6 +76,7 @@ impl<'a> Session<'a> {
             self.transport.wait_until(Transport::has_capacity).await?;
         }
         let result = match Command::parse(request) {
+            Ok(command) if let Err(error) = self.authorize(&command) => Err(error.into()),
             Ok(Command::Commit { id, operations }) => self
                 .commit(id, operations)
                 .await
@@ -161,7 +166,10 @@ impl<'a> Session<'a> {
                 self.get_writer().write_bytes(info.as_bytes());
             }
             Command::Hello(hello) => self.negotiate(hello).await?,
-            Command::Authenticate { .. } => return Err(reject_credentials().into()),
+            Command::Authenticate(credentials) => {
+                self.authenticate(&credentials)?;
+                self.get_writer().write_status("OK");
+            }
             Command::Ping(None) => self.get_writer().write_status("PONG"),
             Command::Ping(Some(message)) | Command::Echo(message) => {
                 self.get_writer().write_bytes(message)
@@ -181,8 +189,10 @@ impl<'a> Session<'a> {
     }
 
     async fn negotiate(&mut self, hello: Hello<'_>) -> Result<(), Failure> {
-        if hello.credentials.is_some() {
-            return Err(reject_credentials().into());
+        if let Some(credentials) = &hello.credentials {
+            self.authenticate(credentials)?;
+        } else if !self.is_authenticated() {
+            return Err(self.reject_role(Role::Read).into());
         }
         self.wait_for_writes().await?;
         let version = hello.version.unwrap_or(self.transport.replies.version);
@@ -213,8 +223,4 @@ impl<'a> Session<'a> {
         writer.begin_array(0);
         Ok(())
     }
-}
-
-fn reject_credentials() -> Error {
-    Error::invalid("AUTH was sent, but this node has no password configured")
 }

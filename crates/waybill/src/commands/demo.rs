@@ -104,7 +104,7 @@ impl Demo<'_> {
             "Started a primary at {} and {FOLLOWER_COUNT} followers.",
             self.topology.primary
         ))?;
-        let primary = Client::connect([&self.topology.primary]).await?;
+        let primary = self.topology.connect_client(&self.topology.primary).await?;
         prepare_ledger(&primary, PRELOADED_SHIPMENT_COUNT).await?;
         self.read_every_node(primary.get_session_lsn(), sum_depot_counters)
             .await?;
@@ -236,7 +236,7 @@ impl Demo<'_> {
         );
 
         let addresses: Vec<_> = self.topology.get_addresses().cloned().collect();
-        let digests = collect_digests(&addresses, STEP_TIMEOUT).await?;
+        let digests = collect_digests(&addresses, &self.topology.connector, STEP_TIMEOUT).await?;
         let mut distinct_values = digests.values.clone();
         distinct_values.dedup();
         self.record_check(
@@ -262,8 +262,8 @@ impl Demo<'_> {
         min_lsn: Lsn,
         read: impl AsyncFn(&Client) -> Result<u64>,
     ) -> Result<Vec<u64>> {
-        let read_node = async |address| {
-            let node = Client::connect([address]).await?;
+        let read_node = async |address: &String| {
+            let node = self.topology.connect_client(address).await?;
             node.observe_lsn(min_lsn);
             (read(&node).await).with_context(|| format!("cannot read from {address}"))
         };

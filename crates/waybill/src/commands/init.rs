@@ -15,7 +15,7 @@ use waybill_wal::DatabaseId;
 #[derive(Args)]
 pub struct Options {
     /// The directory of the new primary. It is created if it does not exist.
-    #[arg(long = "data-dir", value_name = "DIR")]
+    #[arg(long = "data-dir", env = "WAYBILL_DATA_DIR", value_name = "DIR")]
     data_directory: PathBuf,
 }
 

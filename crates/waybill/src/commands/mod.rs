@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod cluster;
+pub mod completions;
 pub mod demo;
 pub mod export;
 pub mod import;
@@ -40,6 +41,8 @@ pub enum Command {
     Bench(bench::Options),
     /// Inspect the write-ahead log of a stopped node.
     Wal(wal::Options),
+    /// Print the completion script for a shell.
+    Completions(completions::Options),
 }
 
 impl Command {
@@ -55,6 +58,7 @@ impl Command {
             Self::Verify(options) => run_to_completion(verify::run(options)),
             Self::Bench(options) => run_to_completion(bench::run(options)),
             Self::Wal(options) => wal::run(options),
+            Self::Completions(options) => completions::run(options),
         }
     }
 }

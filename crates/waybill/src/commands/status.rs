@@ -21,7 +21,8 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
-    let nodes = options.nodes.discover_nodes().await;
+    let connector = options.nodes.load_connector()?;
+    let nodes = options.nodes.discover_nodes(&connector).await;
     if options.json {
         for node in &nodes {
             writeln!(io::stdout(), "{}", Value::Object(convert_to_json(node)))?;

@@ -22,10 +22,12 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
-    let nodes = options.nodes.discover_nodes().await.into_iter();
+    let connector = options.nodes.load_connector()?;
+    let nodes = options.nodes.discover_nodes(&connector).await.into_iter();
     let addresses = nodes.map(|node| node.info.map(|_| node.address));
     let addresses = addresses.collect::<Result<Vec<_>>>()?;
-    let digests = collect_digests(&addresses, Duration::from_secs(options.timeout.into())).await?;
+    let timeout = Duration::from_secs(options.timeout.into());
+    let digests = collect_digests(&addresses, &connector, timeout).await?;
 
     let rows = addresses.iter().zip(&digests.values);
     let rows = rows.map(|(address, digest)| [address.clone(), digest.clone()]);

@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use waybill_bench::Topology;
+use waybill_client::Connector;
 
 pub use self::node::SupervisedNode;
 pub use self::process::EarlyExit;
@@ -41,6 +42,7 @@ pub struct Cluster {
     nodes: Vec<SupervisedNode>,
     /// Whether a follower reported corruption before it listened, and so is not in `nodes`.
     has_halted_follower: bool,
+    connector: Connector,
 }
 
 impl Cluster {
@@ -61,6 +63,7 @@ impl Cluster {
             }
         };
         let primary_command = build_command("primary".to_owned(), 0);
+        let connector = primary_command.parse_options()?.security.load_connector()?;
         // If only the primary's directory is gone, a new database must not take its place.
         if !primary_command.data_directory.exists() && !has_followers(&settings.directory)? {
             create_database(&primary_command.data_directory)?;
@@ -68,6 +71,7 @@ impl Cluster {
         let mut cluster = Self {
             nodes: vec![SupervisedNode::start(primary_command).await?],
             has_halted_follower: false,
+            connector,
         };
         for index in 1..=follower_count {
             let mut command = build_command(format!("{FOLLOWER_NAME_PREFIX}{index}"), index);
@@ -101,15 +105,22 @@ impl Cluster {
         Topology {
             primary: self.get_primary().address.clone(),
             followers: followers.map(|node| node.address.clone()).collect(),
+            connector: self.connector.clone(),
         }
     }
 
     /// Waits until each node has either served or halted on corruption.
     pub async fn wait_until_serving(&self) {
         for node in &self.nodes {
-            while !node.has_halted()
-                && !(fetch_info(&node.address).await).is_ok_and(|info| info.is_serving())
-            {
+            let mut has_warned = false;
+            while !node.has_halted() {
+                match fetch_info(&node.address, &self.connector).await {
+                    Ok(info) if info.is_serving() => break,
+                    Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                        tracing::warn!(node = node.name, %error, "waiting for the node");
+                    }
+                    _ => {}
+                }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         }

@@ -7,15 +7,19 @@ use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+use waybill_server::ServeOptions;
 
 use crate::exit_status::CORRUPTION;
+use crate::{commands, settings};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TAIL_BYTES: u64 = 4096;
+/// Settings that describe a single node, so the nodes of a cluster must not inherit them.
+const NODE_VARIABLES: [&str; 3] = ["WAYBILL_ADVERTISE", "WAYBILL_FOLLOW", "WAYBILL_HTTP_LISTEN"];
 
 /// A node exited before it listened.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +53,27 @@ impl NodeCommand {
         self.data_directory.with_extension("log")
     }
 
+    fn list_arguments(&self) -> impl Iterator<Item = OsString> {
+        let leading = ["serve", "--listen", &self.listen_address, "--data-dir"];
+        (leading.into_iter().map(OsString::from))
+            .chain([self.data_directory.clone().into()])
+            .chain(self.arguments.clone())
+    }
+
+    /// Returns the settings that result from the arguments, the environment and the TOML file.
+    pub fn parse_options(&self) -> Result<ServeOptions> {
+        let arguments = std::iter::once("waybill".into()).chain(self.list_arguments());
+        let options = settings::parse_options(arguments.collect()).map_err(|error| {
+            let text = error.to_string();
+            let cause = text.trim_start_matches("error: ").lines().next();
+            anyhow!("{} cannot start: {}", self.name, cause.unwrap_or_default())
+        })?;
+        match options.command {
+            commands::Command::Serve(options) => Ok(*options),
+            _ => unreachable!("the subcommand is serve"),
+        }
+    }
+
     /// Starts the process, which is killed if the calling thread ends or the `Child` is dropped.
     pub fn spawn_process(&self) -> Result<Child> {
         let log_path = self.get_log_path();
@@ -58,15 +83,16 @@ impl NodeCommand {
         let mut command = Command::new("/proc/self/exe");
         command
             .arg0("waybill")
-            .args(["serve", "--listen", &self.listen_address, "--data-dir"])
-            .arg(&self.data_directory)
-            .args(&self.arguments)
+            .args(self.list_arguments())
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
             .stderr(log)
             // Ctrl-C must reach only the supervisor, which would otherwise restart the node.
             .process_group(0)
             .kill_on_drop(true);
+        for variable in NODE_VARIABLES {
+            command.env_remove(variable);
+        }
         let supervisor = getpid();
         // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(move || bind_to_parent(supervisor)) };

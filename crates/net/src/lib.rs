@@ -1,0 +1,69 @@
+//! Opens and accepts connections, with optional TLS and an optional password.
+//!
+//! Clients and followers share [`Connector`], so certificates are verified in one place, and no
+//! setting turns the verification off. A TLS [`Stream`] buffers output: a writer must flush it.
+
+mod connector;
+mod password;
+mod tls;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use connector::{Connector, Refusal, request_status};
+pub use password::{MAX_PASSWORD_BYTES, Password};
+pub use tls::TlsAcceptor;
+
+/// An open connection, with or without TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// A password, certificate or key cannot be loaded. The message never quotes a secret.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot load {}: {reason}", origin.display())]
+pub struct LoadError {
+    /// The file or the environment variable.
+    origin: PathBuf,
+    reason: String,
+}
+
+impl LoadError {
+    fn new(origin: impl AsRef<Path>, reason: impl ToString) -> Self {
+        Self {
+            origin: origin.as_ref().to_owned(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+/// Returns the host of `HOST:PORT` or `HOST`, without the brackets of an IPv6 address.
+pub fn get_host(address: &str) -> &str {
+    match address.strip_prefix('[') {
+        Some(rest) => rest.split_once(']').map_or(address, |(host, _)| host),
+        None => address.rsplit_once(':').map_or(address, |(host, _)| host),
+    }
+}
+
+/// Returns the error for a connection that the peer has closed too early.
+pub fn create_closed_error() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::UnexpectedEof,
+        "the peer closed the connection",
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extracts_host() {
+        assert_eq!(get_host("db.example:7400"), "db.example");
+        assert_eq!(get_host("db.example"), "db.example");
+        assert_eq!(get_host("[::1]:7400"), "::1");
+        assert_eq!(get_host("[::1]"), "::1");
+    }
+}

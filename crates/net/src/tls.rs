@@ -1,0 +1,92 @@
+//! The TLS configuration of both sides: TLS 1.2 and 1.3, with the ring provider.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::{LoadError, Stream};
+
+/// The first byte of every TLS connection.
+const HANDSHAKE_RECORD_TYPE: u8 = 22;
+/// One maximal record. By itself, rustls reads at most 4 KiB per system call.
+const RECEIVE_BUFFER_BYTES: usize = 17 << 10;
+
+/// The server's side of TLS.
+#[derive(Clone)]
+pub struct TlsAcceptor(tokio_rustls::TlsAcceptor);
+
+impl TlsAcceptor {
+    /// Loads a certificate chain, leaf first, and its private key from PEM files.
+    pub fn load(certificate_file: &Path, key_file: &Path) -> Result<Self, LoadError> {
+        let chain = load_certificates(certificate_file)?;
+        let key_text = std::fs::read(key_file).map_err(|error| LoadError::new(key_file, error))?;
+        // The parser's error can quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(&key_text)
+            .map_err(|_| LoadError::new(key_file, "it holds no unencrypted PEM private key"))?;
+        let config = ServerConfig::builder_with_provider(get_provider())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| {
+                let certificate = certificate_file.display();
+                LoadError::new(key_file, format!("it is no key for {certificate}: {error}"))
+            })?;
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Performs the handshake. A peer that starts in plain text receives `plain_text_reply`.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        plain_text_reply: &[u8],
+    ) -> io::Result<Box<dyn Stream>> {
+        let mut socket = add_receive_buffer(socket);
+        if socket.fill_buf().await?.first() != Some(&HANDSHAKE_RECORD_TYPE) {
+            socket.write_all(plain_text_reply).await?;
+            return Err(io::Error::other("the peer did not start a TLS handshake"));
+        }
+        Ok(Box::new(self.0.accept(socket).await?))
+    }
+}
+
+/// Returns a configuration that trusts exactly the certificates in the PEM file `ca_file`.
+pub(crate) fn load_client_config(ca_file: &Path) -> Result<Arc<ClientConfig>, LoadError> {
+    let mut roots = RootCertStore::empty();
+    let (valid_count, _) = roots.add_parsable_certificates(load_certificates(ca_file)?);
+    if valid_count == 0 {
+        return Err(LoadError::new(ca_file, "it holds no valid certificate"));
+    }
+    let builder = ClientConfig::builder_with_provider(get_provider())
+        .with_safe_default_protocol_versions()
+        .expect("the ring provider supports the default versions");
+    Ok(Arc::new(
+        builder.with_root_certificates(roots).with_no_client_auth(),
+    ))
+}
+
+pub(crate) fn add_receive_buffer(socket: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(RECEIVE_BUFFER_BYTES, socket)
+}
+
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, LoadError> {
+    let text = std::fs::read(path).map_err(|error| LoadError::new(path, error))?;
+    match CertificateDer::pem_slice_iter(&text).collect::<Result<Vec<_>, _>>() {
+        Ok(certificates) if !certificates.is_empty() => Ok(certificates),
+        _ => Err(LoadError::new(path, "it holds no valid PEM certificate")),
+    }
+}
+
+/// The provider is explicit, because an application may enable or install another one.
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
+)]
+fn get_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}

@@ -1,0 +1,228 @@
+//! Who may connect, and which commands each role may run.
+
+use std::fmt;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ring::digest::{Digest, SHA256, digest};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpStream;
+use waybill_net::{Connector, Password, Stream, TlsAcceptor};
+use waybill_protocol::{Command, Credentials};
+
+use crate::ServerError;
+
+/// The user name that stock clients send when they are given only a password.
+const DEFAULT_USER: &[u8] = b"default";
+
+/// The TLS and password settings of a node.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct SecurityOptions {
+    /// Passwords, one per line, for all commands. A follower sends the first one to its upstream.
+    /// WAYBILL_ADMIN_PASSWORD can hold the password instead
+    #[arg(long, value_name = "FILE")]
+    pub admin_password_file: Option<PathBuf>,
+    /// Passwords for commits, imports and reads. WAYBILL_WRITE_PASSWORD can hold one instead
+    #[arg(long, value_name = "FILE")]
+    pub write_password_file: Option<PathBuf>,
+    /// Passwords for reads, INFO and metrics. WAYBILL_READ_PASSWORD can hold one instead
+    #[arg(long, value_name = "FILE")]
+    pub read_password_file: Option<PathBuf>,
+    /// Listen on a non-loopback address without passwords: anyone who connects is an admin
+    #[arg(long)]
+    pub insecure_no_auth: bool,
+    /// Close a connection that has not finished its TLS handshake and AUTH after this long
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    pub auth_timeout: Duration,
+    /// Require TLS on all connections, and present this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// PEM private key of --tls-cert
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// Connect to other nodes with TLS, and trust these PEM certificates [default: --tls-cert]
+    #[arg(long, value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+}
+
+/// What a connection may do. Each role includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Unauthenticated,
+    Read,
+    Write,
+    Admin,
+}
+
+impl Role {
+    /// Returns the lowest role that may run `command`.
+    #[inline]
+    #[deny(
+        clippy::wildcard_enum_match_arm,
+        clippy::match_wildcard_for_single_variants,
+        reason = "a new command must not compile until it names its role"
+    )]
+    pub fn get_required(command: &Command<'_>) -> Self {
+        match command {
+            Command::Authenticate(_) | Command::Hello(_) | Command::Quit => Self::Unauthenticated,
+            Command::Read { .. }
+            | Command::ListTables
+            | Command::OpenSnapshot(_)
+            | Command::CloseSnapshot { .. }
+            | Command::Info
+            | Command::Ping(_)
+            | Command::Echo(_)
+            | Command::SetClientAttribute
+            | Command::DescribeCommands => Self::Read,
+            Command::Commit { .. }
+            | Command::ResolveCommit { .. }
+            | Command::CreateTable(_)
+            | Command::AddColumn { .. }
+            | Command::BeginImport
+            | Command::AddImportPart { .. }
+            | Command::AbortImport { .. } => Self::Write,
+            Command::DropTable { .. }
+            | Command::Digest { .. }
+            | Command::Checkpoint
+            | Command::Replicate => Self::Admin,
+        }
+    }
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Unauthenticated => "unauthenticated",
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.get_name())
+    }
+}
+
+impl SecurityOptions {
+    /// Returns how this node connects to the other nodes of its cluster.
+    pub fn load_connector(&self) -> Result<Connector, ServerError> {
+        let mut connector = Connector::default();
+        // A node that requires TLS never sends its password in plain text.
+        if let Some(ca_file) = self.tls_ca.as_ref().or(self.tls_cert.as_ref()) {
+            connector = connector.with_tls(ca_file)?;
+        }
+        if let Some(password) = self.load_admin_passwords()?.into_iter().next() {
+            connector = connector.with_password(password);
+        }
+        Ok(connector)
+    }
+
+    fn load_admin_passwords(&self) -> Result<Vec<Password>, ServerError> {
+        let file = self.admin_password_file.as_deref();
+        Ok(Password::load_all(file, "WAYBILL_ADMIN_PASSWORD")?)
+    }
+}
+
+/// The loaded passwords and certificate, which all listeners share.
+pub struct Security {
+    /// Digests have one length, so that a comparison does not reveal that of a password.
+    password_digests: Vec<(Role, Digest)>,
+    tls: Option<TlsAcceptor>,
+    allows_open_access: bool,
+}
+
+impl Security {
+    pub fn load(options: &SecurityOptions) -> Result<Self, ServerError> {
+        let load_passwords =
+            |file: &Option<PathBuf>, name| Password::load_all(file.as_deref(), name);
+        let admin = options.load_admin_passwords()?;
+        let write = load_passwords(&options.write_password_file, "WAYBILL_WRITE_PASSWORD")?;
+        let read = load_passwords(&options.read_password_file, "WAYBILL_READ_PASSWORD")?;
+        if admin.is_empty() && !(write.is_empty() && read.is_empty()) {
+            return Err(ServerError::MissingAdminPassword);
+        }
+        let mut password_digests: Vec<(Role, Digest)> = Vec::new();
+        for (role, passwords) in [
+            (Role::Admin, admin),
+            (Role::Write, write),
+            (Role::Read, read),
+        ] {
+            for password in passwords {
+                let digest = digest(&SHA256, password.expose_secret());
+                if find_role(&password_digests, &digest).is_some_and(|other| other != role) {
+                    return Err(ServerError::SharedPassword);
+                }
+                password_digests.push((role, digest));
+            }
+        }
+        let tls_files = options.tls_cert.as_ref().zip(options.tls_key.as_ref());
+        Ok(Self {
+            password_digests,
+            tls: (tls_files.map(|(certificate, key)| TlsAcceptor::load(certificate, key)))
+                .transpose()?,
+            allows_open_access: options.insecure_no_auth,
+        })
+    }
+
+    pub fn has_passwords(&self) -> bool {
+        !self.password_digests.is_empty()
+    }
+
+    /// Returns the role of a new connection.
+    pub fn get_initial_role(&self) -> Role {
+        match self.has_passwords() {
+            true => Role::Unauthenticated,
+            false => Role::Admin,
+        }
+    }
+
+    /// Returns the role of the password. A user name must be `default` or the name of that role.
+    pub fn authenticate(&self, credentials: &Credentials<'_>) -> Option<Role> {
+        let role = find_role(
+            &self.password_digests,
+            &digest(&SHA256, credentials.password),
+        )?;
+        let user = credentials.user.unwrap_or(DEFAULT_USER);
+        (user == DEFAULT_USER || user == role.get_name().as_bytes()).then_some(role)
+    }
+
+    /// Fails if listening on `address` would give other machines access without a password.
+    pub fn check_listen_address(&self, address: SocketAddr) -> Result<(), ServerError> {
+        if address.ip().to_canonical().is_loopback() {
+            return Ok(());
+        }
+        match (self.has_passwords(), &self.tls) {
+            (false, _) if !self.allows_open_access => return Err(ServerError::OpenAccess(address)),
+            (false, _) => tracing::warn!(%address, "anyone who can connect has full access"),
+            (true, None) => {
+                tracing::warn!(%address, "passwords travel in plain text; set --tls-cert")
+            }
+            (true, Some(_)) => {}
+        }
+        Ok(())
+    }
+
+    /// Performs the TLS handshake, if TLS is on. See [`TlsAcceptor::accept`].
+    pub async fn accept_stream(
+        &self,
+        socket: TcpStream,
+        plain_text_reply: &[u8],
+    ) -> io::Result<Box<dyn Stream>> {
+        match &self.tls {
+            // Boxed to keep the state of the handshake out of every connection's future.
+            Some(acceptor) => Box::pin(acceptor.accept(socket, plain_text_reply)).await,
+            None => Ok(Box::new(socket)),
+        }
+    }
+}
+
+/// Compares `digest` with all of `known_digests`, each in constant time.
+fn find_role(known_digests: &[(Role, Digest)], digest: &Digest) -> Option<Role> {
+    let matches =
+        (known_digests.iter()).filter(|(_, known)| known.as_ref().ct_eq(digest.as_ref()).into());
+    matches.map(|&(role, _)| role).max()
+}
