@@ -32,6 +32,22 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// Every code, at the index of its discriminant. A new code must be added here.
+    pub const ALL: [Self; 12] = [
+        Self::Conflict,
+        Self::Invalid,
+        Self::ReadOnly,
+        Self::Loading,
+        Self::TryAgain,
+        Self::Diverged,
+        Self::Corrupt,
+        Self::Unknown,
+        Self::NoProtocol,
+        Self::NoAuth,
+        Self::WrongPassword,
+        Self::NoPermission,
+    ];
+
     /// Returns the code as it appears on the wire.
     pub fn as_str(self) -> &'static str {
         match self {

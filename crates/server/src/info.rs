@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_engine::Database;
 use waybill_protocol::ReplyWriter;
+use waybill_replication::NodeStatus;
 
 use crate::context::ServerContext;
 
@@ -73,8 +74,15 @@ pub fn write_command_docs(writer: &mut ReplyWriter<'_>) {
 
 /// Returns the `name:value` lines of `INFO`.
 pub fn format_info(context: &ServerContext) -> String {
+    list_info_fields(context, &context.node.get_status())
+        .iter()
+        .map(|(name, value)| format!("{name}:{value}\r\n"))
+        .collect()
+}
+
+pub fn list_info_fields(context: &ServerContext, status: &NodeStatus) -> Vec<(String, String)> {
     let mut fields = vec![("version".to_owned(), env!("CARGO_PKG_VERSION").to_owned())];
-    fields.extend(context.node.get_status().get_info_fields());
+    fields.extend(status.get_info_fields());
     let server_fields = [
         ("process_id", u64::from(std::process::id())),
         ("run_id", context.run_id),
@@ -97,9 +105,6 @@ pub fn format_info(context: &ServerContext) -> String {
             .map(|(name, value)| (name.to_owned(), value.to_string())),
     );
     fields
-        .iter()
-        .map(|(name, value)| format!("{name}:{value}\r\n"))
-        .collect()
 }
 
 /// All values are 0 while the database is not open.

@@ -7,6 +7,8 @@
 mod budget;
 mod connection;
 mod context;
+mod counters;
+mod http;
 mod info;
 mod listener;
 mod options;
@@ -28,6 +30,7 @@ use waybill_replication::{Node, NodeError};
 use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
+pub use http::HttpOptions;
 pub use options::ServeOptions;
 use security::Security;
 pub use security::SecurityOptions;
@@ -80,7 +83,7 @@ impl ServerError {
 }
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
-pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
+pub fn run_server(mut options: ServeOptions) -> Result<(), ServerError> {
     let security = Security::load(&options.security)?;
     let connector = options.security.load_connector()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -94,21 +97,35 @@ pub fn run_server(options: ServeOptions) -> Result<(), ServerError> {
         ))
     })?;
     let address = listener.local_addr()?;
+    let http_listener = (options.http.http_listen.as_ref())
+        .map(|name| runtime.block_on(listener::bind(name, &security)))
+        .transpose()?;
     let node_options = options.get_node_options(address, connector);
+    options.advertise = Some(node_options.advertise_address.clone());
     let budget_bytes = node_options.database.get_connection_budget_bytes();
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
+    let scheme = if options.security.tls_cert.is_some() {
+        "https"
+    } else {
+        "http"
+    };
     let context = Arc::new(ServerContext::new(
         node.clone(),
         options,
         security,
         budget_bytes,
     ));
+    // Before the line that scripts wait for, after which they may close the pipe.
+    if let Some(listener) = &http_listener {
+        println!("status page at {scheme}://{}/", listener.local_addr()?);
+    }
     println!("listening on {address}");
     tracing::info!(%address, version = env!("CARGO_PKG_VERSION"), "server started");
 
     let result = runtime.block_on(async {
         tokio::select! {
             error = listener::accept_connections(listener, &context) => Err(error.into()),
+            never = http::serve_http(http_listener, &context) => match never {},
             never = context.expire_snapshots() => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

@@ -55,29 +55,26 @@ pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerConte
         Err(error) => return error,
     };
     for thread in threads.iter().cycle() {
-        match listener
-            .accept()
-            .await
-            .and_then(|(stream, _)| stream.into_std())
-        {
-            Ok(stream) => {
-                let context = context.clone();
-                thread.spawn(async move {
-                    if let Err(error) =
-                        async { serve_connection(TcpStream::from_std(stream)?, &context).await }
-                            .await
-                    {
-                        tracing::debug!(%error, "connection failed");
-                    }
-                });
+        let (socket, context) = (accept_socket(&listener).await.into_std(), context.clone());
+        thread.spawn(async move {
+            let serve = async { serve_connection(TcpStream::from_std(socket?)?, &context).await };
+            if let Err(error) = serve.await {
+                tracing::debug!(%error, "connection failed");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+        });
     }
     unreachable!("there is at least one I/O thread")
+}
+
+/// Waits for the next connection. Errors, such as a lack of descriptors, are temporary.
+pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
 }
 
 fn start_io_thread() -> io::Result<Handle> {

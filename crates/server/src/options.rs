@@ -9,7 +9,7 @@ use waybill_engine::DatabaseOptions;
 use waybill_net::Connector;
 use waybill_replication::NodeOptions;
 
-use crate::SecurityOptions;
+use crate::{HttpOptions, SecurityOptions};
 
 const MIN_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
 
@@ -71,6 +71,9 @@ pub struct ServeOptions {
     /// TLS and passwords
     #[command(flatten)]
     pub security: SecurityOptions,
+    /// The HTTP listener
+    #[command(flatten)]
+    pub http: HttpOptions,
 }
 
 impl ServeOptions {

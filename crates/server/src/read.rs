@@ -8,6 +8,7 @@ use waybill_protocol::{Arguments, Error, ErrorCode, ProtocolVersion, Query, Repl
 use waybill_store::{IoMode, ReadError};
 
 use crate::budget::Reservation;
+use crate::counters;
 
 /// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.
 const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
@@ -108,7 +109,7 @@ fn write_reply(
     };
     writer.truncate(start_offset);
     if let Interruption::Failed(error) = &interruption {
-        writer.write_error(error);
+        counters::write_error(writer, error);
     }
     matches!(interruption, Interruption::Failed(_))
 }

@@ -3,20 +3,22 @@
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use tokio::task::JoinHandle;
 use waybill_engine::{Outcome, PendingOutcomes};
 use waybill_protocol::{ProtocolVersion, ReplyWriter};
 
 use crate::budget::{GRANULARITY_BYTES, Reservation};
+use crate::counters;
 
 /// A reply that a blocking thread has encoded, and the reservation of its memory.
 pub type DeferredReply = (Vec<u8>, Reservation);
 
 enum PendingReply {
     Encoded(Vec<u8>),
-    /// The outcomes of a write, and the memory of its request.
-    Write(PendingOutcomes, usize),
+    /// The outcomes of a write, the memory of its request, and the time of its submission.
+    Write(PendingOutcomes, usize, Instant),
     Read(JoinHandle<DeferredReply>),
 }
 
@@ -55,7 +57,7 @@ impl ReplyQueue {
     pub fn push_write(&mut self, outcomes: PendingOutcomes, request_bytes: usize) {
         self.write_count += 1;
         self.write_bytes += request_bytes;
-        self.push(PendingReply::Write(outcomes, request_bytes));
+        self.push(PendingReply::Write(outcomes, request_bytes, Instant::now()));
     }
 
     pub fn push_read(&mut self, reply: JoinHandle<DeferredReply>) {
@@ -125,10 +127,13 @@ impl ReplyQueue {
                     self.queued_bytes -= if is_last { 0 } else { buffer.len() };
                     self.output.append(buffer);
                 }
-                Some(PendingReply::Write(outcomes, request_bytes)) => {
+                Some(PendingReply::Write(outcomes, request_bytes, start_time)) => {
                     let Poll::Ready(outcomes) = Pin::new(outcomes).poll(context) else {
                         return;
                     };
+                    let is_commit = |outcome: &&_| matches!(outcome, Ok(Outcome::Committed(_)));
+                    let commit_count = outcomes.iter().filter(is_commit).count();
+                    counters::record_commits(commit_count as u64, start_time.elapsed());
                     let mut writer = ReplyWriter::new(&mut self.output, self.version);
                     for outcome in outcomes {
                         match outcome {
@@ -137,7 +142,7 @@ impl ReplyQueue {
                             }
                             Ok(Outcome::Fenced) => writer.write_null(),
                             Ok(Outcome::Logged) => writer.write_status("OK"),
-                            Err(error) => writer.write_error(&error),
+                            Err(error) => counters::write_error(&mut writer, &error),
                         }
                     }
                     self.write_count -= 1;

@@ -16,6 +16,7 @@ use waybill_engine::{CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, Hello, ReplyWriter};
 
 use crate::context::ServerContext;
+use crate::counters;
 use crate::info::{format_info, write_command_docs};
 use crate::security::Role;
 use crate::transport::Transport;
@@ -101,7 +102,7 @@ impl<'a> Session<'a> {
     /// Queues an error reply.
     pub async fn reject(&mut self, error: &Error) -> io::Result<()> {
         self.submit_commits().await?;
-        self.get_writer().write_error(error);
+        counters::write_error(&mut self.get_writer(), error);
         Ok(())
     }
 

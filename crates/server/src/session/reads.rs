@@ -11,6 +11,7 @@ use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions}
 
 use super::{Failure, Session};
 use crate::budget::Reservation;
+use crate::counters;
 use crate::read::{try_write_read_reply, write_read_reply};
 
 /// How long `DB.DIGEST AT` waits for its LSN.
@@ -22,6 +23,7 @@ impl Session<'_> {
         options: ReadOptions,
         queries: Arguments<'_>,
     ) -> Result<(), Failure> {
+        counters::record_read();
         self.wait_for_writes().await?;
         if options.min_lsn > 0 || options.max_lag.is_some() || options.snapshot_id.is_some() {
             let view = Box::pin(self.get_view(options)).await?;

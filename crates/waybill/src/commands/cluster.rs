@@ -24,6 +24,9 @@ pub struct Options {
     /// The primary's port on 127.0.0.1; the followers use the next ones. 0 chooses free ports.
     #[arg(long, default_value_t = 7400, value_name = "PORT")]
     base_port: u16,
+    /// The port of the primary's status page and metrics; the followers use the next ones.
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    http_base_port: Option<u16>,
     /// The memory limit of each node, such as 2GiB.
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<OsString>,
@@ -48,6 +51,7 @@ impl Options {
             directory: self.data_directory,
             follower_count: self.followers,
             base_port: self.base_port,
+            http_base_port: self.http_base_port,
             serve_arguments,
         }
     }

@@ -60,6 +60,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         directory: directory.path().to_owned(),
         follower_count: FOLLOWER_COUNT,
         base_port: 0,
+        http_base_port: None,
         serve_arguments: SERVE_ARGUMENTS.map(Into::into).into(),
     };
     let cluster = Cluster::start(&settings).await?;

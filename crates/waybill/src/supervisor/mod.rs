@@ -32,6 +32,8 @@ pub struct ClusterSettings {
     pub follower_count: u16,
     /// The primary's port; follower `n` uses `base_port + n`. With 0, all nodes use free ports.
     pub base_port: u16,
+    /// As `base_port`, for the HTTP listeners.
+    pub http_base_port: Option<u16>,
     /// Passed on to every `waybill serve`.
     pub serve_arguments: Vec<OsString>,
 }
@@ -49,17 +51,24 @@ impl Cluster {
     /// Creates the database if the directory has no nodes, and returns once all nodes listen.
     pub async fn start(settings: &ClusterSettings) -> Result<Self> {
         let (base_port, follower_count) = (settings.base_port, settings.follower_count);
-        ensure!(
-            base_port.checked_add(follower_count).is_some(),
-            "base port {base_port} leaves no ports for {follower_count} followers"
-        );
+        for port in settings.http_base_port.into_iter().chain([base_port]) {
+            ensure!(
+                port.checked_add(follower_count).is_some(),
+                "base port {port} leaves no ports for {follower_count} followers"
+            );
+        }
         let build_command = |name: String, index: u16| {
             let port = if base_port == 0 { 0 } else { base_port + index };
+            let mut arguments = settings.serve_arguments.clone();
+            if let Some(http_base_port) = settings.http_base_port {
+                arguments
+                    .push(format!("--http-listen=127.0.0.1:{}", http_base_port + index).into());
+            }
             NodeCommand {
                 data_directory: settings.directory.join(&name),
                 name,
                 listen_address: format!("127.0.0.1:{port}"),
-                arguments: settings.serve_arguments.clone(),
+                arguments,
             }
         };
         let primary_command = build_command("primary".to_owned(), 0);

@@ -15,6 +15,8 @@ use super::{
 pub struct Node {
     process: Option<Child>,
     pub address: String,
+    /// The URL of the status page, if the node has one.
+    pub http_url: String,
     /// Further space-separated arguments of the next start.
     pub arguments: String,
     pub disk: Disk,
@@ -58,6 +60,7 @@ impl Node {
         Self {
             process: None,
             address: format!("127.{a}.{b}.{c}:0"),
+            http_url: String::new(),
             arguments: arguments.to_owned(),
             disk,
         }
@@ -77,12 +80,14 @@ impl Node {
             .stderr(fs::File::create(self.disk.get_stderr_path()).unwrap())
             .spawn()
             .unwrap();
-        let mut line = String::new();
-        BufReader::new(process.stdout.take().unwrap())
-            .read_line(&mut line)
-            .unwrap();
-        if let Some(address) = line.trim().strip_prefix("listening on ") {
-            self.address = address.into();
+        for line in BufReader::new(process.stdout.take().unwrap()).lines() {
+            let line = line.unwrap();
+            if let Some(url) = line.strip_prefix("status page at ") {
+                self.http_url = url.into();
+            } else if let Some(address) = line.strip_prefix("listening on ") {
+                self.address = address.into();
+                break;
+            }
         }
         self.process = Some(process);
     }

@@ -1,0 +1,153 @@
+//! The read-only HTTP listener: metrics, probes and the status page.
+//!
+//! It runs on the thread that accepts connections, so it takes no time from the I/O threads. It
+//! shares the passwords and the certificate of the main port.
+
+mod access;
+mod metrics;
+mod observation;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::context::ServerContext;
+use crate::listener::accept_socket;
+use observation::Observation;
+
+/// Further connections wait in the kernel's backlog.
+const MAX_CONNECTION_COUNT: usize = 256;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// Bounds a whole connection, which carries one request.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const PLAIN_TEXT_REPLY: &[u8] =
+    b"HTTP/1.1 400 Bad Request\r\ncontent-length: 30\r\n\r\nthis port accepts only https.\n";
+/// Only the node's own files load or run, even if text were ever mistaken for markup.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
+
+type Response = hyper::Response<String>;
+
+/// The settings of the HTTP listener.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Monitoring")]
+pub struct HttpOptions {
+    /// Address for the status page, /metrics, /health and /ready [default: off]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http_listen: Option<String>,
+    /// Host names that HTTP requests may use, besides localhost and those of this node's addresses
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub http_allow_host: Vec<String>,
+    /// /ready fails on a follower that lags more than this
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    pub ready_max_lag: Duration,
+}
+
+/// Answers the requests that arrive on `listener`, if there is one.
+pub async fn serve_http(listener: Option<TcpListener>, context: &Arc<ServerContext>) -> Infallible {
+    let Some(listener) = listener else {
+        return std::future::pending().await;
+    };
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    loop {
+        let permit = permits.clone().acquire_owned().await;
+        let (socket, context) = (accept_socket(&listener).await, context.clone());
+        tokio::spawn(async move {
+            let result = timeout(CONNECTION_TIMEOUT, serve_connection(socket, &context)).await;
+            if let Err(error) = result.map_err(io::Error::from).flatten() {
+                tracing::debug!(%error, "HTTP connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn serve_connection(socket: TcpStream, context: &ServerContext) -> io::Result<()> {
+    let stream = (context.security.accept_stream(socket, PLAIN_TEXT_REPLY)).await?;
+    let service = service_fn(|request| {
+        std::future::ready(Ok::<_, Infallible>(answer_request(&request, context)))
+    });
+    let mut builder = http1::Builder::new();
+    builder.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+    let connection = builder.serve_connection(TokioIo::new(stream), service);
+    connection.await.map_err(io::Error::other)
+}
+
+fn answer_request(request: &Request<Incoming>, context: &ServerContext) -> Response {
+    if !access::is_host_allowed(request.headers(), &context.options) {
+        let message = "unknown host name; add it to --http-allow-host";
+        return build_message(StatusCode::MISDIRECTED_REQUEST, message);
+    }
+    if !matches!(*request.method(), Method::GET | Method::HEAD) {
+        let response = build_message(StatusCode::METHOD_NOT_ALLOWED, "this port is read-only");
+        return add_header(response, header::ALLOW, "GET, HEAD");
+    }
+    let observe = || Observation::collect(context);
+    let build_asset = |content_type, text: &str| build_response(content_type, text.to_owned());
+    match request.uri().path() {
+        // Load balancers send no password, and these replies hold no address, path or data.
+        "/health" => build_probe_response(observe().check_health()),
+        "/ready" => build_probe_response(observe().check_readiness()),
+        "/ready/primary" => build_probe_response(observe().check_write_readiness()),
+        _ if !access::is_authenticated(request.headers(), &context.security) => {
+            let response = build_message(StatusCode::UNAUTHORIZED, "a password is required");
+            let challenge = r#"Basic realm="Waybill", charset="UTF-8""#;
+            add_header(response, header::WWW_AUTHENTICATE, challenge)
+        }
+        "/metrics" => build_response(metrics::CONTENT_TYPE, metrics::format_metrics(&observe())),
+        "/status.json" => build_response("application/json", observe().format_json()),
+        "/" => build_asset(
+            "text/html; charset=utf-8",
+            include_str!("assets/index.html"),
+        ),
+        "/status.css" => build_asset("text/css; charset=utf-8", include_str!("assets/status.css")),
+        "/status.js" => build_asset(
+            "text/javascript; charset=utf-8",
+            include_str!("assets/status.js"),
+        ),
+        _ => build_message(StatusCode::NOT_FOUND, "not found"),
+    }
+}
+
+fn build_probe_response(result: Result<(), String>) -> Response {
+    match result {
+        Ok(()) => build_message(StatusCode::OK, "ok"),
+        Err(reason) => build_message(StatusCode::SERVICE_UNAVAILABLE, &reason),
+    }
+}
+
+fn build_message(status: StatusCode, message: &str) -> Response {
+    let mut response = build_response(PLAIN_TEXT, format!("{message}\n"));
+    *response.status_mut() = status;
+    response
+}
+
+fn build_response(content_type: &'static str, body: String) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+    ];
+    (headers.into_iter()).fold(Response::new(body), |response, (name, value)| {
+        add_header(response, name, value)
+    })
+}
+
+fn add_header(mut response: Response, name: HeaderName, value: &'static str) -> Response {
+    (response.headers_mut()).insert(name, HeaderValue::from_static(value));
+    response
+}

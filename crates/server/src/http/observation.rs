@@ -1,0 +1,101 @@
+//! The state of the node at one moment, from which every endpoint derives its reply.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use waybill_replication::{NodeStatus, State, UNKNOWN_LAG};
+use waybill_vfs::{FileSystem, OsFileSystem};
+
+use crate::ServeOptions;
+use crate::context::ServerContext;
+use crate::counters::{LATENCY_BOUNDS_MICROS, Totals};
+use crate::info::list_info_fields;
+
+pub struct Observation<'a> {
+    pub options: &'a ServeOptions,
+    pub status: NodeStatus,
+    /// The fields of `INFO`.
+    pub info: BTreeMap<String, String>,
+    pub totals: Totals,
+    pub has_corruption: bool,
+    pub disk_available_bytes: Option<u64>,
+    is_writable: bool,
+    uptime_seconds: f64,
+}
+
+impl<'a> Observation<'a> {
+    pub fn collect(context: &'a ServerContext) -> Self {
+        let (node, options) = (&context.node, &context.options);
+        let status = node.get_status();
+        let database = node.get_database();
+        Self {
+            options,
+            info: list_info_fields(context, &status).into_iter().collect(),
+            status,
+            totals: Totals::collect(),
+            has_corruption: database.is_some_and(|database| database.get_corruption().is_some()),
+            disk_available_bytes: OsFileSystem.get_available_bytes(&options.data_dir).ok(),
+            is_writable: node.get_writable().is_ok(),
+            uptime_seconds: context.start_time.elapsed().as_secs_f64(),
+        }
+    }
+
+    /// Fails if the node needs an operator. Recovery, re-seeding and lag end by themselves.
+    pub fn check_health(&self) -> Result<(), String> {
+        if self.status.state == State::Halted {
+            return Err("halted".to_owned());
+        }
+        if self.has_corruption {
+            return Err("stored data is damaged".to_owned());
+        }
+        Ok(())
+    }
+
+    /// Fails if reads should go to another node.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        let (lag, limit) = (self.status.lag, self.options.http.ready_max_lag);
+        if self.status.state != State::Serving {
+            return Err(self.info["state"].clone());
+        }
+        if lag >= UNKNOWN_LAG {
+            return Err("the lag is unknown".to_owned());
+        }
+        if lag > limit {
+            return Err(format!("the lag is {lag:.1?}, above {limit:?}"));
+        }
+        Ok(())
+    }
+
+    /// Fails if the node refuses commits.
+    pub fn check_write_readiness(&self) -> Result<(), String> {
+        self.check_readiness()?;
+        if !self.is_writable {
+            return Err("not the primary".to_owned());
+        }
+        if (self.disk_available_bytes).is_some_and(|bytes| bytes < self.options.disk_reserve) {
+            return Err("the free disk space is below --disk-reserve".to_owned());
+        }
+        Ok(())
+    }
+
+    /// Returns what the status page shows.
+    pub fn format_json(&self) -> String {
+        let error_counts = self.totals.error_counts.iter();
+        let error_counts = error_counts.map(|(code, count)| (code.as_str(), count));
+        let document = json!({
+            "address": self.options.advertise,
+            "uptime_seconds": self.uptime_seconds,
+            "info": self.info,
+            "is_lag_known": self.status.lag < UNKNOWN_LAG,
+            "health_problem": self.check_health().err(),
+            "readiness_problem": self.check_readiness().err(),
+            "disk_available_bytes": self.disk_available_bytes,
+            "commit_count": self.totals.get_commit_count(),
+            "read_count": self.totals.read_count,
+            "error_counts": error_counts.collect::<BTreeMap<_, _>>(),
+            "latency_bounds_micros": LATENCY_BOUNDS_MICROS,
+            "latency_buckets": self.totals.latency_buckets,
+        });
+        document.to_string()
+    }
+}
