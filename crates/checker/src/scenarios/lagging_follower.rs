@@ -112,7 +112,10 @@ fn reseed_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
     let mut connection = Connection::open(primary.address, RECOVERY_TIMEOUT)?;
     let is_truncated = wait_until(RECOVERY_TIMEOUT, || {
         connection.execute_command("DB.CHECKPOINT")?;
-        recorder.sleep_while_running(Duration::from_secs(1));
+        ensure!(
+            recorder.sleep_while_running(Duration::from_secs(1)),
+            "the load has stopped"
+        );
         Ok(Info::fetch(primary.address)?.get_number("first_retained_lsn")? > follower_lsn + 1)
     })?;
     ensure!(
