@@ -26,6 +26,14 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
         ..arguments.load.get_options()
     };
     arguments.with_cluster(FOLLOWER_COUNT, &[], |cluster, directory| {
+        // The primary keeps its default retention. The followers' default is too small for
+        // `check_resumed` to find all the frames that they caught up on.
+        for follower in &cluster.nodes[PRIMARY + 1..] {
+            follower
+                .lock()
+                .arguments
+                .push("--log-retention=4GiB".to_owned());
+        }
         arguments.check_under_load(cluster, directory, load, |recorder| {
             resume_followers(cluster, recorder, lag_count)?;
             reseed_follower(cluster, recorder)
