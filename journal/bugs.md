@@ -33,3 +33,13 @@
   timeout would also disconnect a healthy importer that pauses, so this stays, as a documented limit.
 - **Test:** `clients_that_stall_mid_request_leave_memory_bounded_and_others_served`. Without the timeout,
   its first client is still connected after 75 s.
+
+## A power loss could remove a whole database whose initialization had been repeated
+
+- **Symptom:** after acknowledged commits and a power loss, the data directory did not exist. Found by
+  `waybill-simulation disk-faults` (seed 0, the first directory sync fails) and by random seed 37, both
+  in the simulation of `825a4d4`.
+- **Cause:** `waybill init` synced the entry of an ancestor directory only if it had just created it. If
+  an attempt was killed or failed between the two, the next one found the ancestor and never synced it.
+- **Fix:** `f632383` syncs every ancestor. An existing entry is not evidence of a durable one.
+- **Test:** `repeated_initialization_syncs_ancestors_that_a_killed_attempt_created`.

@@ -1,0 +1,128 @@
+# Deterministic simulation
+
+## Problem
+
+Each crate tests its own crashes. Nothing tested their combination: a power loss during the recovery
+from a failed sync, on a relay, while an import is open and a follower re-seeds. Real processes reach
+few such cases per minute and cannot repeat one. `crates/simulation` runs the production state machines
+of up to four nodes on one thread, and a seed decides every step and fault.
+
+## Decisions
+
+**How the model learns the commit order.** Three options; only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| From the replies alone | A crash leaves many commits unanswered, so the model would have to search over subsets and orders. |
+| Decode the log's records | The model would inherit a wrong after-image from the sequencer. |
+| Find a tag in each commit frame, and execute that request in the model | The log supplies only the order. A wrong reconciliation shows as a different row. |
+
+The model keeps the state after every frame in persistent maps, so checking any view of any node is a
+lookup by LSN. A rejection must be justified by some state between its submission and its reply. The
+model does not compute which frame of a chain carries a row. It knows the range, and the first read
+fixes the version for all nodes.
+
+**Check after every step, not at the end.** "Ship before fsync" leaves no trace unless the primary
+loses power in the same instant. Comparing each follower's last appended frame with the primary's
+durable log after each step catches it without any crash. Likewise, after each crash the witness on the
+disk must cover what the node revealed, which catches a missing witness sync without a bit flip.
+
+**No injected error explains a corruption verdict**, and no error at all is accepted without a fault
+that explains it. This is the check for false halts.
+
+**Preemption at I/O.** Whole steps never overlap, but threads do. A quarter of the steps can run other
+stages of the node before each of their I/O operations, nested on the same thread. Real threads that
+pass a token would allow any interleaving, but a thread that blocks on a production mutex never passes
+it on. Nesting needs one rule instead: no flush or compaction inside a manifest write.
+
+**Each seed has its own mix.** Sizes, fault weights and each process's task weights are drawn
+log-uniformly, so some runs starve the flush, some have no network fault, and most segments are tiny.
+
+## Results
+
+Release builds with debug assertions and overflow checks, on a shared 32-core VM. A seed took 0.15 to
+0.19 s of one thread. Neither run had a violation.
+
+| | At `4dbf9ce`, seeds 0 to 34,999 | At `533fab4`, seeds 0 to 31,999 |
+|---|---|---|
+| Crashes | 1,329,948 | 1,216,770 |
+| by power loss | 678,502 | 621,363 |
+| after recovery | 634,181 | 577,785 |
+| during a seed | 43,491 | 40,817 |
+| during initialization | 11,074 | 10,105 |
+| before recovery ended | 641,202 | 588,063 |
+| Steps that a crash interrupted at an I/O operation | 583,147 | 534,749 |
+
+A crash is any end of a process. That includes its exit after an injected error, and a power loss of a
+machine whose process was down. Without the whole row "before recovery ended", which holds the
+repetitive cases, the two runs have 1,317,453 crashes.
+
+The second run also had 2.4 billion steps, 19.8 million commits (435,859 of imports), 140,011 restarts
+with an open chain, 43 million checked reads, 120,841 I/O errors, 602,301 steps that met a full disk,
+24,286 stream cuts, 24,302 flipped bits in streams, 32,000 under running nodes, 44,417 old or empty
+disks and 55,125 convergence checks.
+
+Seeds 100,000 to 103,999 passed at `02d79db`, which recycles table files: 150,067 more crashes.
+
+Sweeps at `533fab4`, also without a violation:
+
+- `disk-faults --seed-count 3`: 8,076 cases, a kill, a power loss and an error at every I/O step.
+- `bit-flips --seed-count 4`: 3,228,496 flips. 867,600 halted recovery and changed no file, 229,376
+  failed a read, and 2,131,520 were in padding, a redundant copy or an unneeded file and left all data right.
+
+A test compares the trace hashes of two runs of a seed. Seeds 250 to 749 also gave equal counters in
+another process with one core or with 256 descriptors.
+
+Line coverage of 600 seeds at `078cb3f`: store 96%, sstable 95%, memtable 92%, wal 91%, engine 88%,
+replication 81%. Most of the rest is threads, sockets and argument errors. It also showed that no run had
+a multi-level index, a seed file of several chunks or a commit of over 16 rows, so `533fab4` added long
+keys, large values and wide commits. Coverage was not measured again.
+
+## Planted bugs
+
+`scripts/plant-bugs.sh` applies each patch to a temporary copy and runs only the simulation's quick tests.
+The table is from `078cb3f`. At `02d79db` all ten were caught again, a few by another subset of checks.
+
+| Patch | Caught by |
+|---|---|
+| `acknowledge-before-witness` | `WitnessedBeforeExposure` |
+| `ship-before-fsync` | `FollowerPrefix`, `WitnessedBeforeExposure` |
+| `trim-at-corrupt-frame` | `DamageDetected` |
+| `apply-chain-early` | `ViewEqualsModel`, `Serializability` |
+| `repeat-frame-on-resume` | `Convergence`: the running checksum refuses the frame, so the follower is stuck but right |
+| `report-lsn-too-high` | `ViewEqualsModel` |
+| `skip-directory-sync` | `NoFalseError`, `DamageDetected`: the witness turns the lost segment into a halt |
+| `skip-witness-sync` | `WitnessedBeforeExposure` |
+| `skip-table-file-sync` | `NoFalseError`, `DamageDetected` |
+| `skip-tail-rewrite` | `NoFalseError`; it takes a failed sync, a restart and then a power loss |
+
+## Fuzzing
+
+Each of the eight targets in `fuzz/` ran for 110 s and found nothing: from 106,000 inputs
+(`replication_messages`) to 16 million (`resp_requests`). That is a smoke test. Frames, manifests and
+messages get valid checksums. Table files do not, because their reader trusts a verified extent by design.
+
+## What it found, and wrong guesses
+
+One product bug, in `bugs.md`: unsynced ancestors of the data directory. The other four failures were
+errors of the simulation. Each change to the simulation changes what a seed does, so these seeds are historical.
+
+- Seed 14: a follower halted while the primary ran on an old disk. That is the specified behavior. A
+  halt is now allowed for a process that overlapped such a period, and must end with it.
+- Seed 5300: a follower started from a copy of a *running* primary held a frame that the primary then
+  lost in a power failure. Such a copy is a fork, and operators must not use one. The simulation now uses
+  a copy only once all of its frames have become durable.
+- Seed 1395 and others: "the primary's log has lost a frame". Steps nested in recovery had checkpointed and
+  truncated recovered frames before the model read them. The log started after the frame, and did not end before it.
+- Seed 6318: a seed job reported a full disk after the space was back.
+
+## Limits
+
+- Steps interleave only at I/O. Races between two instructions, lost wake-ups, the server and the TCP
+  driver are left to the tests of real processes.
+- Recovery is never preempted. Clocks differ in origin but not in rate.
+- An old primary disk is a file copy with a remembered follower ahead of it. Block-level rollbacks and
+  forks have scripted tests in `crates/replication`.
+- Errors of `IMPORT.PART` are accepted without a justification, and so is any `TRYAGAIN`.
+- If a damaged copy recovers frames that the model has not seen, only its durable LSN is checked. That
+  was 8,545 of the second run's 62,459 random flips after a crash.
