@@ -97,6 +97,8 @@ pub enum ErrorCode {
     TryAgain,
     /// `DIVERGED`: a promotion or restore discarded the LSN that the read requires.
     Diverged,
+    /// `TRUNCATED`: the change feed needs log that the node no longer retains.
+    Truncated,
     /// `CORRUPT`: stored data failed its checksum.
     Corrupt,
     /// `UNKNOWN`: the commit may or may not have been applied.
@@ -141,6 +143,7 @@ impl ServerError {
             "READONLY" => ErrorCode::ReadOnly,
             "LOADING" => ErrorCode::Loading,
             "TRYAGAIN" => ErrorCode::TryAgain,
+            "TRUNCATED" => ErrorCode::Truncated,
             "DIVERGED" => ErrorCode::Diverged,
             "CORRUPT" => ErrorCode::Corrupt,
             "UNKNOWN" => ErrorCode::Unknown,

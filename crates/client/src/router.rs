@@ -92,18 +92,32 @@ pub(crate) struct Router {
 impl Router {
     /// Fails if no node of `addresses` answers.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
-        let nodes = addresses.iter().map(|address| Node::new(address)).collect();
-        let router = Self {
+        let router = Self::new(addresses.iter(), 0, options);
+        router.find_primary().await?;
+        Ok(router)
+    }
+
+    /// Returns a router for the same nodes, which opens its own connections when it needs them.
+    pub fn clone_without_connections(&self) -> Self {
+        let topology = self.topology.read();
+        let addresses = topology.nodes.iter().map(|node| &node.address);
+        Self::new(addresses, topology.primary_index, self.options.clone())
+    }
+
+    fn new<'a>(
+        addresses: impl Iterator<Item = &'a String>,
+        primary_index: usize,
+        options: ClientOptions,
+    ) -> Self {
+        Self {
             options,
             topology: RwLock::new(Topology {
-                nodes,
-                primary_index: 0,
+                nodes: addresses.map(|address| Node::new(address)).collect(),
+                primary_index,
             }),
             read_count: AtomicUsize::new(0),
             search_lock: tokio::sync::Mutex::default(),
-        };
-        router.find_primary().await?;
-        Ok(router)
+        }
     }
 
     /// Sends `command` until it succeeds, fails permanently, or the retry timeout expires.

@@ -24,7 +24,7 @@ impl ColumnType {
         }
     }
 
-    fn from_reply(reply: Value) -> Result<Self> {
+    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
         let keyword = reply.into_string()?;
         [Self::Int, Self::Text, Self::Bytes]
             .into_iter()
@@ -43,7 +43,7 @@ pub struct TableDefinition {
 }
 
 impl TableDefinition {
-    fn from_reply(reply: Value) -> Result<Self> {
+    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
         let [name, columns] = reply.into_tuple()?;
         let columns = columns.into_pairs()?.map(|(name, column_type)| {
             Ok((name.into_string()?, ColumnType::from_reply(column_type)?))

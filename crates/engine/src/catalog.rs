@@ -1,6 +1,6 @@
 //! The tables of the database.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,8 @@ pub struct Catalog {
     tables: BTreeMap<TableId, Arc<Table>>,
     ids_by_name: BTreeMap<Box<[u8]>, TableId>,
     last_table_id: TableId,
+    /// The last `MAX_TABLE_COUNT` dropped tables, whose rows the change feed may still have to name.
+    dropped_tables: VecDeque<Arc<Table>>,
 }
 
 impl Catalog {
@@ -94,6 +96,11 @@ impl Catalog {
     #[inline]
     pub fn get_table(&self, id: TableId) -> Option<&Table> {
         self.tables.get(&id).map(Arc::as_ref)
+    }
+
+    pub(crate) fn get_current_or_dropped_table(&self, id: TableId) -> Option<&Table> {
+        let find_dropped = || self.dropped_tables.iter().rfind(|table| table.id == id);
+        self.tables.get(&id).or_else(find_dropped).map(Arc::as_ref)
     }
 
     /// Returns the tables in name order.
@@ -187,6 +194,10 @@ impl Catalog {
             SchemaChange::DropTable(id) => {
                 let table = self.tables.remove(id).ok_or_else(reject)?;
                 self.ids_by_name.remove(table.definition.name.as_bytes());
+                if self.dropped_tables.len() == MAX_TABLE_COUNT {
+                    self.dropped_tables.pop_front();
+                }
+                self.dropped_tables.push_back(table);
             }
         }
         Ok(())

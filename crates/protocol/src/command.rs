@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_COLUMN_COUNT, MAX_COMMIT_ID_BYTES, MAX_KEY_BYTES};
-use crate::{Arguments, Error, ErrorCode, ProtocolVersion, Quoted, ReadOptions};
+use crate::{Arguments, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions};
 
 /// The type of a column. The variant order is part of the log format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +112,7 @@ pub enum Command<'a> {
         options: ReadOptions,
         queries: Arguments<'a>,
     },
+    ReadFeed(FeedRequest),
     OpenSnapshot(ReadOptions),
     CloseSnapshot {
         snapshot_id: u64,
@@ -179,6 +180,7 @@ impl<'a> Command<'a> {
             b"IMPORT.ABORT" => Self::AbortImport {
                 import_id: arguments.take_number("import_id")?,
             },
+            b"FEED.READ" => Self::ReadFeed(arguments.take_feed_request()?),
             b"SNAPSHOT.OPEN" => Self::OpenSnapshot(arguments.take_read_options()?),
             b"SNAPSHOT.CLOSE" => Self::CloseSnapshot {
                 snapshot_id: arguments.take_number("snapshot_id")?,

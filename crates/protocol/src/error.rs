@@ -17,6 +17,8 @@ pub enum ErrorCode {
     TryAgain,
     /// `MINLSN` names an LSN that a promotion or restore discarded.
     Diverged,
+    /// The change feed needs log that the node no longer retains.
+    Truncated,
     /// Stored data failed its checksum.
     Corrupt,
     /// The write may or may not have been applied.
@@ -57,6 +59,7 @@ impl ErrorCode {
             Self::Loading => "LOADING",
             Self::TryAgain => "TRYAGAIN",
             Self::Diverged => "DIVERGED",
+            Self::Truncated => "TRUNCATED",
             Self::Corrupt => "CORRUPT",
             Self::Unknown => "UNKNOWN",
             Self::NoProtocol => "NOPROTO",

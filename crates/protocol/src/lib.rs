@@ -3,6 +3,7 @@
 mod arguments;
 mod command;
 mod error;
+mod feed;
 pub mod limits;
 mod operation;
 mod query;
@@ -12,6 +13,7 @@ mod request;
 pub use arguments::{Arguments, OwnedArguments};
 pub use command::{Column, ColumnType, Command, Credentials, Hello, TableDefinition};
 pub use error::{Error, ErrorCode, Quoted};
+pub use feed::{FeedCursor, FeedRequest};
 pub use operation::{Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};

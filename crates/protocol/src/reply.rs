@@ -75,6 +75,11 @@ impl<'a> ReplyWriter<'a> {
         self.write_bytes(itoa::Buffer::new().format(value).as_bytes());
     }
 
+    /// Appends elements that another writer of the same version has encoded.
+    pub fn write_encoded(&mut self, bytes: &[u8]) {
+        self.output.extend_from_slice(bytes);
+    }
+
     /// Writes null.
     pub fn write_null(&mut self) {
         self.output.extend_from_slice(match self.version {

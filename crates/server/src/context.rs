@@ -23,6 +23,8 @@ pub struct ServerContext {
     pub snapshots: Snapshots,
     /// Limits the digests that run at once, as each reads the whole database.
     pub digest_permits: Arc<Semaphore>,
+    /// Limits the threads and the memory that pages of the change feed use at once.
+    pub feed_permits: Arc<Semaphore>,
     pub connection_count: AtomicUsize,
     pub last_connection_id: AtomicU64,
     pub start_time: Instant,
@@ -43,6 +45,7 @@ impl ServerContext {
             security,
             budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
             snapshots: Snapshots::default(),
+            feed_permits: Arc::new(Semaphore::new(4)),
             digest_permits: Arc::new(Semaphore::new(2)),
             connection_count: AtomicUsize::new(0),
             last_connection_id: AtomicU64::new(0),

@@ -9,7 +9,7 @@ use waybill_replication::NodeStatus;
 use crate::context::ServerContext;
 
 /// The name and summary of each command.
-const COMMANDS: [(&str, &str); 22] = [
+const COMMANDS: [(&str, &str); 23] = [
     (
         "table.create",
         "table column type ... [KEYPREFIX n]: creates a table",
@@ -43,6 +43,10 @@ const COMMANDS: [(&str, &str); 22] = [
         "[MINLSN lsn]: pins the current state for later reads",
     ),
     ("snapshot.close", "snapshot_id: releases a snapshot"),
+    (
+        "feed.read",
+        "cursor [LIMIT n] [WAIT ms]: returns the transactions that committed after a cursor",
+    ),
     ("db.digest", "[AT lsn]: hashes all stored data"),
     ("db.checkpoint", "writes a checkpoint and returns its LSN"),
     ("info", "describes the node"),

@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use waybill_engine::{Table, Value, View, convert_storage_error, decode_row};
 use waybill_protocol::limits::MAX_REPLY_BYTES;
-use waybill_protocol::{Arguments, Error, ErrorCode, ProtocolVersion, Query, ReplyWriter};
+use waybill_protocol::{
+    Arguments, Error, ErrorCode, ProtocolVersion, Query, ReplyWriter, TableDefinition,
+};
 use waybill_store::{IoMode, ReadError};
 
 use crate::budget::Reservation;
@@ -180,10 +182,16 @@ fn write_row(writer: &mut ReplyWriter<'_>, table: &Table, key: &[u8], version: u
     writer.begin_array(3);
     writer.write_bytes(key);
     writer.write_integer(version);
+    write_columns(writer, &table.definition, row);
+}
+
+/// Writes the map of the non-null columns of `row`.
+#[inline]
+pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &TableDefinition, row: &[u8]) {
     let columns = decode_row(row);
     writer.begin_map(columns.clone().count());
     for (index, value) in columns {
-        writer.write_bytes(table.definition.columns[index].name.as_bytes());
+        writer.write_bytes(table.columns[index].name.as_bytes());
         match value {
             Value::Integer(integer) => writer.write_decimal(integer),
             Value::Bytes(bytes) => writer.write_bytes(bytes),

@@ -69,6 +69,7 @@ impl Role {
         match command {
             Command::Authenticate(_) | Command::Hello(_) | Command::Quit => Self::Unauthenticated,
             Command::Read { .. }
+            | Command::ReadFeed(_)
             | Command::ListTables
             | Command::OpenSnapshot(_)
             | Command::CloseSnapshot { .. }

@@ -16,6 +16,7 @@ use waybill_client::{Client, TableDefinition};
 
 pub use export::{ExportOptions, ExportReport, export_table};
 pub use import::{ImportOptions, ImportReport, import_file};
+pub use notation::format_text;
 
 /// The file name that stands for standard input or standard output.
 const STANDARD_STREAM: &str = "-";

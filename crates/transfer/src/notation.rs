@@ -22,6 +22,13 @@ pub fn format_bytes(bytes: &[u8]) -> String {
     format!("{HEX_PREFIX}{}", hex::encode(bytes))
 }
 
+/// Returns `bytes` as they are if they are UTF-8 and cannot be mistaken for hexadecimal notation,
+/// and otherwise in that notation.
+pub fn format_text(bytes: &[u8]) -> Cow<'_, str> {
+    let text = (str::from_utf8(bytes).ok()).filter(|text| !text.starts_with(HEX_PREFIX));
+    text.map_or_else(|| format_bytes(bytes).into(), Cow::Borrowed)
+}
+
 pub fn parse_bytes(text: &str) -> Result<Vec<u8>> {
     let digits = text.trim().strip_prefix(HEX_PREFIX);
     let bytes = digits.and_then(|digits| hex::decode(digits).ok());

@@ -80,6 +80,17 @@ pub fn decode_row(row: &[u8]) -> impl Iterator<Item = (usize, Value<'_>)> + Clon
     })
 }
 
+/// Returns whether [`decode_row`] accepts `row`, and finds only indexes below `column_count`.
+pub fn is_valid_row(row: &[u8], column_count: usize) -> bool {
+    let mut decoder = Decoder(row);
+    while !decoder.0.is_empty() {
+        if !take_column(&mut decoder).is_ok_and(|(index, _)| index < column_count) {
+            return false;
+        }
+    }
+    true
+}
+
 /// Returns the value of the column at `index`, or `None` if it is null.
 #[inline]
 pub fn get_column(row: &[u8], index: usize) -> Option<Value<'_>> {

@@ -5,6 +5,7 @@
 //! other.
 
 mod authentication;
+mod feed;
 mod reads;
 mod writes;
 
@@ -154,6 +155,7 @@ impl<'a> Session<'a> {
                 self.submit(WriteRequest::AbortImport(import_id))?
             }
             Command::ListTables => self.list_tables().await?,
+            Command::ReadFeed(request) => self.read_feed(request).await?,
             Command::OpenSnapshot(options) => self.open_snapshot(options).await?,
             Command::CloseSnapshot { snapshot_id } => {
                 self.context.snapshots.close(snapshot_id)?;

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_digest, convert_storage_error};
 use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions};
 
+use super::feed::write_column_definition;
 use super::{Failure, Session};
 use crate::budget::Reservation;
 use crate::counters;
@@ -61,7 +62,7 @@ impl Session<'_> {
     }
 
     /// Waits for the connection's earlier writes, and returns the database if it serves reads.
-    async fn get_database(&mut self) -> Result<Arc<Database>, Failure> {
+    pub(super) async fn get_database(&mut self) -> Result<Arc<Database>, Failure> {
         self.wait_for_writes().await?;
         Ok(self.context.get_readable()?)
     }
@@ -98,17 +99,8 @@ impl Session<'_> {
                 return Err(reject_unreached_lsn(&database, min_lsn, options.timeout).into());
             }
         }
-        if min_lsn > 0
-            && let Some(epoch) = database
-                .get_epochs()
-                .iter()
-                .find(|epoch| epoch.previous_lsn < min_lsn && min_lsn < epoch.first_lsn)
-        {
-            let message = format_args!(
-                "LSN {min_lsn} was discarded: the history continues from LSN {} at LSN {}",
-                epoch.previous_lsn, epoch.first_lsn
-            );
-            return Err(Error::new(ErrorCode::Diverged, message).into());
+        if min_lsn > 0 {
+            database.check_lsn_is_in_history(min_lsn)?;
         }
         if let Some(max_lag) = max_lag
             && let lag = self.context.node.get_lag()
@@ -148,8 +140,7 @@ impl Session<'_> {
             writer.write_bytes(table.definition.name.as_bytes());
             writer.begin_map(table.definition.columns.len());
             for column in &table.definition.columns {
-                writer.write_bytes(column.name.as_bytes());
-                writer.write_bytes(column.column_type.as_str().as_bytes());
+                write_column_definition(&mut writer, column);
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ pub mod import;
 pub mod init;
 pub mod serve;
 pub mod status;
+pub mod tail;
 pub mod verify;
 pub mod wal;
 
@@ -35,6 +36,8 @@ pub enum Command {
     Import(import::Options),
     /// Write one snapshot of a table as CSV or JSON Lines.
     Export(export::Options),
+    /// Print committed changes as JSON Lines, as they happen.
+    Tail(tail::Options),
     /// Compare the digests of all nodes at one LSN, also under load.
     Verify(verify::Options),
     /// Run the ledger load on a cluster, check every answer and report each 10 s window.
@@ -55,6 +58,7 @@ impl Command {
             Self::Status(options) => run_to_completion(status::run(options)),
             Self::Import(options) => run_to_completion(import::run(options)),
             Self::Export(options) => run_to_completion(export::run(options)),
+            Self::Tail(options) => run_to_completion(tail::run(options)),
             Self::Verify(options) => run_to_completion(verify::run(options)),
             Self::Bench(options) => run_to_completion(bench::run(options)),
             Self::Wal(options) => wal::run(options),

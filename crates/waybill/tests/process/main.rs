@@ -2,6 +2,7 @@
 //! `docs/promises.md` lists which promise each of them checks.
 
 mod chains;
+mod change_feed;
 mod cluster_commands;
 mod harness;
 mod limits;

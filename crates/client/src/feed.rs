@@ -1,0 +1,155 @@
+//! The change feed: committed transactions, in order.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+
+use crate::router::{Router, Target};
+use crate::{
+    Client, ColumnType, Command, Error, ErrorCode, Lsn, Result, Row, TableDefinition, Value,
+};
+
+/// The server also limits the bytes of a page.
+const CHANGE_LIMIT: u32 = 10_000;
+
+/// One effect of a transaction. Applying the changes in order reproduces the database.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields mirror the command reference")]
+pub enum Change {
+    /// Creates or replaces a row. `row` holds all of its columns, not only the changed ones.
+    Put { table: String, row: Row },
+    /// Deletes a row, which may be absent.
+    Delete { table: String, key: Bytes },
+    /// Deletes the rows with `from <= key < before`.
+    DeleteRange {
+        table: String,
+        from: Bytes,
+        before: Bytes,
+    },
+    /// Creates a table.
+    CreateTable {
+        table: TableDefinition,
+        key_prefix_length: Option<u64>,
+    },
+    /// Adds a column.
+    AddColumn {
+        table: String,
+        column: String,
+        column_type: ColumnType,
+    },
+    /// Drops a table with its rows.
+    DropTable { table: String },
+}
+
+/// A committed transaction, or a part of a large one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedTransaction {
+    /// The commit LSN.
+    pub lsn: Lsn,
+    /// The primary's wall time at the commit.
+    pub time: SystemTime,
+    /// The commit id, or `None` for `-` and for commands without an id.
+    pub id: Option<Bytes>,
+    /// The changes, in the order in which they apply.
+    pub changes: Vec<Change>,
+    /// `false` if more changes of this transaction start the next page.
+    pub is_complete: bool,
+}
+
+/// A reader of the change feed. It continues on another node when one fails.
+#[derive(Debug)]
+pub struct ChangeFeed {
+    router: Router,
+    cursor: String,
+}
+
+impl Client {
+    /// Returns the feed after `cursor`: an LSN, a result of [`ChangeFeed::get_cursor`], or `NOW`.
+    /// It has connections of its own, so that its waits delay no other request.
+    pub fn open_feed(&self, cursor: impl ToString) -> ChangeFeed {
+        ChangeFeed {
+            router: self.get_router().clone_without_connections(),
+            cursor: cursor.to_string(),
+        }
+    }
+}
+
+impl ChangeFeed {
+    /// Returns the position after the last page. Store it together with the effects of that page.
+    pub fn get_cursor(&self) -> &str {
+        &self.cursor
+    }
+
+    /// Returns the next transactions. If there are none, waits for up to `timeout`, and at most for
+    /// half of the client's request timeout. The page may be empty.
+    ///
+    /// [`ErrorCode::Truncated`] and [`ErrorCode::Diverged`] mean that the feed cannot continue.
+    pub async fn read_page(&mut self, timeout: Duration) -> Result<Vec<FeedTransaction>> {
+        let timeout = timeout.min(self.router.options.request_timeout / 2);
+        let mut command = Command::new("FEED.READ");
+        command.add(&self.cursor);
+        command.add("LIMIT").add_integer(CHANGE_LIMIT);
+        command.add("WAIT").add_integer(timeout.as_millis());
+        let mut result = self.router.execute(Target::Reader, &command).await.result;
+        // A follower that was seeded recently holds less log than the primary.
+        if matches!(&result, Err(error) if error.get_code() == Some(ErrorCode::Truncated)) {
+            result = self.router.execute(Target::Primary, &command).await.result;
+        }
+        let [cursor, transactions] = result?.0.into_tuple()?;
+        let transactions = transactions.into_array()?.into_iter();
+        let transactions = transactions.map(parse_transaction).collect::<Result<_>>()?;
+        self.cursor = cursor.into_string()?;
+        Ok(transactions)
+    }
+}
+
+fn parse_optional<T>(reply: Value, parse: fn(Value) -> Result<T>) -> Result<Option<T>> {
+    (reply != Value::Null).then(|| parse(reply)).transpose()
+}
+
+fn parse_transaction(reply: Value) -> Result<FeedTransaction> {
+    let [lsn, unix_time_us, id, changes, is_complete] = reply.into_tuple()?;
+    let changes = changes.into_array()?.into_iter().map(parse_change);
+    Ok(FeedTransaction {
+        lsn: lsn.into_u64()?,
+        time: SystemTime::UNIX_EPOCH + Duration::from_micros(unix_time_us.into_u64()?),
+        id: parse_optional(id, Value::into_bytes)?,
+        changes: changes.collect::<Result<_>>()?,
+        is_complete: is_complete.into_u64()? != 0,
+    })
+}
+
+fn parse_change(reply: Value) -> Result<Change> {
+    let mut fields = reply.into_array()?.into_iter();
+    let mut take_field =
+        || (fields.next()).ok_or_else(|| Error::Protocol("a change lacks a field".into()));
+    let (kind, table) = (take_field()?.into_bytes()?, take_field()?);
+    Ok(match &*kind {
+        b"put" => Change::Put {
+            table: table.into_string()?,
+            row: Row::from_reply(Value::Array(fields.collect()))?,
+        },
+        b"delete" => Change::Delete {
+            table: table.into_string()?,
+            key: take_field()?.into_bytes()?,
+        },
+        b"delete_range" => Change::DeleteRange {
+            table: table.into_string()?,
+            from: take_field()?.into_bytes()?,
+            before: take_field()?.into_bytes()?,
+        },
+        b"create_table" => Change::CreateTable {
+            table: TableDefinition::from_reply(Value::Array(vec![table, take_field()?]))?,
+            key_prefix_length: parse_optional(take_field()?, Value::into_u64)?,
+        },
+        b"add_column" => Change::AddColumn {
+            table: table.into_string()?,
+            column: take_field()?.into_string()?,
+            column_type: ColumnType::from_reply(take_field()?)?,
+        },
+        b"drop_table" => Change::DropTable {
+            table: table.into_string()?,
+        },
+        _ => return Err(Error::Protocol(format!("unknown change {kind:?}"))),
+    })
+}

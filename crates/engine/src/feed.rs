@@ -1,0 +1,339 @@
+//! The change feed: decodes committed transactions from the retained log.
+//!
+//! Invariants:
+//! - A transaction is found through its commit frame, at or below the applied LSN. Frames of a
+//!   chain are read only from there, so an open or aborted import never appears.
+//! - The feed keeps no state and pins no log. A cursor is a position in the log, which is the same
+//!   on all nodes.
+//! - A cursor comes from a client and may point anywhere, so every record is validated.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use waybill_protocol::limits::MAX_ROW_BYTES;
+use waybill_protocol::{Column, Error, ErrorCode, FeedCursor, TableDefinition};
+use waybill_store::TableId;
+use waybill_wal::{CursorError, Frame, FrameKind, Lsn};
+
+use crate::catalog::SchemaChange;
+use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT};
+use crate::format::record::Record;
+use crate::format::row::is_valid_row;
+use crate::format::{Decoder, FormatError};
+use crate::{Catalog, Database, convert_storage_error};
+
+const READ_BYTES: usize = 256 << 10;
+/// A page ends after this much log, also if it is empty. Imports put long runs of frames between
+/// the ones that a page needs.
+const MAX_SCANNED_BYTES: usize = 32 << 20;
+/// Exceeds the largest row with its key and column headers.
+const MAX_RECORD_BYTES: usize = 2 * MAX_ROW_BYTES;
+
+/// One effect of a transaction. `table` may have been dropped or gained columns since.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the variants and fields mirror the reply")]
+pub enum Change<'a> {
+    /// `row` is the whole new row, for [`decode_row`](crate::decode_row).
+    Put {
+        table: &'a TableDefinition,
+        key: &'a [u8],
+        version: Lsn,
+        row: &'a [u8],
+    },
+    Delete {
+        table: &'a TableDefinition,
+        key: &'a [u8],
+    },
+    DeleteRange {
+        table: &'a TableDefinition,
+        from: &'a [u8],
+        before: &'a [u8],
+    },
+    CreateTable(&'a TableDefinition),
+    AddColumn(&'a TableDefinition, &'a Column),
+    DropTable(&'a TableDefinition),
+}
+
+/// Receives one page of the feed.
+pub trait FeedSink {
+    /// Starts or continues the transaction that committed at `lsn`.
+    fn begin_transaction(&mut self, lsn: Lsn, unix_time_us: u64, id: Option<&[u8]>);
+
+    /// Adds a change to the current transaction.
+    fn add_change(&mut self, change: Change<'_>);
+
+    /// Ends the current transaction. Unless `is_complete`, it continues on the next page.
+    fn end_transaction(&mut self, is_complete: bool);
+
+    /// Returns whether the page should end. The records of one commit frame are never split.
+    fn is_full(&self) -> bool;
+}
+
+/// Returns the wall time of a commit frame in microseconds since the Unix epoch.
+pub fn get_commit_time(frame: &Frame<'_>) -> Option<u64> {
+    let payload = (frame.kind == FrameKind::Commit).then_some(frame.payload)?;
+    let header = CommitHeader::decode(&mut Decoder(payload)).ok()?;
+    Some(header.unix_time_us)
+}
+
+impl Database {
+    /// Passes the transactions after `cursor` to `sink`, and returns the cursor of the next page.
+    /// Blocks on the disk.
+    pub fn read_feed(
+        &self,
+        cursor: FeedCursor,
+        sink: &mut dyn FeedSink,
+    ) -> Result<FeedCursor, Error> {
+        // In this order, the catalog knows every table up to `applied_lsn`.
+        let applied_lsn = self.get_applied_lsn();
+        let catalog = self.load_view().get_schema().clone();
+        let lsn = cursor.get_lsn();
+        if lsn > applied_lsn {
+            let message = format_args!("cursor {cursor} is ahead of this node's LSN {applied_lsn}");
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        self.check_lsn_is_in_history(lsn)?;
+        let mut reader = PageReader {
+            database: self,
+            catalog: &catalog,
+            sink,
+            start: cursor,
+            scanned_bytes: 0,
+        };
+        reader.read_commits(applied_lsn)
+    }
+
+    /// Fails with `DIVERGED` if a promotion or restore has jumped over `lsn`.
+    pub fn check_lsn_is_in_history(&self, lsn: Lsn) -> Result<(), Error> {
+        let epochs = self.get_epochs();
+        let jump = (epochs.iter()).find(|epoch| epoch.previous_lsn < lsn && lsn < epoch.first_lsn);
+        jump.map_or(Ok(()), |epoch| {
+            let message = format_args!(
+                "LSN {lsn} was discarded: the history continues from LSN {} at LSN {}",
+                epoch.previous_lsn, epoch.first_lsn
+            );
+            Err(Error::new(ErrorCode::Diverged, message))
+        })
+    }
+}
+
+/// `Break` ends the page at a cursor.
+type Progress = Result<ControlFlow<FeedCursor>, Error>;
+
+struct PageReader<'a> {
+    database: &'a Database,
+    catalog: &'a Catalog,
+    sink: &'a mut dyn FeedSink,
+    start: FeedCursor,
+    scanned_bytes: usize,
+}
+
+impl<'a> PageReader<'a> {
+    fn read_commits(&mut self, last_lsn: Lsn) -> Result<FeedCursor, Error> {
+        let (after_lsn, mut resume_at) = match self.start {
+            FeedCursor::After(lsn) => (lsn, None),
+            FeedCursor::Inside {
+                commit_lsn,
+                frame_lsn,
+                offset,
+            } => {
+                self.database.check_lsn_is_in_history(commit_lsn - 1)?;
+                (commit_lsn - 1, Some((frame_lsn, offset)))
+            }
+        };
+        let progress = self.visit_frames(after_lsn, last_lsn, |reader, frame| {
+            if frame.kind == FrameKind::Commit {
+                if let Break(cursor) = reader.read_transaction(frame, resume_at.take())? {
+                    return Ok(Break(cursor));
+                }
+            } else if resume_at.is_some() {
+                return Err(reader.reject_cursor());
+            }
+            Ok(match reader.is_full() {
+                true => Break(FeedCursor::After(frame.lsn)),
+                false => Continue(()),
+            })
+        })?;
+        Ok((progress.break_value()).unwrap_or(FeedCursor::After(last_lsn)))
+    }
+
+    fn read_transaction(&mut self, commit: &Frame, resume_at: Option<(Lsn, usize)>) -> Progress {
+        let mut decoder = Decoder(commit.payload);
+        let header = CommitHeader::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
+        // `COMMIT.RESOLVE` logs a commit frame for an id that has not committed.
+        if (header.id).is_some_and(|(_, fingerprint)| *fingerprint == FENCED_FINGERPRINT) {
+            return Ok(Continue(()));
+        }
+        let first_lsn = (header.import.or(header.chunks)).map_or(commit.lsn, |it| it.first_lsn);
+        let start = resume_at.unwrap_or((first_lsn, 0));
+        if !(first_lsn..=commit.lsn).contains(&start.0) {
+            return Err(self.reject_cursor());
+        }
+        let id = header.id.map(|(id, _)| id);
+        self.sink
+            .begin_transaction(commit.lsn, header.unix_time_us, id);
+        let progress = self.read_chains(commit.lsn, &header, start)?;
+        while progress.is_continue() && !decoder.0.is_empty() {
+            let record = Record::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
+            self.add_record(&record, commit.lsn)?;
+        }
+        self.sink.end_transaction(progress.is_continue());
+        Ok(progress)
+    }
+
+    /// Reads the records of a commit's import and chunks, from an offset in a frame.
+    fn read_chains(
+        &mut self,
+        commit_lsn: Lsn,
+        header: &CommitHeader,
+        (start_lsn, mut start_offset): (Lsn, usize),
+    ) -> Progress {
+        let break_at = |frame_lsn, offset| {
+            Ok(Break(FeedCursor::Inside {
+                commit_lsn,
+                frame_lsn,
+                offset,
+            }))
+        };
+        // The start of a record that continues in the next frame.
+        let mut pending = Vec::new();
+        let progress = self.visit_frames(start_lsn - 1, commit_lsn - 1, |reader, frame| {
+            if let Some(records) = get_chain_records(frame, header) {
+                let unread = records.get(std::mem::take(&mut start_offset)..);
+                pending.extend_from_slice(unread.ok_or_else(|| reader.reject_cursor())?);
+                let (mut decoder, mut rest_length) = (Decoder(&pending), pending.len());
+                loop {
+                    match Record::decode(&mut decoder) {
+                        Ok(record) => reader.add_record(&record, frame.lsn)?,
+                        Err(FormatError::Incomplete) if rest_length <= MAX_RECORD_BYTES => break,
+                        Err(_) => return Err(reader.reject_cursor()),
+                    }
+                    rest_length = decoder.0.len();
+                    if reader.is_full() {
+                        return break_at(frame.lsn, records.len() - rest_length);
+                    }
+                }
+                pending.drain(..pending.len() - rest_length);
+            }
+            if pending.is_empty() && reader.is_full() {
+                return break_at(frame.lsn + 1, 0);
+            }
+            Ok(Continue(()))
+        })?;
+        if progress.is_continue() && !pending.is_empty() {
+            return Err(self.reject_cursor());
+        }
+        Ok(progress)
+    }
+
+    /// Calls `visit` with each frame in `after_lsn + 1..=last_lsn`, until it breaks.
+    fn visit_frames(
+        &mut self,
+        after_lsn: Lsn,
+        last_lsn: Lsn,
+        mut visit: impl FnMut(&mut Self, &Frame) -> Progress,
+    ) -> Progress {
+        if after_lsn >= last_lsn {
+            return Ok(Continue(()));
+        }
+        let cursor = (self.database.log.open_cursor(after_lsn).transpose())
+            .map_or(Err(CursorError::Truncated), |opened| Ok(opened?));
+        let mut cursor = cursor.map_err(|error| self.convert_error(error, after_lsn))?;
+        while let lsn = cursor.get_position().lsn
+            && lsn < last_lsn
+        {
+            let batch = cursor.read_batch(READ_BYTES);
+            let batch = batch.map_err(|error| self.convert_error(error, lsn))?;
+            for frame in batch.iter().take_while(|frame| frame.lsn <= last_lsn) {
+                self.scanned_bytes += frame.get_length();
+                if let Break(cursor) = visit(self, &frame)? {
+                    return Ok(Break(cursor));
+                }
+            }
+        }
+        Ok(Continue(()))
+    }
+
+    /// Adds a record that ends in the frame at `frame_lsn`, which is the version of its row.
+    fn add_record(&mut self, record: &Record, frame_lsn: Lsn) -> Result<(), Error> {
+        let change = match *record {
+            Record::Row { table, key, value } => match (self.find_table(table)?, value) {
+                (table, None) => Change::Delete { table, key },
+                (table, Some(row)) if is_valid_row(row, table.columns.len()) => Change::Put {
+                    table,
+                    key,
+                    version: frame_lsn,
+                    row,
+                },
+                _ => return Err(self.reject_cursor()),
+            },
+            Record::DeleteRange {
+                table,
+                from,
+                before,
+            } => Change::DeleteRange {
+                table: self.find_table(table)?,
+                from,
+                before,
+            },
+            Record::Schema(ref change) => match &**change {
+                SchemaChange::CreateTable(_, table) => Change::CreateTable(table),
+                SchemaChange::AddColumn(id, column) => {
+                    Change::AddColumn(self.find_table(*id)?, column)
+                }
+                SchemaChange::DropTable(id) => Change::DropTable(self.find_table(*id)?),
+            },
+        };
+        self.sink.add_change(change);
+        Ok(())
+    }
+
+    fn find_table(&self, id: TableId) -> Result<&'a TableDefinition, Error> {
+        let table = self.catalog.get_current_or_dropped_table(id);
+        table.map(|table| &table.definition).ok_or_else(|| {
+            let message = format_args!("the definition of the dropped table {id} is not retained");
+            Error::new(ErrorCode::Truncated, message)
+        })
+    }
+
+    fn is_full(&self) -> bool {
+        self.scanned_bytes >= MAX_SCANNED_BYTES || self.sink.is_full()
+    }
+
+    /// Replay has decoded every applied frame, so only the cursor can make decoding fail.
+    fn reject_cursor(&self) -> Error {
+        let cursor = self.start;
+        Error::invalid(format_args!("cursor {cursor} does not point at a change"))
+    }
+
+    fn convert_error(&self, error: CursorError, after_lsn: Lsn) -> Error {
+        match error {
+            CursorError::Truncated => {
+                let message = format_args!(
+                    "cursor {} needs the log from LSN {}, but this node retains it from LSN {}",
+                    self.start,
+                    after_lsn + 1,
+                    self.database.log.get_start_position().lsn + 1
+                );
+                Error::new(ErrorCode::Truncated, message)
+            }
+            CursorError::Storage(error) => {
+                if error.is_corruption() {
+                    self.database.report_corruption(error.clone());
+                }
+                convert_storage_error(&error)
+            }
+        }
+    }
+}
+
+/// Returns the record bytes of `frame` if it belongs to a chain of the commit with `header`.
+fn get_chain_records<'a>(frame: &Frame<'a>, header: &CommitHeader) -> Option<&'a [u8]> {
+    match frame.kind {
+        FrameKind::ImportChunk => {
+            let import_id = header.import?.first_lsn;
+            frame.payload.strip_prefix(&import_id.to_le_bytes())
+        }
+        FrameKind::CommitChunk => (frame.lsn >= header.chunks?.first_lsn).then_some(frame.payload),
+        _ => None,
+    }
+}

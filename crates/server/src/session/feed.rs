@@ -1,0 +1,172 @@
+//! `FEED.READ`: encodes pages of the change feed on blocking threads.
+
+use std::io;
+
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout_at};
+use waybill_engine::{Change, FeedSink};
+use waybill_protocol::{
+    Column, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, TableDefinition, UnsizedArray,
+};
+
+use super::{Failure, Session};
+use crate::read::write_columns;
+
+/// A page ends once its encoding has reached this length.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
+impl Session<'_> {
+    pub(super) async fn read_feed(&mut self, request: FeedRequest) -> Result<(), Failure> {
+        let deadline = Instant::now() + request.wait_timeout;
+        let mut cursor = request.cursor;
+        loop {
+            // A re-seed during the wait replaces the database.
+            let database = self.get_database().await?;
+            let start = cursor.unwrap_or_else(|| FeedCursor::After(database.get_applied_lsn()));
+            let required_lsn = match start {
+                FeedCursor::After(lsn) => lsn.saturating_add(1),
+                FeedCursor::Inside { commit_lsn, .. } => commit_lsn,
+            };
+            let mut applied_lsn = database.subscribe_applied();
+            let is_applied =
+                async { (applied_lsn.wait_for(|&lsn| lsn >= required_lsn).await).is_ok() };
+            // After a timeout, the page is empty or reports that the cursor is ahead.
+            let _ = (self.transport.wait_for(timeout_at(deadline, is_applied))).await?;
+
+            let permit = self.context.feed_permits.clone().acquire_owned();
+            let permit = self.transport.wait_for(permit).await?;
+            let mut page = Page::new(self.transport.replies.version, request.change_limit);
+            let task = spawn_blocking(move || {
+                let _permit = permit;
+                database.read_feed(start, &mut page).map(|end| (page, end))
+            });
+            let result = self.transport.wait_for(task).await?;
+            let (page, end) = result.map_err(io::Error::from)??;
+            if page.transaction_count > 0 || Instant::now() >= deadline {
+                let mut writer = self.get_writer();
+                writer.begin_array(2);
+                writer.write_bytes(end.to_string().as_bytes());
+                writer.begin_array(page.transaction_count);
+                writer.write_encoded(&page.output);
+                return Ok(());
+            }
+            cursor = Some(end);
+        }
+    }
+}
+
+/// The encoded transactions of one reply.
+struct Page {
+    output: Vec<u8>,
+    version: ProtocolVersion,
+    transaction_count: usize,
+    remaining_change_count: u32,
+    /// The changes of the current transaction, and their number.
+    changes: Option<(UnsizedArray, usize)>,
+}
+
+impl Page {
+    fn new(version: ProtocolVersion, change_limit: u32) -> Self {
+        Self {
+            output: Vec::new(),
+            version,
+            transaction_count: 0,
+            remaining_change_count: change_limit,
+            changes: None,
+        }
+    }
+
+    fn get_writer(&mut self) -> ReplyWriter<'_> {
+        ReplyWriter::new(&mut self.output, self.version)
+    }
+
+    /// Starts a change that has `field_count` fields after the name of its table.
+    fn begin_change(
+        &mut self,
+        kind: &str,
+        table: &TableDefinition,
+        field_count: usize,
+    ) -> ReplyWriter<'_> {
+        self.changes.as_mut().expect("a transaction has begun").1 += 1;
+        self.remaining_change_count = self.remaining_change_count.saturating_sub(1);
+        let mut writer = self.get_writer();
+        writer.begin_array(2 + field_count);
+        writer.write_bytes(kind.as_bytes());
+        writer.write_bytes(table.name.as_bytes());
+        writer
+    }
+}
+
+impl FeedSink for Page {
+    fn begin_transaction(&mut self, lsn: u64, unix_time_us: u64, id: Option<&[u8]>) {
+        self.transaction_count += 1;
+        let mut writer = self.get_writer();
+        writer.begin_array(5);
+        writer.write_integer(lsn);
+        writer.write_integer(unix_time_us);
+        match id {
+            Some(id) => writer.write_bytes(id),
+            None => writer.write_null(),
+        }
+        self.changes = Some((writer.begin_unsized_array(1), 0));
+    }
+
+    fn add_change(&mut self, change: Change<'_>) {
+        match change {
+            Change::Put {
+                table,
+                key,
+                version,
+                row,
+            } => {
+                let mut writer = self.begin_change("put", table, 3);
+                writer.write_bytes(key);
+                writer.write_integer(version);
+                write_columns(&mut writer, table, row);
+            }
+            Change::Delete { table, key } => self.begin_change("delete", table, 1).write_bytes(key),
+            Change::DeleteRange {
+                table,
+                from,
+                before,
+            } => {
+                let mut writer = self.begin_change("delete_range", table, 2);
+                writer.write_bytes(from);
+                writer.write_bytes(before);
+            }
+            Change::CreateTable(table) => {
+                let mut writer = self.begin_change("create_table", table, 2);
+                writer.begin_map(table.columns.len());
+                for column in &table.columns {
+                    write_column_definition(&mut writer, column);
+                }
+                match table.key_prefix_length {
+                    Some(length) => writer.write_integer(length.into()),
+                    None => writer.write_null(),
+                }
+            }
+            Change::AddColumn(table, column) => {
+                write_column_definition(&mut self.begin_change("add_column", table, 2), column);
+            }
+            Change::DropTable(table) => {
+                self.begin_change("drop_table", table, 0);
+            }
+        }
+    }
+
+    fn end_transaction(&mut self, is_complete: bool) {
+        let (changes, change_count) = self.changes.take().expect("a transaction has begun");
+        let mut writer = self.get_writer();
+        writer.end_unsized_array(changes, change_count);
+        writer.write_integer(is_complete.into());
+    }
+
+    fn is_full(&self) -> bool {
+        self.remaining_change_count == 0 || self.output.len() >= MAX_PAGE_BYTES
+    }
+}
+
+pub(super) fn write_column_definition(writer: &mut ReplyWriter<'_>, column: &Column) {
+    writer.write_bytes(column.name.as_bytes());
+    writer.write_bytes(column.column_type.as_str().as_bytes());
+}

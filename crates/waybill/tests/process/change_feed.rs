@@ -1,0 +1,258 @@
+//! `FEED.READ`, the client's `ChangeFeed`, and `waybill tail`.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde_json::json;
+use waybill_client::{Change, Client, FeedTransaction, Row, Scan};
+
+use crate::harness::{
+    Connection, Load, Node, assert_contains, build_command, generate_puts, run_command,
+};
+
+/// The tables that the changes so far produce.
+#[derive(Default)]
+struct Replica {
+    tables: BTreeMap<String, BTreeMap<Bytes, Row>>,
+    /// The LSN and completeness of the last transaction or part.
+    last: Option<(u64, bool)>,
+    incomplete_part_count: usize,
+}
+
+impl Replica {
+    fn apply_transaction(&mut self, transaction: FeedTransaction) {
+        match self
+            .last
+            .replace((transaction.lsn, transaction.is_complete))
+        {
+            Some((lsn, true)) => assert!(transaction.lsn > lsn),
+            Some((lsn, false)) => assert_eq!(transaction.lsn, lsn),
+            None => {}
+        }
+        self.incomplete_part_count += usize::from(!transaction.is_complete);
+        for change in transaction.changes {
+            match change {
+                Change::Put { table, row } => {
+                    drop(self.get_rows(&table).insert(row.key.clone(), row))
+                }
+                Change::Delete { table, key } => drop(self.get_rows(&table).remove(&key)),
+                Change::DeleteRange {
+                    table,
+                    from,
+                    before,
+                } => {
+                    (self.get_rows(&table)).retain(|key, _| !(&from..&before).contains(&key));
+                }
+                Change::CreateTable { table, .. } => {
+                    assert!(self.tables.insert(table.name, BTreeMap::new()).is_none());
+                }
+                Change::AddColumn { table, .. } => assert!(self.tables.contains_key(&table)),
+                Change::DropTable { table } => assert!(self.tables.remove(&table).is_some()),
+            }
+        }
+    }
+
+    fn get_rows(&mut self, table: &str) -> &mut BTreeMap<Bytes, Row> {
+        self.tables
+            .get_mut(table)
+            .expect("the feed created the table")
+    }
+}
+
+/// Returns the next cursor and the rest of the reply.
+fn read_page(connection: &mut Connection, arguments: &str) -> (String, String) {
+    let reply = connection.execute(&format!("FEED.READ {arguments}"));
+    let (cursor, rest) = (reply.strip_prefix('[').and_then(|it| it.split_once(' '))).expect(&reply);
+    (cursor.into(), rest.into())
+}
+
+#[tokio::test]
+async fn replaying_feed_from_alternating_nodes_reproduces_rows_and_versions() {
+    let mut primary = Node::create_primary("");
+    let followers = [(); 2].map(|()| Node::create_follower(&primary.address));
+    let (load, mut connection) = (Load::start(&primary), primary.connect());
+    for command in [
+        "TABLE.CREATE u old INT",
+        "COMMIT - PUT u a 1 old 1",
+        "TABLE.DROP - u",
+        "TABLE.CREATE u new TEXT",
+        "TABLE.ADDCOLUMN u added INT",
+        "COMMIT - PUT u b 1 new x UPDATE u b 1 added -7",
+        "COMMIT - PUT t r/1 0 PUT t r/2 0 DELETERANGE t r/ r0 PUT t r/3 0",
+    ] {
+        connection.execute_for_number(command);
+    }
+    let [committed_id, aborted_id, open_id] =
+        [(); 3].map(|()| connection.execute_for_number("IMPORT.BEGIN"));
+    for part_index in 0..4 {
+        connection.add_import_part(committed_id, part_index, 700);
+        for import_id in [aborted_id, open_id] {
+            let puts = generate_puts("uncommitted/", 100);
+            assert_eq!(
+                connection.execute(&format!("IMPORT.PART {import_id} {part_index} {puts}")),
+                "OK"
+            );
+        }
+        load.wait_for_commits(3);
+    }
+    assert_eq!(
+        connection.execute(&format!("IMPORT.ABORT {aborted_id}")),
+        "OK"
+    );
+    connection.execute_for_number(&format!(
+        "COMMIT import IMPORT {committed_id} 4 DELETERANGE t import/1 import/2 {}",
+        generate_puts("import/1-", 300)
+    ));
+    let large_value = "v".repeat(3 << 20);
+    connection.execute_for_number(&format!(
+        "COMMIT - PUT t large 1 s {large_value} PUT t small 0"
+    ));
+    connection.put_rows("chained/", 2500);
+    drop(load);
+    // The names of dropped tables must survive a checkpoint and a restart.
+    connection.execute_for_number("DB.CHECKPOINT");
+    primary.kill();
+    primary.start();
+    let last_lsn = primary.connect().put_rows("last/", 1);
+
+    let client = Client::connect([
+        &primary.address,
+        &followers[0].address,
+        &followers[1].address,
+    ]);
+    let client = client.await.unwrap();
+    let (mut feed, mut replica) = (client.open_feed(0), Replica::default());
+    while replica.last != Some((last_lsn, true)) {
+        for transaction in feed.read_page(Duration::from_secs(1)).await.unwrap() {
+            replica.apply_transaction(transaction);
+        }
+    }
+    assert!(replica.incomplete_part_count >= 4);
+    assert_eq!(replica.tables.keys().collect::<Vec<_>>(), ["t", "u"]);
+    client.observe_lsn(last_lsn);
+    for (table, rows) in replica.tables {
+        let expected: Vec<Row> = client.scan(&Scan::new(&table, 100_000)).await.unwrap();
+        assert!(rows.into_values().eq(expected), "table {table} differs");
+    }
+}
+
+#[test]
+fn import_appears_only_once_committed_and_pages_by_limit() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let (start, _) = read_page(&mut connection, "NOW");
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    connection.add_import_part(import_id, 0, 200);
+    assert_eq!(connection.execute("COMMIT.RESOLVE fenced"), "null");
+    let (mut cursor, page) = read_page(&mut connection, &start);
+    assert_eq!(page, "[]]");
+
+    let lsn = connection.execute_for_number(&format!("COMMIT manifest IMPORT {import_id} 1"));
+    for index in 0..200 {
+        let page;
+        (cursor, page) = read_page(&mut connection, &format!("{cursor} LIMIT 1"));
+        assert!(
+            page.starts_with(&format!("[[{lsn} ")) && page.ends_with("]] 0]]]"),
+            "{page}"
+        );
+        assert_contains(&page, &format!(" manifest [[put t import/0-{index:05} "));
+        assert_eq!(page.matches("[put ").count(), 1);
+    }
+    let (cursor, page) = read_page(&mut connection, &cursor);
+    assert!(page.ends_with(" manifest [] 1]]]"), "{page}");
+    assert_eq!(cursor, lsn.to_string());
+}
+
+#[test]
+fn waiting_read_returns_next_commit() {
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let (mut reader, mut writer) = (follower.connect(), primary.connect());
+    let previous_lsn = writer.put_rows("a", 1);
+    reader.send(&[&format!("FEED.READ {previous_lsn} WAIT 100000")]);
+    writer.execute_for_number("IMPORT.BEGIN");
+    let lsn = writer.execute_for_number("COMMIT next INCR t k n 5");
+    assert_contains(
+        &reader.receive(),
+        &format!(" next [[put t k {lsn} [n 5]]] 1]"),
+    );
+    assert_eq!(
+        read_page(&mut reader, &format!("{lsn} WAIT 1")),
+        (lsn.to_string(), "[]]".into())
+    );
+    assert_contains(
+        &reader.execute("FEED.READ 1000000"),
+        "TRYAGAIN cursor 1000000 is ahead",
+    );
+}
+
+#[test]
+fn reports_truncated_log() {
+    let primary = Node::create_primary("--log-retention 0");
+    let mut connection = primary.connect();
+    connection.truncate_log_past(10);
+    assert_contains(
+        &connection.execute("FEED.READ 2"),
+        "TRUNCATED cursor 2 needs the log from LSN 3, but this node retains it from LSN",
+    );
+}
+
+#[test]
+fn invalid_cursors_leave_node_serving() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let puts: Vec<_> = (0..9000)
+        .map(|index| format!("PUT t \x01\x01\x01{index} 1 n {index}"))
+        .collect();
+    let lsn = connection.execute_for_number(&format!("COMMIT - {}", puts.join(" ")));
+    for cursor in [
+        "x",
+        "1-2",
+        "0-0-0",
+        "1-1-0",
+        "2-1-0",
+        "2-9-0",
+        "3-3-0",
+        "1 LIMIT 0",
+    ] {
+        assert_contains(&connection.execute(&format!("FEED.READ {cursor}")), "ERR ");
+    }
+    let replies = (0..200)
+        .chain([usize::MAX])
+        .map(|offset| connection.execute(&format!("FEED.READ {lsn}-3-{offset} LIMIT 5")));
+    assert!(replies.filter(|reply| reply.starts_with("ERR ")).count() > 100);
+    assert_eq!(connection.get_info("last_error"), "");
+}
+
+#[test]
+fn tail_prints_json_lines_and_follows_new_commits() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    connection.execute_for_number("TABLE.CREATE other n INT");
+    let lsn = connection.execute_for_number("COMMIT scan-1 PUT t a 2 n 7 s \\x PUT other b 0");
+    let arguments = format!("tail --after 0 --table t --address {}", primary.address);
+    let output = run_command(build_command(&arguments).arg("--once")).expect_status(0);
+    let lines = output.parse_json_lines();
+    assert_eq!(lines.len(), 2);
+    assert_eq!(lines[0]["columns"], json!({"n": "INT", "s": "TEXT"}));
+    let expected = json!({
+        "lsn": lsn, "time": lines[1]["time"], "id": "scan-1", "table": "t", "change": "put",
+        "key": "a", "version": lsn, "columns": {"n": "7", "s": "\\x5c78"},
+    });
+    assert_eq!(lines[1], expected);
+
+    let mut tail = build_command(&arguments)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().skip(1);
+    lines.next();
+    connection.execute_for_number("COMMIT - DELETE t a");
+    let line = lines.next();
+    tail.kill().unwrap();
+    tail.wait().unwrap();
+    assert_contains(&line.unwrap().unwrap(), r#""change":"delete","key":"a""#);
+}
