@@ -43,3 +43,12 @@
   an attempt was killed or failed between the two, the next one found the ancestor and never synced it.
 - **Fix:** `f632383` syncs every ancestor. An existing entry is not evidence of a durable one.
 - **Test:** `repeated_initialization_syncs_ancestors_that_a_killed_attempt_created`.
+
+## The Rust client opened an import's connection without TLS or a password
+
+- **Symptom:** `waybill bench` on a TLS cluster failed with "this node accepts only TLS connections". The
+  client had by then written the first part in plain text.
+- **Cause:** an import has a connection of its own, which was still opened with `Connection::connect`.
+  That function kept its signature when the connector was added, so the compiler did not list its callers.
+- **Fix:** the import uses the client's connector. No other library or subcommand code calls the plain function.
+- **Test:** `client_subcommands_work_on_a_secured_cluster`.

@@ -52,8 +52,9 @@ impl Client {
 /// Opens another connection to the node of `shared`, so that the client's commits do not wait
 /// behind megabytes of parts. Falls back to `shared`.
 async fn open_private_connection(client: &Client, shared: Connection) -> Connection {
-    let limit = client.get_router().options.connect_timeout;
-    match tokio::time::timeout(limit, Connection::connect(shared.get_address())).await {
+    let options = &client.get_router().options;
+    let connect = Connection::connect_with(shared.get_address(), &options.connector);
+    match tokio::time::timeout(options.connect_timeout, connect).await {
         Ok(Ok(connection)) => connection,
         _ => shared,
     }
