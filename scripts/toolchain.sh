@@ -64,6 +64,11 @@ install_stock_clients() {
         install_package python3-redis python3-redis python-redis py3-redis
 }
 
+# Installs the browser that the test of the status page runs, if it is missing.
+install_browser() {
+    has_command chromedriver || install_package chromium-driver chromedriver chromium chromium-chromedriver
+}
+
 # Builds the release binary and stores its path in $waybill.
 build_waybill() {
     cargo build --release --locked --package waybill-db

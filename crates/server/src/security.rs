@@ -227,3 +227,31 @@ fn find_role(known_digests: &[(Role, Digest)], digest: &Digest) -> Option<Role> 
         (known_digests.iter()).filter(|(_, known)| known.as_ref().ct_eq(digest.as_ref()).into());
     matches.map(|&(role, _)| role).max()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn non_loopback_address_needs_a_password_or_the_opt_out() {
+        let is_allowed = |address: &str, has_password: bool, allows_open_access| {
+            let password_digest = has_password.then(|| (Role::Admin, digest(&SHA256, b"secret")));
+            let security = Security {
+                password_digests: password_digest.into_iter().collect(),
+                tls: None,
+                allows_open_access,
+            };
+            security
+                .check_listen_address(address.parse().unwrap())
+                .is_ok()
+        };
+        for address in ["127.1.2.3:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+            assert!(is_allowed(address, false, false), "{address}");
+        }
+        for address in ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"] {
+            assert!(!is_allowed(address, false, false), "{address}");
+            assert!(is_allowed(address, true, false), "{address}");
+            assert!(is_allowed(address, false, true), "{address}");
+        }
+    }
+}

@@ -1,19 +1,23 @@
 //! Tests of the `waybill` binary as real processes, with real sockets and files.
 //! `docs/promises.md` lists which promise each of them checks.
 
+mod authentication;
 mod chains;
 mod change_feed;
 mod cluster_commands;
 mod harness;
 mod limits;
 mod load_commands;
+mod monitoring;
 mod outdated_disks;
 mod protocol;
 mod recovery;
 mod rust_client;
+mod settings;
 mod stock_clients;
 mod stored_damage;
 mod streaming;
 mod syncing;
+mod tls;
 mod transfer;
 mod wal_commands;

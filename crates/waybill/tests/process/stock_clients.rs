@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::harness::{Node, assert_contains, report_skip, run_command};
+use crate::harness::{Node, Secrets, assert_contains, report_skip, run_command};
 
 /// Returns the first of `programs` that succeeds with `arguments`.
 fn find_program<'a>(programs: &[&'a str], arguments: &[&str]) -> Option<&'a str> {
@@ -56,4 +56,29 @@ fn redis_py_commits_and_reads() {
     let mut command = Command::new(python);
     run_command(command.args([script, &primary.address, &follower.address])).expect_status(0);
     assert_contains(&primary.connect().execute("READ GET t counter"), "[n 100]");
+}
+
+#[test]
+fn valkey_cli_and_redis_py_use_tls_and_passwords() {
+    let cli = find_program(&["valkey-cli", "redis-cli"], &["--version"]);
+    let python = find_program(&["python3", "/usr/bin/python3"], &["-c", "import redis"]);
+    let Some((cli, python)) = cli.zip(python) else {
+        return report_skip("valkey-cli or redis-py is not installed");
+    };
+    let secrets = Secrets::generate();
+    let primary = secrets.start_node("");
+    let (host, port) = primary.address.split_once(':').unwrap();
+    let ca_file = secrets.get_path("ca.pem");
+
+    let mut command = Command::new(cli);
+    command.args(["-h", host, "-p", port, "--tls", "--cacert", &ca_file]);
+    command.args(["TABLE.CREATE", "t", "n", "INT"]);
+    assert_contains(&run_command(&mut command).stdout, "NOAUTH");
+    let output = run_command(command.env("REDISCLI_AUTH", "write-s3cret"));
+    assert_eq!(output.stdout.trim(), "2", "{}", output.stderr);
+
+    let script = "import redis, sys; print(redis.Redis(sys.argv[1], int(sys.argv[2]), ssl=True, \
+                  ssl_ca_certs=sys.argv[3], password='read-s3cret').execute_command('TABLE.LIST'))";
+    let output = run_command(Command::new(python).args(["-c", script, host, port, &ca_file]));
+    assert_contains(&output.expect_status(0).stdout, "b'INT'");
 }

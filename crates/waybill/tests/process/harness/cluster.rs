@@ -21,10 +21,17 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start(directory: &Path, follower_count: usize) -> Self {
+        Self::start_with(directory, follower_count, "")
+    }
+
+    /// As [`Self::start`], with space-separated options for every node.
+    pub fn start_with(directory: &Path, follower_count: usize, serve_options: &str) -> Self {
         let arguments = "cluster --base-port 0 --memory-limit 256MiB --log-retention 64MiB";
         let mut supervisor = build_command(arguments)
             .args(["--followers", &follower_count.to_string(), "--data-dir"])
             .arg(directory)
+            .arg("--")
+            .args(serve_options.split_whitespace())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();

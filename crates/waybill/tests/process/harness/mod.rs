@@ -1,16 +1,20 @@
 //! Starts, observes and disturbs processes of the binary under test.
 
+mod browser;
 mod cluster;
 mod command;
 mod connection;
 mod disk;
+mod http;
 mod load;
 mod node;
 mod proxy;
+mod secrets;
 
 use std::io::Write;
 use std::time::{Duration, Instant};
 
+pub use browser::Browser;
 pub use cluster::TestCluster;
 pub use command::{
     DumpedFrame, Output, build_command, dump_frames, is_running, run_command, run_in_directory,
@@ -18,9 +22,11 @@ pub use command::{
 };
 pub use connection::{Connection, encode_commands, generate_puts};
 pub use disk::{Disk, flip_bit, overwrite_bytes};
+pub use http::send_http_request;
 pub use load::Load;
 pub use node::Node;
 pub use proxy::Proxy;
+pub use secrets::{PASSWORD_SUFFIX, Secrets};
 
 /// Only bounds a hung test; no test depends on timing.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

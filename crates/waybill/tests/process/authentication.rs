@@ -1,0 +1,222 @@
+//! Passwords, roles, and the limits of a connection that has not authenticated.
+
+use tempfile::tempdir;
+
+use crate::harness::{
+    Connection, Disk, Node, PASSWORD_SUFFIX, Secrets, assert_contains, build_command,
+    generate_puts, run_command, run_in_directory, wait_until,
+};
+
+/// Starts a primary that has the table `t` and all passwords, without TLS.
+fn start_primary(secrets: &Secrets, arguments: &str) -> Node {
+    let mut primary = Node::create_primary("");
+    primary.kill();
+    primary.arguments = format!("{} {arguments}", secrets.get_password_options());
+    primary.spawn();
+    wait_until("the primary serves", || {
+        connect_as(&primary, "read").get_info("state") == "serving"
+    });
+    primary
+}
+
+#[track_caller]
+fn connect_as(node: &Node, role: &str) -> Connection {
+    let mut connection = node.connect();
+    let reply = connection.execute(&format!("AUTH {role}{PASSWORD_SUFFIX}"));
+    assert_eq!(reply, "OK");
+    connection
+}
+
+#[test]
+fn each_role_runs_only_its_commands() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "");
+    let read_commands = "PING;ECHO a;INFO;HELLO 3;CLIENT SETNAME a;COMMAND DOCS;TABLE.LIST;\
+                         READ GET t a;SNAPSHOT.OPEN;SNAPSHOT.CLOSE 1";
+    let write_commands = "COMMIT - PUT t a 0;COMMIT.RESOLVE a;TABLE.CREATE u n INT;\
+                          TABLE.ADDCOLUMN u m INT;IMPORT.BEGIN;IMPORT.PART 1 0 PUT t a 0;IMPORT.ABORT 1";
+    let admin_commands = "DB.DIGEST;DB.CHECKPOINT;TABLE.DROP - u;REPLICATE";
+    let levels = [read_commands, write_commands, admin_commands];
+    let initial_digest = connect_as(&primary, "admin").get_digest();
+
+    for command in levels.iter().flat_map(|commands| commands.split(';')) {
+        let reply = primary.connect().execute(command);
+        assert!(reply.starts_with("NOAUTH"), "{command}: {reply}");
+    }
+    for (role_index, role) in ["read", "write", "admin"].into_iter().enumerate() {
+        let digest = connect_as(&primary, "admin").get_digest();
+        assert_eq!(digest == initial_digest, role != "admin");
+        for (level_index, commands) in levels.iter().enumerate() {
+            for command in commands.split(';') {
+                let reply = connect_as(&primary, role).execute(command);
+                let is_allowed = level_index <= role_index;
+                assert_eq!(
+                    reply.starts_with("NO"),
+                    !is_allowed,
+                    "{role}: {command}: {reply}"
+                );
+                assert!(is_allowed || reply.starts_with("NOPERM"), "{reply}");
+            }
+        }
+    }
+}
+
+#[test]
+fn accepts_the_forms_of_stock_clients_and_reveals_no_password() {
+    let secrets = Secrets::generate();
+    secrets.write_file("write", "write-s3cret\r\nprevious-s3cret\r\n");
+    let primary = start_primary(&secrets, "--log-level trace");
+    for request in [
+        "AUTH write-s3cret",
+        "AUTH previous-s3cret",
+        "auth default write-s3cret",
+        "AUTH write write-s3cret",
+        "HELLO 3 AUTH default write-s3cret SETNAME depot",
+    ] {
+        let mut client = primary.connect();
+        // One write: the large commit arrives before the client has authenticated.
+        client.send(&[request, &format!("COMMIT - {}", generate_puts("a", 50))]);
+        let (reply, lsn) = (client.receive(), client.receive());
+        assert!(
+            reply == "OK" || reply.starts_with("{server waybill"),
+            "{reply}"
+        );
+        assert!(lsn.parse::<u64>().is_ok(), "{request}: {lsn}");
+    }
+    let mut client = primary.connect();
+    for request in [
+        "AUTH write-s3cre",
+        "AUTH write-s3cret2",
+        "AUTH ",
+        "AUTH admin write-s3cret",
+        "HELLO 3 AUTH default wrong-s3cret",
+    ] {
+        let reply = client.execute(request);
+        assert!(
+            reply.starts_with("WRONGPASS") && !reply.contains("s3cre"),
+            "{reply}"
+        );
+        assert_contains(&client.execute("PING"), "NOAUTH");
+    }
+    assert_eq!(client.execute("AUTH admin-s3cret"), "OK");
+    assert_eq!(client.execute("AUTH read-s3cret"), "OK");
+    assert_contains(&client.execute("AUTH wrong-s3cret"), "WRONGPASS");
+    assert_contains(&client.execute("COMMIT - PUT t a 0"), "NOPERM");
+
+    let mut outputs = vec![client.execute("INFO"), primary.read_stderr()];
+    for arguments in ["serve --help", "status --help", "completions bash"] {
+        let names = [
+            "WAYBILL_PASSWORD",
+            "WAYBILL_ADMIN_PASSWORD",
+            "WAYBILL_READ_PASSWORD",
+        ];
+        let output = run_command(build_command(arguments).envs(names.map(|name| (name, "s3cret"))));
+        outputs.push(output.expect_status(0).stdout);
+    }
+    for output in outputs {
+        assert!(
+            output.contains("version") || output.contains("--help"),
+            "{output}"
+        );
+        assert!(!output.contains("s3cre"), "{output}");
+    }
+}
+
+#[test]
+fn unauthenticated_connection_is_closed_after_large_request() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "--auth-timeout 1h");
+    let request_start = format!("*2\r\n$4\r\nAUTH\r\n$1000000\r\n{}", "x".repeat(4072));
+    for request in [&request_start[..], "*1\r\n$99999999\r\n"] {
+        let mut client = primary.connect();
+        client.send_bytes(request.as_bytes());
+        assert_contains(
+            &client.receive(),
+            "NOAUTH authentication required for a request above",
+        );
+        assert_eq!(client.receive(), "EOF");
+    }
+}
+
+#[test]
+fn only_unauthenticated_connections_time_out() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "--auth-timeout 3s");
+    let mut authenticated = connect_as(&primary, "read");
+    let (mut silent, mut busy) = (primary.connect(), primary.connect());
+
+    wait_until("the busy client is closed", || {
+        busy.execute("PING") == "EOF"
+    });
+
+    wait_until("the silent client is closed", || silent.has_reply());
+    assert_eq!(silent.receive(), "EOF");
+    assert_eq!(authenticated.get_info_number("connection_count"), 1);
+}
+
+#[test]
+fn follower_needs_the_admin_password() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "");
+    secrets.write_file("wrong", "wrong-s3cret");
+    for (role, expected) in [("wrong", "WRONGPASS"), ("write", "NOPERM"), ("", "NOAUTH")] {
+        let mut follower = Node::new(
+            Disk::create_plain(),
+            &format!("--follow {}", primary.address),
+        );
+        if !role.is_empty() {
+            follower.arguments += &format!(" --admin-password-file {}", secrets.get_path(role));
+        }
+        follower.spawn();
+        let mut client = follower.connect();
+        client.execute(&format!("AUTH {role}{PASSWORD_SUFFIX}"));
+        wait_until(expected, || {
+            client.get_info("last_error").contains(expected)
+        });
+        assert_eq!(client.get_info_number("durable_lsn"), 0);
+        assert!(!follower.read_stderr().contains("s3cret"));
+    }
+}
+
+#[test]
+fn refuses_unsafe_settings_before_it_listens() {
+    let (secrets, directory) = (Secrets::generate(), tempdir().unwrap());
+    let [admin, empty] = [secrets.get_path("admin"), secrets.write_file("empty", "\n")];
+    let loopback = "--listen 127.0.0.1:0";
+    for (arguments, expected) in [
+        ("--listen 0.0.0.0:0".to_owned(), "--insecure-no-auth"),
+        (
+            format!("{loopback} --http-listen 0.0.0.0:0"),
+            "--insecure-no-auth",
+        ),
+        (
+            format!("{loopback} --admin-password-file {empty}"),
+            "holds no password",
+        ),
+        (
+            format!("{loopback} --admin-password-file {empty}-missing"),
+            "No such file",
+        ),
+        (
+            format!("{loopback} --read-password-file {admin}"),
+            "needs an admin password",
+        ),
+        (
+            format!("{loopback} --admin-password-file {admin} --read-password-file {admin}"),
+            "same password",
+        ),
+    ] {
+        let output = run_in_directory(&format!("serve {arguments}"), directory.path());
+        assert_contains(&output.expect_status(1).stderr, expected);
+    }
+    let mut command = build_command(&format!("serve {loopback} --data-dir"));
+    let output = run_command(
+        command
+            .arg(directory.path())
+            .env("WAYBILL_ADMIN_PASSWORD", ""),
+    );
+    assert_contains(
+        &output.expect_status(1).stderr,
+        "WAYBILL_ADMIN_PASSWORD: it holds no password",
+    );
+}

@@ -1,0 +1,108 @@
+//! Settings from flags, the environment and a TOML file.
+
+use std::process::Command;
+
+use tempfile::tempdir;
+
+use crate::harness::{Node, assert_contains, build_command, run_command};
+
+const EXAMPLE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/waybill.toml");
+
+#[test]
+fn flag_overrides_environment_which_overrides_file() {
+    let directory = tempdir().unwrap();
+    let config_file = directory.path().join("waybill.toml");
+    std::fs::write(
+        &config_file,
+        "data-dir = 'from-file'\nlisten = '127.0.0.1:0'",
+    )
+    .unwrap();
+    let mut command = build_command("serve");
+    command
+        .current_dir(&directory)
+        .env("WAYBILL_CONFIG", config_file);
+    // A primary refuses a directory without a database, and names it.
+    let check_directory = |command: &mut Command, expected| {
+        assert_contains(&run_command(command).expect_status(1).stderr, expected);
+    };
+    check_directory(&mut command, "from-file");
+    check_directory(
+        command.env("WAYBILL_DATA_DIR", "from-variable"),
+        "from-variable",
+    );
+    check_directory(command.args(["--data-dir", "from-flag"]), "from-flag");
+}
+
+#[test]
+fn node_runs_with_the_settings_of_a_file() {
+    let directory = tempdir().unwrap();
+    let config_file = directory.path().join("waybill.toml");
+    let text = "max-connections = 77\ndisk-reserve = '1MiB'\nhttp-listen = '127.0.0.1:0'\n\
+                http-allow-host = ['a.test', 'b.test']\nlog-format = 'json'\n\
+                allow-stale-reads = false\ntrust-copied-directory = true";
+    std::fs::write(&config_file, text).unwrap();
+
+    let node = Node::create_primary(&format!("--config {}", config_file.display()));
+
+    assert_eq!(node.fetch_metric("max_connections"), 77.0);
+    assert_eq!(node.fetch_metric("disk_reserve_bytes"), 1_048_576.0);
+    assert!(node.read_stderr().starts_with('{'));
+}
+
+#[test]
+fn invalid_file_is_a_usage_error_that_names_the_file() {
+    let directory = tempdir().unwrap();
+    for (text, expected) in [
+        ("memory_limit = '1GiB'", r#"unknown key "memory_limit""#),
+        (
+            "admin-password = 's3cret'",
+            r#"unknown key "admin-password""#,
+        ),
+        ("config = 'other.toml'", r#"unknown key "config""#),
+        ("help = true", r#"unknown key "help""#),
+        ("insecure-no-auth = 'no'", "must be true or false"),
+        ("listen = 1.5", "must be a string or an integer"),
+        ("memory-limit = 'much'", "expected a size"),
+        ("allow-stale-reads = true", "--follow"),
+        ("\nnot toml s3cret", "line 2"),
+    ] {
+        std::fs::write(directory.path().join("bad.toml"), text).unwrap();
+        let mut command =
+            build_command("serve --data-dir data --listen 127.0.0.1:0 --config bad.toml");
+        let output = run_command(command.current_dir(&directory)).expect_status(2);
+        assert_contains(&output.stderr, expected);
+        assert_contains(&output.stderr, "bad.toml");
+        assert!(!output.stderr.contains("s3cret"), "{}", output.stderr);
+    }
+}
+
+#[test]
+fn example_file_is_valid_with_its_commented_settings() {
+    let directory = tempdir().unwrap();
+    let text = std::fs::read_to_string(EXAMPLE_FILE).unwrap();
+    let lines = text.lines().filter(|line| !line.starts_with("# "));
+    let lines: Vec<_> = lines.map(|line| line.trim_start_matches('#')).collect();
+    std::fs::write(directory.path().join("all.toml"), lines.join("\n")).unwrap();
+
+    // The missing file stops the node after all settings are parsed, and before it uses any.
+    let mut command = build_command("serve --config all.toml --admin-password-file missing");
+    let output = run_command(command.current_dir(&directory)).expect_status(1);
+
+    assert_contains(&output.stderr, "cannot load missing");
+}
+
+#[test]
+fn bash_completes_options() {
+    let script = run_command(&mut build_command("completions bash"))
+        .expect_status(0)
+        .stdout;
+    let completion = "COMP_WORDS=(waybill serve --conf) COMP_CWORD=2; \
+                      _waybill waybill --conf serve; echo \"${COMPREPLY[*]}\"";
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("complete.bash");
+    std::fs::write(&path, script + completion).unwrap();
+    assert_eq!(
+        run_command(Command::new("bash").arg(path)).stdout,
+        "--config\n"
+    );
+}

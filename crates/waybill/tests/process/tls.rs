@@ -1,0 +1,206 @@
+//! TLS between clients, subcommands and nodes.
+
+use tempfile::tempdir;
+use waybill_client::{Client, ColumnType, Connection, Connector, ErrorCode, Row, Transaction};
+
+use crate::harness::{
+    Disk, Node, Output, Secrets, TestCluster, assert_contains, build_command, run_command,
+    run_in_directory, wait_until,
+};
+
+fn run_client(secrets: &Secrets, role: &str, node: &Node, arguments: &str) -> Output {
+    let (address, options) = (&node.address, secrets.get_client_options(role));
+    run_command(&mut build_command(&format!(
+        "{arguments} --address {address} {options}"
+    )))
+}
+
+#[tokio::test]
+async fn large_rows_reach_clients_and_followers_across_a_restart() {
+    let secrets = Secrets::generate();
+    let mut primary = secrets.start_node("");
+    let connector = secrets.get_connector("write");
+    let client = Client::connect_with([&primary.address], &connector)
+        .await
+        .unwrap();
+    client
+        .create_table("t", &[("s", ColumnType::Text)], None)
+        .await
+        .unwrap();
+    // Far more than the buffers of TLS and of the sockets hold, so that both sides must flush.
+    let text = "x".repeat(4_000_000);
+    let put_row = async |key: &str| {
+        let mut transaction = Transaction::new();
+        transaction.put("t", key, &[("s", text.as_str().into())]);
+        client.commit(&transaction).await.unwrap()
+    };
+    put_row("seeded").await;
+    run_client(&secrets, "admin", &primary, "verify").expect_status(0);
+    let follower = secrets.start_node(&format!("--follow {}", primary.address));
+
+    primary.kill();
+    primary.spawn();
+    let lsn = put_row("streamed").await;
+
+    let reader = Client::connect_with([&follower.address], &secrets.get_connector("read")).await;
+    let reader = reader.unwrap();
+    reader.observe_lsn(lsn);
+    let reads = ["seeded", "streamed"]
+        .repeat(4)
+        .into_iter()
+        .map(|key| reader.get::<Row>("t", key));
+    for row in futures_util::future::try_join_all(reads).await.unwrap() {
+        assert!(row.unwrap().get::<String>("s").unwrap() == text);
+    }
+    let error = reader
+        .commit(Transaction::new().delete("t", "seeded"))
+        .await
+        .unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NoPermission));
+    assert!(!format!("{reader:?}").contains("s3cret"));
+    let output = run_client(&secrets, "admin", &follower, "verify").expect_status(0);
+    assert_contains(&output.stdout, "2 nodes are identical");
+}
+
+#[tokio::test]
+async fn client_refuses_unverified_node_and_explains_mismatch() {
+    let (secrets, other_secrets) = (Secrets::generate(), Secrets::generate());
+    let (node, plain_node) = (secrets.start_node(""), Node::create_primary(""));
+    let mut misnamed_node = Node::create_primary("");
+    misnamed_node.kill();
+    misnamed_node.arguments = secrets.issue_tls_options("other.test");
+    misnamed_node.spawn();
+
+    for (node, connector, expected) in [
+        (&node, other_secrets.get_connector("read"), "UnknownIssuer"),
+        (
+            &misnamed_node,
+            secrets.get_connector("read"),
+            "not valid for name",
+        ),
+        (
+            &plain_node,
+            secrets.get_connector("read"),
+            "may not have TLS enabled",
+        ),
+        (&node, Connector::default(), "accepts only TLS"),
+        (&node, secrets.get_tls_connector(), "NOAUTH"),
+        (&node, secrets.get_connector("wrong"), "WRONGPASS"),
+    ] {
+        let fetch = async {
+            Connection::connect_with(&node.address, &connector)
+                .await?
+                .get_info()
+                .await
+        };
+        assert_contains(&fetch.await.unwrap_err().to_string(), expected);
+    }
+}
+
+#[test]
+fn follower_refuses_unverified_or_plain_upstream() {
+    let (secrets, other_secrets) = (Secrets::generate(), Secrets::generate());
+    for upstream in [other_secrets.start_node(""), Node::create_primary("")] {
+        let mut follower = secrets.prepare_node(&format!("--follow {}", upstream.address));
+        // Without `--tls-ca`, the follower must not fall back to plain text either.
+        let ca_option = format!("--tls-ca {}", secrets.get_path("ca.pem"));
+        follower.arguments = follower.arguments.replace(&ca_option, "");
+        follower.spawn();
+        wait_until("the follower reports the handshake", || {
+            let output = run_client(&secrets, "read", &follower, "status --no-discovery");
+            output.stdout.contains("the TLS handshake failed")
+        });
+    }
+}
+
+#[test]
+fn unfinished_handshake_times_out() {
+    let mut node = Node::create_primary("");
+    node.kill();
+    let secrets = Secrets::generate();
+    node.arguments = format!(
+        "--auth-timeout 100ms {}",
+        secrets.issue_tls_options("node.test")
+    );
+    node.spawn();
+    let mut client = node.connect();
+    client.send_bytes(&[22, 3, 1]);
+    wait_until("the connection is closed", || client.has_reply());
+    assert_eq!(client.receive(), "EOF");
+}
+
+#[test]
+fn refuses_key_of_another_certificate() {
+    let secrets = Secrets::generate();
+    secrets.issue_tls_options("b.test");
+    let options = secrets
+        .issue_tls_options("a.test")
+        .replace("a.test.key", "b.test.key");
+    let disk = Disk::create_plain();
+    let arguments = format!("serve --listen 127.0.0.1:0 {options}");
+    let output = run_in_directory(&arguments, &disk.get_data_directory()).expect_status(1);
+    assert_contains(&output.stderr, "b.test.key: it is no key for");
+}
+
+#[test]
+fn client_subcommands_work_on_a_secured_cluster() {
+    let (secrets, directory) = (Secrets::generate(), tempdir().unwrap());
+    let tls_options = secrets.issue_tls_options("127.0.0.1");
+    let serve_options = format!("{tls_options} {}", secrets.get_password_options());
+    let cluster = TestCluster::start_with(directory.path(), 1, &serve_options);
+    let run = |role, arguments: &str| {
+        cluster.run_client_command(&format!("{arguments} {}", secrets.get_client_options(role)))
+    };
+
+    let load = "bench --json --shipments 100 --commit-rate max --commit-connections 4 \
+                --read-rate max --read-connections 2 --import-rows 5000 --warm-up 0 --duration 1";
+    let output = run("write", load);
+    assert!(matches!(output.status, Some(0 | 4)), "{}", output.stderr);
+    let summary = output.parse_json_lines().pop().unwrap();
+    assert_eq!(summary["errors"]["count"], 0, "{summary}");
+    assert!(summary["acknowledged_commit_count"].as_u64() > Some(0));
+
+    let file = secrets.get_path("shipments.csv");
+    run("read", &format!("export shipments {file}")).expect_status(0);
+    let import = format!("import shipments {file}");
+    assert_contains(&run("read", &import).expect_status(1).stderr, "NOPERM");
+    run("write", &import).expect_status(0);
+    assert_contains(&run("read", "verify").expect_status(1).stderr, "NOPERM");
+    assert_contains(&run("admin", "verify").expect_status(0).stdout, "2 nodes");
+
+    let mut status = build_command("status");
+    status.env("WAYBILL_ADDRESS", &cluster.addresses[0]);
+    assert_contains(
+        &run_command(&mut status).expect_status(1).stdout,
+        "only TLS",
+    );
+    status.env("WAYBILL_TLS_CA", secrets.get_path("ca.pem"));
+    assert_contains(&run_command(&mut status).expect_status(1).stdout, "NOAUTH");
+    run_command(status.env("WAYBILL_PASSWORD", "read-s3cret")).expect_status(0);
+}
+
+#[test]
+fn bench_authenticates_again_after_the_primary_restarts() {
+    let secrets = Secrets::generate();
+    let mut primary = secrets.start_node("");
+    let arguments = format!(
+        "bench --json --shipments 100 --commit-rate 500 --commit-connections 4 --read-rate 0 \
+         --import-interval 0 --warm-up 0 --duration 3 --address {} {}",
+        primary.address,
+        secrets.get_client_options("write")
+    );
+    let bench = std::thread::spawn(move || run_command(&mut build_command(&arguments)));
+    wait_until("the load runs", || {
+        let output = run_client(&secrets, "read", &primary, "status --json");
+        output.parse_json_lines()[0]["applied_lsn"].as_u64() > Some(100) || bench.is_finished()
+    });
+
+    primary.kill();
+    primary.spawn();
+
+    // The final check of the counters fails unless every commit was resent and answered.
+    let output = bench.join().unwrap();
+    assert!(matches!(output.status, Some(0 | 4)), "{}", output.stderr);
+    let summary = output.parse_json_lines().pop().unwrap();
+    assert_eq!(summary["wrong_answers"]["count"], 0, "{summary}");
+}

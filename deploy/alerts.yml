@@ -1,0 +1,73 @@
+# Example Prometheus alerts. They expect one scrape job, named waybill, per cluster.
+groups:
+  - name: waybill
+    rules:
+      - alert: WaybillNodeDown
+        expr: up{job="waybill"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Exit status 3 means corruption."
+      - alert: WaybillNoWritablePrimary
+        expr: absent(waybill_writable{job="waybill"} == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node accepts commits.
+      - alert: WaybillSeveralPrimaries
+        expr: sum by (job) (waybill_writable) > 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes accept commits, so their histories diverge."
+      - alert: WaybillCorruption
+        expr: waybill_corrupt == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data. `waybill status` names the file."
+      - alert: WaybillNodeHalted
+        expr: waybill_halted == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has halted. `waybill status` gives the reason."
+      - alert: WaybillFollowerLagging
+        expr: waybill_lag_seconds > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lags by {{ $value }} s."
+      - alert: WaybillFollowerReseeded
+        expr: increase(waybill_reseeds_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} had to re-seed. Consider a larger --log-retention upstream."
+      - alert: WaybillSlowCommits
+        expr: histogram_quantile(0.99, rate(waybill_commit_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Commit p99 on {{ $labels.instance }} is {{ $value }} s."
+      - alert: WaybillRefusingRequests
+        expr: rate(waybill_errors_total{code=~"TRYAGAIN|UNKNOWN"}[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sends {{ $value }} {{ $labels.code }} replies per second."
+      - alert: WaybillWrongPasswords
+        expr: rate(waybill_errors_total{code="WRONGPASS"}[5m]) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A client of {{ $labels.instance }} keeps sending a wrong password."
+      - alert: WaybillDiskFilling
+        expr: predict_linear(waybill_disk_available_bytes[1h], 6 * 3600) < waybill_disk_reserve_bytes
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} will refuse writes within 6 hours."
+      - alert: WaybillConnectionsNearLimit
+        expr: waybill_connections > 0.9 * waybill_max_connections
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is near --max-connections."
