@@ -1,0 +1,18 @@
+# Build from the repository root: docker build --file deploy/Dockerfile --tag waybill .
+
+FROM rust:1.95-slim-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock README.md ./
+COPY crates crates
+RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo build --release --locked --package waybill-db
+
+FROM debian:bookworm-slim
+RUN useradd --uid 7400 --no-create-home waybill && install --directory --owner waybill --mode 0700 /data
+COPY --from=build /source/target/release/waybill /usr/local/bin/waybill
+USER 7400
+VOLUME /data
+# These addresses are not loopback, so `serve` refuses to start without a password.
+ENV WAYBILL_DATA_DIR=/data/node WAYBILL_LISTEN=0.0.0.0:7400 WAYBILL_HTTP_LISTEN=0.0.0.0:7480
+EXPOSE 7400 7480
+ENTRYPOINT ["waybill"]
+CMD ["serve"]
