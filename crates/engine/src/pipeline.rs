@@ -273,6 +273,9 @@ impl Database {
             if pipeline.is_sequencer_waiting.load(SeqCst) {
                 self.signals.sequence.notify();
             }
+        }
+        let has_worked = replayer.cover_gaps() || !batches.is_empty();
+        if has_worked {
             replayer.begin_checkpoint_if_due(self.options.checkpoint_interval_bytes);
         }
         if pipeline.is_checkpoint_requested.swap(false, SeqCst) {
@@ -281,7 +284,7 @@ impl Database {
         if replayer.take_background_work_flag() {
             self.signals.flush.notify();
         }
-        Ok(!batches.is_empty())
+        Ok(has_worked)
     }
 
     /// Returns the frames for one apply step. They end at `stop_lsn` at the latest. The last batch

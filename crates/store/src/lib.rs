@@ -11,10 +11,12 @@
 //! The store has no log of its own. After a crash it holds the last [`Checkpoint`], and the caller
 //! replays the commits after it. `docs/storage.md` describes the design.
 
+mod active_layer;
 mod checkpoint;
 mod compaction;
 mod directory;
 mod flush;
+mod gaps;
 mod garbage;
 mod key;
 mod key_sample;

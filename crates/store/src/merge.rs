@@ -3,8 +3,11 @@
 //! The stream has the newest entry of each key, point tombstones included, unless a range tombstone
 //! in the merged layers hides it.
 
+use std::cmp::Ordering;
+
 use waybill_sstable::{IoMode, ReadError};
 
+use crate::gaps::GapFinder;
 use crate::layer::Layer;
 use crate::merge_plan::{Access, MergePlan};
 use crate::merge_source::{MergeEntry, Source};
@@ -43,11 +46,14 @@ pub(crate) struct Merge<'a> {
     sources: Vec<Source<'a>>,
     /// The indexes of the valid sources, sorted so that the last one has the current entry.
     order: Vec<usize>,
+    /// The source that was enqueued last, if its key precedes those of all others.
+    leading_source: Option<usize>,
     /// The runs of a reverse prefix scan that are not yet open, as their maximum suffix and layer
     /// index, sorted. A run is opened once the scan descends to that suffix.
     deferred_runs: Vec<(&'a [u8], usize)>,
     fragment_cursors: Vec<FragmentCursor<'a>>,
     skip_count: u64,
+    pub gap_finder: GapFinder,
 }
 
 impl<'a> Merge<'a> {
@@ -58,9 +64,11 @@ impl<'a> Merge<'a> {
             plan,
             sources: Vec::new(),
             order: Vec::new(),
+            leading_source: None,
             deferred_runs: Vec::new(),
             fragment_cursors: Vec::new(),
             skip_count: 0,
+            gap_finder: GapFinder::new(plan.min_gap_length),
         };
         if let Some(prefix) = plan.get_prefix() {
             let runs = layers.iter().filter_map(Layer::as_run);
@@ -98,7 +106,8 @@ impl<'a> Merge<'a> {
     pub fn advance(&mut self) -> Result<(), ReadError> {
         let current = self.order.pop().expect("the merge has a current entry");
         // The older entries of this key go first, while the key is still available to compare.
-        while let Some(&next) = self.order.last()
+        while self.leading_source != Some(current)
+            && let Some(&next) = self.order.last()
             && self.sources[next].get_key() == self.sources[current].get_key()
         {
             self.order.pop();
@@ -108,8 +117,12 @@ impl<'a> Merge<'a> {
         self.skip_hidden_entries()
     }
 
-    /// Counts a deleted entry, so that a scan over very many leaves a latency-critical thread.
+    /// Counts the current entry as deleted, so that a scan over very many leaves a latency-critical
+    /// thread.
     pub fn count_skipped_entry(&mut self) -> Result<(), ReadError> {
+        let current = *self.order.last().expect("the merge has a current entry");
+        self.gap_finder
+            .add_deleted_key(self.sources[current].get_key());
         self.skip_count += 1;
         match self.plan.access {
             Access::Cached {
@@ -157,15 +170,25 @@ impl<'a> Merge<'a> {
 
     fn enqueue_source(&mut self, index: usize) {
         let source = &self.sources[index];
+        let key = source.get_key();
+        let compare_key = |other: usize| -> Ordering {
+            match self.plan.reverse {
+                true => self.sources[other].get_key().cmp(key),
+                false => key.cmp(self.sources[other].get_key()),
+            }
+        };
+        // One source usually supplies many consecutive entries, at one comparison each.
+        let is_leading = self
+            .order
+            .last()
+            .is_none_or(|&next| compare_key(next).is_lt());
+        self.leading_source = is_leading.then_some(index);
+        if is_leading {
+            return self.order.push(index);
+        }
         let position = self.order.partition_point(|&other| {
-            let other = &self.sources[other];
-            let by_key = match self.plan.reverse {
-                true => other.get_key().cmp(source.get_key()),
-                false => source.get_key().cmp(other.get_key()),
-            };
-            by_key
-                .then(source.layer_index.cmp(&other.layer_index))
-                .is_lt()
+            let by_layer = source.layer_index.cmp(&self.sources[other].layer_index);
+            compare_key(other).then(by_layer).is_lt()
         });
         self.order.insert(position, index);
     }
@@ -177,8 +200,7 @@ impl<'a> Merge<'a> {
             self.count_skipped_entry()?;
             self.order.pop();
             let source = &mut self.sources[index];
-            // The memtable of the tombstone itself may have newer rows in the range.
-            let is_valid = match layer_index == source.layer_index {
+            let is_valid = match layer_index == source.layer_index && fragment.has_newer_rows {
                 true => source.advance()?,
                 false => source.skip(self.layers, fragment)?,
             };

@@ -26,6 +26,8 @@ pub(crate) struct MergePlan<'a> {
     /// Memtable entries with a higher sequence number are ignored.
     pub sequence: u64,
     pub access: Access<'a>,
+    /// The length from which gaps are collected, if they are.
+    pub min_gap_length: Option<u64>,
 }
 
 impl<'a> MergePlan<'a> {
@@ -36,6 +38,18 @@ impl<'a> MergePlan<'a> {
             reverse: false,
             sequence: u64::MAX,
             access: Access::Sequential,
+            min_gap_length: None,
+        }
+    }
+
+    /// Returns the plan of a search in memtables, including their unpublished entries.
+    pub fn in_memory(range: KeyRange<'a>) -> Self {
+        Self {
+            access: Access::Cached {
+                mode: IoMode::Blocking,
+                prefix: None,
+            },
+            ..Self::sequential(range)
         }
     }
 

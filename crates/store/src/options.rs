@@ -35,6 +35,9 @@ pub struct StoreOptions {
     pub merge_ratio: f64,
     /// The number of runs in a table at which compaction merges regardless of `merge_ratio`.
     pub max_run_count: usize,
+    /// The number of consecutive deleted entries that a scan reports to
+    /// [`StoreWriter::cover_gaps`](crate::StoreWriter::cover_gaps).
+    pub min_gap_length: u64,
 }
 
 impl StoreOptions {
@@ -50,6 +53,7 @@ impl StoreOptions {
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
             merge_ratio: 3.5,
             max_run_count: 32,
+            min_gap_length: 48,
         }
     }
 

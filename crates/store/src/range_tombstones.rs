@@ -17,6 +17,9 @@ pub(crate) struct Fragment {
     pub from: Arc<[u8]>,
     pub before: Arc<[u8]>,
     pub sequence: u64,
+    /// Whether its own memtable may have a row in the range that it does not hide. Otherwise a scan
+    /// can seek past the range there too.
+    pub has_newer_rows: bool,
 }
 
 impl Fragment {
@@ -46,7 +49,18 @@ impl RangeTombstones {
     }
 
     /// Adds a tombstone, which replaces existing fragments where it overlaps them.
-    pub fn insert(&mut self, from: &[u8], before: &[u8], sequence: u64) {
+    pub fn insert(&mut self, from: &[u8], before: &[u8]) {
+        self.insert_into_memtable(from, before, 0, false);
+    }
+
+    /// As [`Self::insert`], for a layer whose own entries the tombstone can hide.
+    pub fn insert_into_memtable(
+        &mut self,
+        from: &[u8],
+        before: &[u8],
+        sequence: u64,
+        has_newer_rows: bool,
+    ) {
         if from >= before {
             return;
         }
@@ -54,6 +68,7 @@ impl RangeTombstones {
             from: from.into(),
             before: before.into(),
             sequence,
+            has_newer_rows,
         };
         while let Some(old) = self
             .find_at_or_after(from)
@@ -76,11 +91,27 @@ impl RangeTombstones {
         // Successive deletions of a queue's head become one fragment, which a scan skips at once.
         if let Some(previous) = self.find_at_or_before(from)
             && *previous.before == *from
-            && previous.sequence == sequence
+            && !previous.has_newer_rows
         {
             inserted.from = self.remove_fragment(&previous.from.clone()).from;
         }
         self.add_fragment(inserted);
+    }
+
+    /// Notes a new row in the memtable. Returns whether that changes a fragment.
+    pub fn record_row(&mut self, key: &[u8]) -> bool {
+        let Some(fragment) = self
+            .find_covering(key)
+            .filter(|fragment| !fragment.has_newer_rows)
+        else {
+            return false;
+        };
+        let fragment = Fragment {
+            has_newer_rows: true,
+            ..fragment.clone()
+        };
+        self.fragments.insert(fragment.from.clone(), fragment);
+        true
     }
 
     pub fn find_covering(&self, key: &[u8]) -> Option<&Fragment> {
@@ -128,6 +159,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn joins_adjacent_fragments_unless_the_older_one_has_newer_rows() {
+        let mut tombstones = RangeTombstones::default();
+        tombstones.insert_into_memtable(b"a", b"b", 1, false);
+        tombstones.insert_into_memtable(b"b", b"c", 2, false);
+        assert!(tombstones.record_row(b"a1"));
+        assert!(!tombstones.record_row(b"a2") && !tombstones.record_row(b"c"));
+        tombstones.insert_into_memtable(b"c", b"d", 4, false);
+        let fragments = tombstones
+            .iter()
+            .map(|fragment| (fragment.from[0], fragment.sequence, fragment.has_newer_rows));
+        assert_eq!(
+            Vec::from_iter(fragments),
+            [(b'a', 2, true), (b'c', 4, false)]
+        );
+    }
+
+    #[test]
     fn reports_newest_tombstone_of_each_key_and_leaves_clones_unchanged() {
         let mut random = SmallRng::seed_from_u64(0);
         let (mut tombstones, mut model) = (RangeTombstones::default(), [None; 64]);
@@ -135,7 +183,7 @@ mod tests {
         for index in 0..500 {
             let from = random.random_range(0..56);
             let (before, sequence) = (from + random.random_range(0..8), index / 3);
-            tombstones.insert(&[from], &[before], sequence);
+            tombstones.insert_into_memtable(&[from], &[before], sequence, true);
             model[from.into()..before.into()].fill(Some(sequence));
             snapshots.push((tombstones.clone(), model));
         }

@@ -163,7 +163,7 @@ fn read_range_tombstones(
             let path = directory.get_file_path(file.record.number);
             ReadError::Storage(StorageError::corrupt(&path, 0, "range without an end"))
         })?;
-        range_tombstones.insert(from, before, 0);
+        range_tombstones.insert(from, before);
         cursor.advance()?;
     }
     Ok(range_tombstones)

@@ -151,7 +151,7 @@ impl<'a> RunBuilder<'a> {
         let mut range_tombstones = RangeTombstones::default();
         let sets = range_tombstone_sets.into_iter();
         for fragment in sets.flat_map(RangeTombstones::iter) {
-            range_tombstones.insert(&fragment.from, &fragment.before, 0);
+            range_tombstones.insert(&fragment.from, &fragment.before);
         }
         let range_tombstone_file = self.write_range_tombstones(&range_tombstones)?;
         self.record.merge_input_count = merge_input_count;

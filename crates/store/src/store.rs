@@ -15,6 +15,7 @@ use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 use crate::compaction::Compactor;
 use crate::directory::{Directory, parse_file_name};
 use crate::flush::FlushQueue;
+use crate::gaps::GapQueue;
 use crate::layer::Layer;
 use crate::manifest::RunRecord;
 use crate::run::Run;
@@ -71,6 +72,7 @@ pub struct Store<S> {
     pub(crate) manifest_lock: Mutex<ManifestLock>,
     pub(crate) flush_queue: FlushQueue,
     pub(crate) compactor: Compactor,
+    pub(crate) gap_queue: Arc<GapQueue>,
     /// The number of the last file that the current pass of the scrub has visited.
     scrubbed_number: AtomicU64,
 }
@@ -102,6 +104,7 @@ impl<S> Store<S> {
             ..checkpoint
         }));
         let compactor = Compactor::new(&state.durable);
+        let gap_queue = Arc::new(GapQueue::new(options.min_gap_length));
         let store = Arc::new(Self {
             options,
             directory,
@@ -111,11 +114,13 @@ impl<S> Store<S> {
                 schema,
                 tables: state.table_views.clone(),
                 corruption: Arc::default(),
+                gap_queue: gap_queue.clone(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
             flush_queue: FlushQueue::default(),
             compactor,
+            gap_queue,
             scrubbed_number: AtomicU64::new(0),
         });
         store.reschedule_compaction();
@@ -234,6 +239,7 @@ impl<S> Store<S> {
             schema: schema.clone(),
             tables: state.table_views.clone(),
             corruption: old_view.corruption.clone(),
+            gap_queue: self.gap_queue.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.
         drop(state);

@@ -7,6 +7,7 @@ use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 use waybill_vfs::StorageError;
 
 use crate::TableId;
+use crate::gaps::{GapQueue, GapReport};
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
 use crate::merge::Merge;
@@ -32,6 +33,7 @@ pub struct View<S> {
     pub(crate) tables: Arc<Vec<TableView>>,
     /// The first damage that a read has found. All views of a store share it.
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
+    pub(crate) gap_queue: Arc<GapQueue>,
 }
 
 impl<S> View<S> {
@@ -98,16 +100,24 @@ impl<S> View<S> {
                 mode,
                 prefix: hashed_prefix.as_ref(),
             },
+            min_gap_length: Some(self.gap_queue.min_gap_length),
         };
         let record_error = |error: &ReadError| self.record_error(error);
         let mut merge = Merge::open(&table.layers, plan).inspect_err(record_error)?;
         while let Some(entry) = merge.get_entry() {
             match entry.value {
                 Some(value) if visit(entry.key, entry.version, value).is_break() => break,
-                Some(_) => {}
+                Some(_) => merge.gap_finder.end_gap(),
                 None => merge.count_skipped_entry()?,
             }
             merge.advance().inspect_err(record_error)?;
+        }
+        for gap in merge.gap_finder.take_gaps() {
+            self.gap_queue.push(GapReport {
+                table: table.id,
+                sequence: self.sequence,
+                gap,
+            });
         }
         Ok(())
     }

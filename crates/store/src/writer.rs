@@ -11,8 +11,10 @@ use std::sync::{Arc, Weak};
 
 use waybill_memtable::Entry;
 
+use crate::active_layer::ActiveLayer;
 use crate::flush::OpenMemtable;
-use crate::range_tombstones::RangeTombstones;
+use crate::gaps::{GapReport, MAX_GAP_LENGTH};
+use crate::key::KeyRange;
 use crate::staging::{StagedMemtables, StagedView, Staging};
 use crate::state::Edit;
 use crate::{Store, TableId, TableOptions};
@@ -35,27 +37,35 @@ pub struct RowWrite<'a> {
     pub commit_lsn: u64,
 }
 
-/// The newest layer of a table.
-struct ActiveLayer {
-    memtable: OpenMemtable,
-    /// Includes the unpublished ones, which the slot does not have.
-    range_tombstones: RangeTombstones,
-}
-
-impl ActiveLayer {
-    fn get_memory_bytes(&self) -> u64 {
-        self.memtable.get_memory_bytes() + self.range_tombstones.get_memory_bytes()
-    }
-
-    fn create_range_tombstone_edit(&self) -> Edit {
-        Edit::SetRangeTombstones(self.memtable.slot.clone(), self.range_tombstones.clone())
-    }
-}
-
 struct WriterTable {
     options: TableOptions,
     /// Created by the first write after a seal.
     active_layer: Option<ActiveLayer>,
+    /// All writes with a higher sequence number are in the active layer.
+    sealed_sequence: u64,
+}
+
+impl WriterTable {
+    fn new(options: TableOptions) -> Self {
+        Self {
+            options,
+            active_layer: None,
+            sealed_sequence: 0,
+        }
+    }
+
+    /// Returns whether the range of `report` is certain to have no row now.
+    fn confirm_gap(&self, report: &GapReport) -> bool {
+        let range = KeyRange {
+            lower: &report.gap.from,
+            upper: Some(&report.gap.before),
+        };
+        report.sequence >= self.sealed_sequence
+            && !self
+                .active_layer
+                .as_ref()
+                .is_some_and(|layer| layer.has_row_in(range))
+    }
 }
 
 /// What has accumulated since the last checkpoint began.
@@ -76,7 +86,7 @@ pub struct StoreWriter<S> {
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
     sequence_lsn: Option<u64>,
     unpublished_edits: Vec<Edit>,
-    /// The tables whose active layer has unpublished range tombstones.
+    /// The tables whose active layer has unpublished changes to its range tombstones.
     range_deleted_tables: BTreeSet<TableId>,
     /// Former active layers. They may be flushed only once their entries are published.
     retired_memtables: Vec<OpenMemtable>,
@@ -87,13 +97,10 @@ pub struct StoreWriter<S> {
 impl<S> StoreWriter<S> {
     pub(crate) fn new(store: Arc<Store<S>>) -> Self {
         let checkpoint = store.get_checkpoint();
-        let tables = checkpoint.tables.iter().map(|(&id, table)| {
-            let table = WriterTable {
-                options: table.options,
-                active_layer: None,
-            };
-            (id, table)
-        });
+        let tables = checkpoint
+            .tables
+            .iter()
+            .map(|(&id, table)| (id, WriterTable::new(table.options)));
         Self {
             store,
             tables: tables.collect(),
@@ -110,11 +117,7 @@ impl<S> StoreWriter<S> {
 
     /// Creates an empty table. Panics if `id` was used before.
     pub fn create_table(&mut self, id: TableId, options: TableOptions) {
-        let table = WriterTable {
-            options,
-            active_layer: None,
-        };
-        let previous = self.tables.insert(id, table);
+        let previous = self.tables.insert(id, WriterTable::new(options));
         assert!(previous.is_none(), "table {id} exists");
         self.unpublished_edits.push(Edit::CreateTable(id, options));
     }
@@ -132,7 +135,7 @@ impl<S> StoreWriter<S> {
     /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
     pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
         for (table, entries) in group_by_table(rows, |row| self.get_sequence(row.commit_lsn)) {
-            self.modify_active_layer(table, |layer| layer.memtable.writer.insert_batch(&entries));
+            self.insert_entries(table, &entries);
         }
     }
 
@@ -140,10 +143,37 @@ impl<S> StoreWriter<S> {
     /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
     pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
         let sequence = self.get_sequence(commit_lsn);
-        self.modify_active_layer(table, |layer| {
-            layer.range_tombstones.insert(from, before, sequence);
-        });
-        self.range_deleted_tables.insert(table);
+        self.add_range_tombstone(table, from, before, sequence);
+    }
+
+    /// Covers some of the ranges in which scans have passed many deleted rows with range
+    /// tombstones, and publishes those. No row changes. Returns whether there was any work. Panics if
+    /// there are unpublished writes.
+    pub fn cover_gaps(&mut self) -> bool {
+        let mut total_length = 0;
+        while total_length < MAX_GAP_LENGTH
+            && let Some(report) = self.store.gap_queue.pop()
+        {
+            if total_length == 0 {
+                self.assert_is_published();
+                self.sequence += 1;
+            }
+            total_length += report.gap.length;
+            let table = self.tables.get(&report.table);
+            if table.is_some_and(|table| table.confirm_gap(&report)) {
+                self.add_range_tombstone(
+                    report.table,
+                    &report.gap.from,
+                    &report.gap.before,
+                    self.sequence,
+                );
+            }
+        }
+        if total_length > 0 {
+            let view = self.store.get_view();
+            self.publish(view.lsn, &view.schema);
+        }
+        total_length > 0
     }
 
     /// Begins an empty staging.
@@ -241,17 +271,15 @@ impl<S> StoreWriter<S> {
     /// Begins a checkpoint at the last published LSN, which [`Store::run_flush`] makes durable. It
     /// may be skipped in favor of a later one. Panics if there are unpublished writes.
     pub fn begin_checkpoint(&mut self, metadata: Vec<u8>) {
+        self.assert_is_published();
         let view = self.store.get_view();
-        assert!(
-            view.sequence == self.sequence && self.unpublished_edits.is_empty(),
-            "a checkpoint at LSN {} would include unpublished writes",
-            view.lsn
-        );
         // The checkpoint is registered first, so that the flush of its last slot finds it.
         self.store.state.lock().begin_checkpoint(view.lsn, metadata);
-        let tables = self.tables.values_mut();
-        for layer in tables.filter_map(|table| table.active_layer.take()) {
-            self.store.flush_queue.seal(layer.memtable);
+        for table in self.tables.values_mut() {
+            if let Some(layer) = table.active_layer.take() {
+                table.sealed_sequence = self.sequence;
+                self.store.flush_queue.seal(layer.memtable);
+            }
         }
         self.backlog = CheckpointBacklog::default();
         self.has_background_work = true;
@@ -269,7 +297,31 @@ impl<S> StoreWriter<S> {
         self.sequence
     }
 
-    fn modify_active_layer(&mut self, id: TableId, modify: impl FnOnce(&mut ActiveLayer)) {
+    fn assert_is_published(&self) {
+        let view = self.store.load_view();
+        assert!(
+            view.sequence == self.sequence && self.unpublished_edits.is_empty(),
+            "there are unpublished writes after LSN {}",
+            view.lsn
+        );
+    }
+
+    fn insert_entries(&mut self, table: TableId, entries: &[Entry<'_>]) {
+        if self.modify_active_layer(table, |layer| layer.insert_entries(entries)) {
+            self.range_deleted_tables.insert(table);
+        }
+    }
+
+    fn add_range_tombstone(&mut self, table: TableId, from: &[u8], before: &[u8], sequence: u64) {
+        self.modify_active_layer(table, |layer| layer.delete_range(from, before, sequence));
+        self.range_deleted_tables.insert(table);
+    }
+
+    fn modify_active_layer<T>(
+        &mut self,
+        id: TableId,
+        modify: impl FnOnce(&mut ActiveLayer) -> T,
+    ) -> T {
         let Some(table) = self.tables.get_mut(&id) else {
             panic!("table {id} does not exist");
         };
@@ -280,18 +332,17 @@ impl<S> StoreWriter<S> {
             let memtable = queue.create_memtable(id, table.options.key_prefix, None);
             self.unpublished_edits
                 .push(Edit::AddLayer(memtable.slot.clone()));
-            ActiveLayer {
-                memtable,
-                range_tombstones: RangeTombstones::default(),
-            }
+            ActiveLayer::new(memtable)
         });
-        modify(layer);
+        let result = modify(layer);
         self.backlog.memory_bytes += layer.get_memory_bytes();
+        result
     }
 
     fn retire_active_layer(&mut self, id: TableId) {
-        let table = self.tables.get_mut(&id);
-        if let Some(layer) = table.and_then(|table| table.active_layer.take()) {
+        let table = self.tables.get_mut(&id).expect("the table exists");
+        table.sealed_sequence = self.sequence;
+        if let Some(layer) = table.active_layer.take() {
             self.unpublished_edits
                 .push(layer.create_range_tombstone_edit());
             self.retired_memtables.push(layer.memtable);
@@ -311,9 +362,7 @@ impl<S> StoreWriter<S> {
             ..entry
         });
         let entries: Vec<_> = entries.collect();
-        self.modify_active_layer(source.slot.table, |layer| {
-            layer.memtable.writer.insert_batch(&entries);
-        });
+        self.insert_entries(source.slot.table, &entries);
     }
 
     /// Seals the largest memtable of all stagings if they exceed their budget. Returns whether they

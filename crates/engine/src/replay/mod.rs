@@ -175,6 +175,11 @@ impl Replayer {
         self.bytes_since_checkpoint = 0;
     }
 
+    /// Speeds up the scans that pass many deleted rows. Returns whether there was any work.
+    pub fn cover_gaps(&mut self) -> bool {
+        self.writer.cover_gaps()
+    }
+
     /// Returns whether the store has new data to flush since the last call.
     pub fn take_background_work_flag(&mut self) -> bool {
         self.writer.take_background_work_flag()

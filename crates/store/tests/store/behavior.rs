@@ -136,7 +136,7 @@ fn checkpoint_can_repeat_lsn_with_new_metadata() {
 }
 
 #[test]
-#[should_panic(expected = "would include unpublished writes")]
+#[should_panic(expected = "unpublished writes")]
 fn checkpoint_refuses_unpublished_writes() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     fixture.put_rows(0..1);
@@ -193,4 +193,78 @@ fn cache_only_scan_stops_at_many_point_tombstones_but_seeks_past_range_tombstone
         Err(ReadError::WouldBlock)
     ));
     assert_matches_model(&fixture.store.get_view());
+}
+
+/// Returns a store with the rows 0 and 10,000, and a point tombstone for each key between them.
+fn create_store_with_gap() -> Fixture {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..=10_000);
+    fixture.complete_checkpoint();
+    fixture.lsn += 1;
+    (1..10_000).for_each(|index| fixture.write_row(TABLE, &format_key(index), None));
+    fixture.publish();
+    fixture
+}
+
+fn count_rows(fixture: &Fixture, reverse: bool, mode: IoMode) -> Result<usize, ReadError> {
+    let view = fixture.store.get_view();
+    scan_rows(&view, TABLE, (b"", None), reverse, usize::MAX, mode).map(|rows| rows.len())
+}
+
+#[test]
+fn scan_seeks_past_deleted_rows_that_an_earlier_scan_has_passed() {
+    for reverse in [false, true] {
+        let mut fixture = create_store_with_gap();
+        assert!(count_rows(&fixture, reverse, IoMode::CacheOnly).is_err());
+        assert_eq!(count_rows(&fixture, reverse, IoMode::Blocking).unwrap(), 2);
+        while fixture.writer.cover_gaps() {}
+        assert_eq!(count_rows(&fixture, reverse, IoMode::CacheOnly).unwrap(), 2);
+
+        fixture.put_rows([5000]);
+        assert_matches_model(&fixture.store.get_view());
+        fixture.complete_checkpoint();
+        assert_matches_model(&fixture.store.get_view());
+    }
+}
+
+#[test]
+fn gap_does_not_hide_row_that_was_written_after_its_scan() {
+    let writes: [fn(&mut Fixture); 3] = [
+        |fixture| fixture.put_rows([5000]),
+        |fixture| {
+            fixture.put_rows([5000]);
+            fixture.begin_checkpoint();
+        },
+        |fixture| {
+            let mut staging = fixture.writer.begin_staging();
+            // Too large to be copied into the active memtable.
+            stage_rows(fixture, &mut staging, 20_000..25_000);
+            stage_rows(fixture, &mut staging, 5000..5001);
+            fixture.lsn += 1;
+            fixture.writer.commit_staging(staging, fixture.lsn);
+            fixture.publish();
+        },
+    ];
+    for (index, write_row) in writes.into_iter().enumerate() {
+        let mut fixture = create_store_with_gap();
+        count_rows(&fixture, false, IoMode::Blocking).unwrap();
+        write_row(&mut fixture);
+        assert!(fixture.writer.cover_gaps());
+        while fixture.writer.cover_gaps() {}
+        let view = fixture.store.get_view();
+        let row = view
+            .get(TABLE, &format_key(5000), IoMode::Blocking)
+            .unwrap();
+        assert!(row.is_some(), "index={index}");
+    }
+}
+
+#[test]
+fn scan_seeks_past_range_delete_in_the_same_memtable() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..=10_000);
+    fixture.delete_index_range(1..10_000);
+    assert_eq!(count_rows(&fixture, false, IoMode::CacheOnly).unwrap(), 2);
+    fixture.put_rows([5000]);
+    assert_eq!(count_rows(&fixture, false, IoMode::Blocking).unwrap(), 3);
 }

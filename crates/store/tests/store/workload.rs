@@ -113,6 +113,7 @@ impl Workload {
             file_bytes: random.random_range(1..40_000),
             merge_ratio: random.random_range(1.2..5.0),
             max_run_count: random.random_range(2..20),
+            min_gap_length: 2 + seed % 5,
         };
         Self {
             fixture: Fixture::new(seed, options),
@@ -159,6 +160,10 @@ impl Workload {
             (Some(table), 90..120) => self.stage_rows(table),
             (Some(table), 120..130) => self.end_staging(table),
             (_, 130..145) => self.fixture.begin_checkpoint(),
+            (_, 145..160) => {
+                self.fixture.publish();
+                self.fixture.writer.cover_gaps();
+            }
             _ if self.fixture.writer.is_checkpoint_due() => self.fixture.begin_checkpoint(),
             _ => self.fixture.publish(),
         }

@@ -1,0 +1,71 @@
+//! The newest layer of a table, which the writer changes.
+
+use waybill_memtable::Entry;
+
+use crate::flush::OpenMemtable;
+use crate::key::KeyRange;
+use crate::layer::Layer;
+use crate::merge::Merge;
+use crate::merge_plan::MergePlan;
+use crate::range_tombstones::RangeTombstones;
+use crate::state::Edit;
+
+pub(crate) struct ActiveLayer {
+    pub memtable: OpenMemtable,
+    /// Includes the unpublished ones, which the slot does not have.
+    range_tombstones: RangeTombstones,
+    /// The sequence number of the newest entry, or 0.
+    last_entry_sequence: u64,
+}
+
+impl ActiveLayer {
+    pub fn new(memtable: OpenMemtable) -> Self {
+        Self {
+            memtable,
+            range_tombstones: RangeTombstones::default(),
+            last_entry_sequence: 0,
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memtable.get_memory_bytes() + self.range_tombstones.get_memory_bytes()
+    }
+
+    /// Returns whether the range tombstones have changed.
+    pub fn insert_entries(&mut self, entries: &[Entry<'_>]) -> bool {
+        self.memtable.writer.insert_batch(entries);
+        if let Some(entry) = entries.last() {
+            self.last_entry_sequence = entry.commit_lsn;
+        }
+        let mut has_changed = false;
+        if !self.range_tombstones.is_empty() {
+            for entry in entries.iter().filter(|entry| entry.value.is_some()) {
+                has_changed |= self.range_tombstones.record_row(entry.key);
+            }
+        }
+        has_changed
+    }
+
+    /// Hides the entries in the range that have a lower sequence number.
+    pub fn delete_range(&mut self, from: &[u8], before: &[u8], sequence: u64) {
+        let has_newer_rows = self.last_entry_sequence == sequence;
+        self.range_tombstones
+            .insert_into_memtable(from, before, sequence, has_newer_rows);
+    }
+
+    /// Returns whether the layer has a row in `range` that none of its range tombstones hides.
+    pub fn has_row_in(&self, range: KeyRange<'_>) -> bool {
+        let memtable = self.memtable.writer.get_memtable().clone();
+        let layers = [Layer::Memory(memtable, self.range_tombstones.clone())];
+        let merge = Merge::open(&layers, MergePlan::in_memory(range));
+        let mut merge = merge.expect("a memtable needs no I/O");
+        while merge.get_entry().is_some_and(|entry| entry.value.is_none()) {
+            merge.advance().expect("a memtable needs no I/O");
+        }
+        merge.get_entry().is_some()
+    }
+
+    pub fn create_range_tombstone_edit(&self) -> Edit {
+        Edit::SetRangeTombstones(self.memtable.slot.clone(), self.range_tombstones.clone())
+    }
+}
