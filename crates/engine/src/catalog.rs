@@ -1,7 +1,7 @@
 //! The tables of the database.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_TABLE_COUNT};
@@ -14,6 +14,9 @@ use crate::format::FormatError;
 /// The hidden table that maps the hash of a commit id to the fingerprint of its operations. The
 /// version of a row is the LSN of that commit.
 pub(crate) const COMMIT_ID_TABLE: TableId = 0;
+
+/// A table with more columns finds them by hash.
+const LINEAR_SEARCH_COLUMN_COUNT: usize = 16;
 
 /// A logged change of the catalog. The variant order is part of the log format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,11 +43,14 @@ pub struct Table {
     created_lsn: Lsn,
     /// The commit LSN of each column that `TABLE.ADDCOLUMN` added.
     added_column_lsns: Vec<Lsn>,
+    /// Built on first use, which only a wide table has.
+    #[serde(skip)]
+    column_indexes: OnceLock<HashMap<Box<[u8]>, usize>>,
 }
 
 impl Table {
     /// Returns the index and definition of a column. The search starts at `start_index`, which
-    /// makes it constant-time for clients that list columns in definition order.
+    /// makes it one comparison for clients that list columns in definition order.
     #[inline]
     pub(crate) fn find_column(
         &self,
@@ -52,11 +58,26 @@ impl Table {
         start_index: usize,
     ) -> Result<(usize, &Column), Error> {
         let columns = &self.definition.columns;
+        let is_wide = columns.len() > LINEAR_SEARCH_COLUMN_COUNT;
         (start_index..columns.len())
             .chain(0..start_index)
+            .take(if is_wide { 1 } else { columns.len() })
+            .find(|&index| columns[index].name.as_bytes() == name)
+            .or_else(|| is_wide.then(|| self.look_up_column(name))?)
             .map(|index| (index, &columns[index]))
-            .find(|(_, column)| column.name.as_bytes() == name)
             .ok_or_else(|| Error::invalid(format_args!("no such column {}", Quoted(name))))
+    }
+
+    fn look_up_column(&self, name: &[u8]) -> Option<usize> {
+        let column_indexes = self.column_indexes.get_or_init(|| {
+            let names = self
+                .definition
+                .columns
+                .iter()
+                .map(|column| column.name.as_bytes().into());
+            names.zip(0..).collect()
+        });
+        column_indexes.get(name).copied()
     }
 
     fn get_initial_column_count(&self) -> usize {
@@ -181,6 +202,7 @@ impl Catalog {
                     definition: definition.clone(),
                     created_lsn: lsn,
                     added_column_lsns: Vec::new(),
+                    column_indexes: OnceLock::new(),
                 };
                 self.ids_by_name.insert(name.into(), *id);
                 self.tables.insert(*id, Arc::new(table));
@@ -190,6 +212,7 @@ impl Catalog {
                 let table = Arc::make_mut(self.tables.get_mut(id).ok_or_else(reject)?);
                 table.definition.columns.push(column.clone());
                 table.added_column_lsns.push(lsn);
+                table.column_indexes.take();
             }
             SchemaChange::DropTable(id) => {
                 let table = self.tables.remove(id).ok_or_else(reject)?;

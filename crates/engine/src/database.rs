@@ -319,7 +319,7 @@ impl Database {
     }
 
     /// Reads the rows that `batch` needs. Returns `false` if `io_mode` forbids a necessary disk
-    /// read.
+    /// read, or that many lookups.
     #[must_use]
     pub fn prefetch(&self, batch: &mut CommitBatch, io_mode: IoMode) -> bool {
         let pin = self.pipeline.prefetch_pins.load_full();

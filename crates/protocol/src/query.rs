@@ -61,7 +61,8 @@ impl<'a> KeyRange<'a> {
     }
 
     fn restrict_lower(&mut self, lower: Cow<'a, [u8]>) {
-        if lower > self.lower {
+        // `memcmp` takes over 100 ns on the dangling pointer of an empty slice.
+        if self.lower.is_empty() || lower > self.lower {
             self.lower = lower;
         }
     }

@@ -10,7 +10,7 @@ use crate::server::Server;
 const DELETED_ROW_COUNT: u64 = 100_000;
 const ROWS_PER_RANGE: u64 = 2;
 /// The rows that one step of a queue's consumer appends, reads and deletes.
-const QUEUE_BATCH_LENGTH: u64 = 10;
+const QUEUE_BATCH_LENGTH: u64 = 50;
 
 fn add_head_scan<'r>(request: &'r mut Request, rows: Rows, limit: u64) -> &'r mut Request {
     request

@@ -400,21 +400,16 @@ pub(super) fn encode_row(
     while let (Some(name), Some(argument)) = (pairs.next(), pairs.next()) {
         let (index, column) =
             table.find_column(name, columns.last().map_or(0, |last| last.0 + 1))?;
-        // The usual order is ascending, which needs neither a search nor a shift.
-        let insertion_index = columns
-            .iter()
-            .rposition(|other| other.0 <= index)
-            .map_or(0, |other| other + 1);
-        if columns[..insertion_index]
-            .last()
-            .is_some_and(|other| other.0 == index)
-        {
+        columns.push((index, Value::parse(column, argument)?));
+    }
+    if !columns.is_sorted_by(|left, right| left.0 < right.0) {
+        columns.sort_unstable_by_key(|column| column.0);
+        if let Some(pair) = columns.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             return Err(Error::invalid(format_args!(
                 "column {} is given twice",
-                column.name
+                table.definition.columns[pair[0].0].name
             )));
         }
-        columns.insert(insertion_index, (index, Value::parse(column, argument)?));
     }
     let start = arena.len();
     for &(index, value) in &columns {

@@ -15,8 +15,8 @@ use crate::replay::get_row_version;
 
 /// Bounds the time for which one commit occupies the sequencer, in bytes copied or compared.
 const MAX_WORK_BYTES: usize = 192 << 20;
-/// The work of comparing one row's key with a deleted range.
-const RANGE_COMPARISON_WORK_BYTES: usize = 8;
+/// The work of resetting one row of the commit that a deleted range covers.
+const COVERED_ROW_WORK_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
 enum RowState {
@@ -47,6 +47,8 @@ pub struct Executor {
     merged_row: Vec<u8>,
     /// The row index that holds the table and start of each deleted range, and its end.
     deleted_ranges: Vec<(usize, Span)>,
+    /// The row indexes by table and key. The first range delete fills it.
+    sorted_row_indexes: Vec<usize>,
     work_bytes: usize,
     records: Vec<u8>,
     /// The end of each written row's record in `records`.
@@ -127,6 +129,7 @@ impl Executor {
         self.values.clear();
         self.values.shrink_to(4 << 20);
         self.deleted_ranges.clear();
+        self.sorted_row_indexes.clear();
         self.work_bytes = 0;
         self.records.clear();
         self.records.shrink_to(4 << 20);
@@ -290,17 +293,25 @@ impl Executor {
         row_index: usize,
         before: Span,
     ) -> Result<(), Error> {
-        let first = &slots[row_index];
-        let range = first.key.get_bytes(arena)..before.get_bytes(arena);
-        if range.is_empty() {
+        let get_sort_key = |&index: &usize| (slots[index].table, slots[index].key.get_bytes(arena));
+        let bounds = [
+            get_sort_key(&row_index),
+            (slots[row_index].table, before.get_bytes(arena)),
+        ];
+        if bounds[0] >= bounds[1] {
             return Ok(());
         }
-        self.add_work(slots.len() * RANGE_COMPARISON_WORK_BYTES)?;
-        for (slot, state) in slots.iter().zip(&mut self.rows) {
-            if slot.table == first.table && range.contains(&slot.key.get_bytes(arena)) {
-                *state = RowState::Read(None);
-            }
+        let indexes = &mut self.sorted_row_indexes;
+        if indexes.is_empty() {
+            indexes.extend(0..slots.len());
+            indexes.sort_unstable_by_key(get_sort_key);
         }
+        let [start, end] =
+            bounds.map(|bound| indexes.partition_point(|index| get_sort_key(index) < bound));
+        for &index in &indexes[start..end] {
+            self.rows[index] = RowState::Read(None);
+        }
+        self.add_work((end - start) * COVERED_ROW_WORK_BYTES)?;
         self.deleted_ranges.push((row_index, before));
         Ok(())
     }

@@ -12,7 +12,10 @@ use crate::{View, convert_storage_error};
 /// Limit on the values that the `UPDATE`, `INCR`, `REQUIRE` and `IF` operations of a commit read.
 const MAX_COMMIT_READ_BYTES: usize = 64 << 20;
 
-/// The batch needs a read from the disk, which [`IoMode::CacheOnly`] forbids.
+/// More lookups would delay the other connections of an I/O thread by over a millisecond.
+const MAX_CACHE_ONLY_ROW_COUNT: usize = 1024;
+
+/// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
 
 impl CommitBatch {
@@ -24,6 +27,13 @@ impl CommitBatch {
         view: &View,
         io_mode: IoMode,
     ) -> Result<(), WouldBlock> {
+        let mut demanded_rows = self
+            .rows
+            .iter()
+            .filter(|row| row.demand != RowDemand::Nothing);
+        if io_mode == IoMode::CacheOnly && demanded_rows.nth(MAX_CACHE_ONLY_ROW_COUNT).is_some() {
+            return Err(WouldBlock);
+        }
         let initial_length = self.arena.len();
         for index in 0..self.commits.len() {
             let commit_length = self.arena.len();

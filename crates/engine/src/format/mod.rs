@@ -64,8 +64,20 @@ impl<'a> Decoder<'a> {
         self.take_array().copied().map(u64::from_le_bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take_varint(&mut self) -> Result<u64, FormatError> {
+        let (value, rest) = match self.0 {
+            [low @ ..0x80, rest @ ..] => (u64::from(*low), rest),
+            [low, high @ ..0x80, rest @ ..] => {
+                (u64::from(low & 0x7f) | u64::from(*high) << 7, rest)
+            }
+            _ => return self.take_long_varint(),
+        };
+        self.0 = rest;
+        Ok(value)
+    }
+
+    fn take_long_varint(&mut self) -> Result<u64, FormatError> {
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
             let byte = self.take_byte()?;

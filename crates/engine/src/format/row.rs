@@ -6,6 +6,8 @@ use waybill_protocol::{Column, ColumnType, Error, Quoted};
 
 use super::{Decoder, FormatError, append_bytes, append_varint};
 
+const VALID_ROW_REASON: &str = "the engine encoded this checksummed row";
+
 /// The value of a non-null column. Values of one type are ordered as `cmp` defines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Value<'a> {
@@ -58,7 +60,7 @@ pub fn append_column(row: &mut Vec<u8>, index: usize, value: Value<'_>) {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take_column<'a>(decoder: &mut Decoder<'a>) -> Result<(usize, Value<'a>), FormatError> {
     let tag = decoder.take_varint()?;
     let value = if tag & 1 == 0 {
@@ -75,8 +77,7 @@ fn take_column<'a>(decoder: &mut Decoder<'a>) -> Result<(usize, Value<'a>), Form
 pub fn decode_row(row: &[u8]) -> impl Iterator<Item = (usize, Value<'_>)> + Clone {
     let mut decoder = Decoder(row);
     std::iter::from_fn(move || {
-        (!decoder.0.is_empty())
-            .then(|| take_column(&mut decoder).expect("the engine encoded this checksummed row"))
+        (!decoder.0.is_empty()).then(|| take_column(&mut decoder).expect(VALID_ROW_REASON))
     })
 }
 
@@ -94,9 +95,7 @@ pub fn is_valid_row(row: &[u8], column_count: usize) -> bool {
 /// Returns the value of the column at `index`, or `None` if it is null.
 #[inline]
 pub fn get_column(row: &[u8], index: usize) -> Option<Value<'_>> {
-    decode_row(row)
-        .find(|column| column.0 == index)
-        .map(|column| column.1)
+    split_row(row, index).1
 }
 
 /// Appends `base` to `output`, with the columns of `patch` replacing its own.
@@ -106,19 +105,30 @@ pub fn merge_rows<'a>(
     patch: impl IntoIterator<Item = (usize, Value<'a>)>,
     output: &mut Vec<u8>,
 ) {
-    let mut patch = patch.into_iter().peekable();
-    for (base_index, base_value) in decode_row(base) {
-        while let Some((index, value)) = patch.next_if(|column| column.0 < base_index) {
-            append_column(output, index, value);
-        }
-        let replacement = patch.next_if(|column| column.0 == base_index);
-        append_column(
-            output,
-            base_index,
-            replacement.map_or(base_value, |column| column.1),
-        );
+    let mut rest = base;
+    for (index, value) in patch {
+        let (unchanged, _, following) = split_row(rest, index);
+        output.extend_from_slice(unchanged);
+        append_column(output, index, value);
+        rest = following;
     }
-    patch.for_each(|(index, value)| append_column(output, index, value));
+    output.extend_from_slice(rest);
+}
+
+/// Returns the encoded columns below `index`, the value at `index`, and the encoded columns above.
+#[inline]
+fn split_row(row: &[u8], index: usize) -> (&[u8], Option<Value<'_>>, &[u8]) {
+    let mut decoder = Decoder(row);
+    while !decoder.0.is_empty() {
+        let (preceding, rest) = row.split_at(row.len() - decoder.0.len());
+        let (column_index, value) = take_column(&mut decoder).expect(VALID_ROW_REASON);
+        if column_index == index {
+            return (preceding, Some(value), decoder.0);
+        } else if column_index > index {
+            return (preceding, None, rest);
+        }
+    }
+    (row, None, &row[row.len()..])
 }
 
 /// Checks that the values of `row` add up to at most [`MAX_ROW_BYTES`].
