@@ -165,6 +165,8 @@ fn crash_during_commit(
     let hold = file_system
         .as_ref()
         .map(|file_system| file_system.hold_syncs("/wal"));
+    // The load starts that blocked group. It must not be the commit that does.
+    thread::sleep(Duration::from_millis(50));
     thread::scope(|scope| {
         let sender = scope.spawn(|| client.execute_pipeline(slice::from_ref(&commit.request)));
         if let Some(file_system) = &file_system {
