@@ -100,6 +100,9 @@ pub fn run_server(mut options: ServeOptions) -> Result<(), ServerError> {
     let http_listener = (options.http.http_listen.as_ref())
         .map(|name| runtime.block_on(listener::bind(name, &security)))
         .transpose()?;
+    if address.ip().is_unspecified() && options.advertise.is_none() {
+        tracing::warn!(%address, "other machines cannot use this address; set --advertise");
+    }
     let node_options = options.get_node_options(address, connector);
     options.advertise = Some(node_options.advertise_address.clone());
     let budget_bytes = node_options.database.get_connection_budget_bytes();

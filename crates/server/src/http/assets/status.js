@@ -142,7 +142,7 @@ function createChart({ title, unit, format, measure }, history) {
   const duration = Math.round(history.at(-1).uptime_seconds - history[0].uptime_seconds);
   chart.querySelector("small").textContent = hasValues ? `Peak ${format(peak)} in the last ${duration} s` : "No samples yet";
   if (hasValues && values.length > 1) {
-    const formatPoint = (value, index) => `${(100 * index) / (values.length - 1)},${100 - (100 * value) / (peak || 1)}`;
+    const formatPoint = (value, index) => `${(100 * index) / (values.length - 1)},${100 - (85 * value) / (peak || 1)}`;
     const line = `M${values.map(formatPoint).join("L")}`;
     chart.querySelector(".line").setAttribute("d", line);
     chart.querySelector(".area").setAttribute("d", `${line}V100H0Z`);
