@@ -50,7 +50,9 @@ pub fn parse_options(mut arguments: Vec<OsString>) -> Result<Options, clap::Erro
         arguments.extend(file_arguments);
         config_file = Some(path);
     }
-    let result = build_command().try_get_matches_from(arguments);
+    let command =
+        build_command().mut_subcommand(SUBCOMMAND, |serve| serve.mut_args(ignore_false_variable));
+    let result = command.try_get_matches_from(arguments);
     match (result, config_file) {
         (Err(error), Some(path)) if error.use_stderr() => {
             let text = error.to_string();
@@ -60,6 +62,15 @@ pub fn parse_options(mut arguments: Vec<OsString>) -> Result<Options, clap::Erro
             Err(clap::Error::raw(error.kind(), message))
         }
         (result, _) => Options::from_arg_matches(&result?),
+    }
+}
+
+/// To `clap`, a switch whose variable is `false` is present, and could conflict with other options.
+fn ignore_false_variable(option: Arg) -> Arg {
+    let value = option.get_env().and_then(std::env::var_os);
+    match !option.get_action().takes_values() && value.is_some_and(|value| value == "false") {
+        true => option.env(None),
+        false => option,
     }
 }
 

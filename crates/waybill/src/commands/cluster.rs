@@ -53,6 +53,7 @@ impl Options {
             base_port: self.base_port,
             http_base_port: self.http_base_port,
             serve_arguments,
+            inherits_settings: true,
         }
     }
 }

@@ -61,6 +61,8 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         follower_count: FOLLOWER_COUNT,
         base_port: 0,
         http_base_port: None,
+        // The variables of a real cluster, such as its certificates, do not suit these nodes.
+        inherits_settings: false,
         serve_arguments: SERVE_ARGUMENTS.map(Into::into).into(),
     };
     let cluster = Cluster::start(&settings).await?;

@@ -36,6 +36,8 @@ pub struct ClusterSettings {
     pub http_base_port: Option<u16>,
     /// Passed on to every `waybill serve`.
     pub serve_arguments: Vec<OsString>,
+    /// Whether the nodes also take settings from this process's `WAYBILL_*` variables.
+    pub inherits_settings: bool,
 }
 
 /// Running nodes. Dropping the runtime kills them; [`Cluster::stop`] shuts them down cleanly.
@@ -69,10 +71,14 @@ impl Cluster {
                 name,
                 listen_address: format!("127.0.0.1:{port}"),
                 arguments,
+                inherits_settings: settings.inherits_settings,
             }
         };
         let primary_command = build_command("primary".to_owned(), 0);
-        let connector = primary_command.parse_options()?.security.load_connector()?;
+        let connector = match settings.inherits_settings {
+            true => primary_command.parse_options()?.security.load_connector()?,
+            false => Connector::default(),
+        };
         // If only the primary's directory is gone, a new database must not take its place.
         if !primary_command.data_directory.exists() && !has_followers(&settings.directory)? {
             create_database(&primary_command.data_directory)?;

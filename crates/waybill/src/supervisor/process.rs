@@ -46,6 +46,7 @@ pub struct NodeCommand {
     pub data_directory: PathBuf,
     pub listen_address: String,
     pub arguments: Vec<OsString>,
+    pub inherits_settings: bool,
 }
 
 impl NodeCommand {
@@ -58,6 +59,10 @@ impl NodeCommand {
         (leading.into_iter().map(OsString::from))
             .chain([self.data_directory.clone().into()])
             .chain(self.arguments.clone())
+    }
+
+    fn inherits_variable(&self, name: &str) -> bool {
+        !name.starts_with("WAYBILL_") || self.inherits_settings && !NODE_VARIABLES.contains(&name)
     }
 
     /// Returns the settings that result from the arguments, the environment and the TOML file.
@@ -90,8 +95,10 @@ impl NodeCommand {
             // Ctrl-C must reach only the supervisor, which would otherwise restart the node.
             .process_group(0)
             .kill_on_drop(true);
-        for variable in NODE_VARIABLES {
-            command.env_remove(variable);
+        for (variable, _) in std::env::vars_os() {
+            if !self.inherits_variable(&variable.to_string_lossy()) {
+                command.env_remove(variable);
+            }
         }
         let supervisor = getpid();
         // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.

@@ -62,6 +62,8 @@ async fn bench_reports_missing_events() {
 fn demo_passes_and_removes_its_directory() {
     let directory = tempdir().unwrap();
     let mut command = build_command("demo --commit-rate 500 --import-rows 50000");
+    // The demo ignores the settings of a real cluster.
+    command.env("WAYBILL_TLS_CA", "missing.pem");
     let output = run_command(command.env("TMPDIR", directory.path())).expect_status(0);
     assert!(output.stdout.contains("checks passed"));
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);

@@ -273,3 +273,18 @@ fn status_page_follows_the_cluster_and_shows_markup_as_text() {
             .is_null()
     );
 }
+
+#[test]
+fn status_page_loads_with_a_password() {
+    let Some(browser) = Browser::start() else {
+        return;
+    };
+    let (secrets, mut primary) = (Secrets::generate(), Node::create_primary(HTTP_OPTION));
+    primary.kill();
+    primary.arguments += &format!(" {}", secrets.get_password_options());
+    primary.spawn();
+
+    browser.open_url(&primary.http_url.replace("//", "//read:read-s3cret@"));
+
+    browser.wait_for_text("header", "primary serving");
+}

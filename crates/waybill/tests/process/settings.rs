@@ -34,6 +34,22 @@ fn flag_overrides_environment_which_overrides_file() {
 }
 
 #[test]
+fn false_variable_turns_off_the_switch_of_the_file() {
+    let directory = tempdir().unwrap();
+    std::fs::write(directory.path().join("a.toml"), "allow-stale-reads = true").unwrap();
+    let mut command = build_command("serve --data-dir empty --listen 127.0.0.1:0 --config a.toml");
+    command.current_dir(&directory);
+    assert_contains(
+        &run_command(&mut command).expect_status(2).stderr,
+        "--follow",
+    );
+
+    let output = run_command(command.env("WAYBILL_ALLOW_STALE_READS", "false"));
+
+    assert_contains(&output.expect_status(1).stderr, "empty");
+}
+
+#[test]
 fn node_runs_with_the_settings_of_a_file() {
     let directory = tempdir().unwrap();
     let config_file = directory.path().join("waybill.toml");
