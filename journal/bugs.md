@@ -52,3 +52,12 @@
   That function kept its signature when the connector was added, so the compiler did not list its callers.
 - **Fix:** the import uses the client's connector. No other library or subcommand code calls the plain function.
 - **Test:** `client_subcommands_work_on_a_secured_cluster`.
+
+## A scrape of `/metrics` panicked after a new error code was added
+
+- **Symptom:** once the change feed had added `TRUNCATED`, every HTTP request that observed the node panicked,
+  which aborts a release build.
+- **Cause:** the error counters are indexed by discriminant, and their number came from a hand-written list of
+  the codes. A comment asked for the list to be updated; the two changes were written at the same time.
+- **Fix:** the list is derived from the enum.
+- **Test:** `metrics_count_every_request_of_every_thread`.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 /// The first word of an error reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum ErrorCode {
     /// An `INSERT`, `UPDATE`, `CHECK` or `REQUIRE` condition failed.
     Conflict,
@@ -34,21 +34,8 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    /// Every code, at the index of its discriminant. A new code must be added here.
-    pub const ALL: [Self; 12] = [
-        Self::Conflict,
-        Self::Invalid,
-        Self::ReadOnly,
-        Self::Loading,
-        Self::TryAgain,
-        Self::Diverged,
-        Self::Corrupt,
-        Self::Unknown,
-        Self::NoProtocol,
-        Self::NoAuth,
-        Self::WrongPassword,
-        Self::NoPermission,
-    ];
+    /// Every code, at the index of its discriminant.
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 
     /// Returns the code as it appears on the wire.
     pub fn as_str(self) -> &'static str {

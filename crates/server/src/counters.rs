@@ -61,12 +61,7 @@ pub fn record_commits(count: u64, latency: Duration) {
 /// Writes and counts an error reply.
 pub fn write_error(writer: &mut ReplyWriter<'_>, error: &Error) {
     writer.write_error(error);
-    let code = error.code;
-    let counter = get_shard().error_counts.get(code as usize);
-    debug_assert!(counter.is_some(), "ErrorCode::ALL lacks {code:?}");
-    if let Some(counter) = counter {
-        counter.fetch_add(1, Relaxed);
-    }
+    get_shard().error_counts[error.code as usize].fetch_add(1, Relaxed);
 }
 
 /// The sums of all shards.
@@ -89,10 +84,10 @@ impl Totals {
             latency_buckets: std::array::from_fn(|index| {
                 sum_shards(&|shard| &shard.latency_buckets[index])
             }),
-            error_counts: ErrorCode::ALL.map(|code| {
+            error_counts: std::array::from_fn(|index| {
                 (
-                    code,
-                    sum_shards(&|shard| &shard.error_counts[code as usize]),
+                    ErrorCode::ALL[index],
+                    sum_shards(&|shard| &shard.error_counts[index]),
                 )
             }),
         }

@@ -53,7 +53,7 @@ fn metrics_count_every_request_of_every_thread() {
         ("reads_total", 8.0),
         (r#"errors_total{code="CONFLICT"}"#, 4.0),
         (r#"errors_total{code="ERR"}"#, 8.0),
-        (r#"errors_total{code="CORRUPT"}"#, 0.0),
+        (r#"errors_total{code="TRUNCATED"}"#, 0.0),
         ("open_imports", 1.0),
         ("applied_lsn", lsn as f64),
         ("followers", 1.0),
