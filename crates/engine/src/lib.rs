@@ -23,6 +23,7 @@ mod options;
 mod pipeline;
 mod recovery;
 mod replay;
+mod scheduling;
 mod signal;
 mod stage;
 mod workers;
@@ -37,6 +38,7 @@ pub use format::row::{Value, decode_row};
 pub use options::DatabaseOptions;
 pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
 pub use replay::Epoch;
+pub use scheduling::ThreadClass;
 pub use stage::Stage;
 pub use workers::Workers;
 

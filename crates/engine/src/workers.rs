@@ -13,7 +13,7 @@ use waybill_store::prepare_spare_page;
 use waybill_vfs::{StorageError, set_bulk_idle_ratio};
 
 use crate::signal::{Signal, Signals};
-use crate::{Database, Stage};
+use crate::{Database, Stage, ThreadClass};
 
 /// An idle worker runs a step this often, for timeouts and for releasing memory and files.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,7 +31,7 @@ const MAX_INLINE_BYTES: u64 = 1536;
 const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// The minimum time between a follower's groups. No reply waits for them, and each takes up to six
 /// requests from a device that the primary may share.
-const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(8);
+const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
 /// The idle time after each bulk request, as a multiple of its duration, while the log is active.
 const BULK_IDLE_RATIO: f64 = 2.0;
 /// The nice value of threads that no reply waits for.
@@ -57,28 +57,43 @@ impl Database {
         };
         workers.spawn(
             "sequence",
-            0,
+            ThreadClass::Pipeline,
             |signals| &signals.sequence,
             run_sequence_step,
         );
-        workers.spawn("write", 0, |signals| &signals.write, run_write_step);
-        workers.spawn("witness", 0, |signals| &signals.witness, run_witness_step);
+        workers.spawn(
+            "write",
+            ThreadClass::Pipeline,
+            |signals| &signals.write,
+            run_write_step,
+        );
+        workers.spawn(
+            "witness",
+            ThreadClass::Pipeline,
+            |signals| &signals.witness,
+            run_witness_step,
+        );
         workers.spawn(
             "apply",
-            0,
+            ThreadClass::Pipeline,
             |signals| &signals.apply,
             |database| run_step(database, Stage::Apply),
         );
         workers.spawn(
             "maintain",
-            0,
+            ThreadClass::Foreground,
             |signals| &signals.maintain,
             run_maintenance_step,
         );
-        workers.spawn("pace", 0, |signals| &signals.maintain, run_pacing_step);
+        workers.spawn(
+            "pace",
+            ThreadClass::Foreground,
+            |signals| &signals.maintain,
+            run_pacing_step,
+        );
         workers.spawn(
             "scrub",
-            BACKGROUND_NICENESS,
+            ThreadClass::Background(BACKGROUND_NICENESS),
             |signals| &signals.scrub,
             |database| run_step(database, Stage::Scrub),
         );
@@ -86,7 +101,7 @@ impl Database {
         for _ in 0..(core_count / 2).clamp(1, 2) {
             workers.spawn(
                 "flush",
-                BACKGROUND_NICENESS / 2,
+                ThreadClass::Background(BACKGROUND_NICENESS / 2),
                 |signals| &signals.flush,
                 |database| run_step(database, Stage::Flush),
             );
@@ -94,7 +109,7 @@ impl Database {
         for _ in 0..(core_count / 2).clamp(2, 4) {
             workers.spawn(
                 "compact",
-                BACKGROUND_NICENESS,
+                ThreadClass::Background(BACKGROUND_NICENESS),
                 |signals| &signals.compact,
                 |database| run_step(database, Stage::Compact),
             );
@@ -128,16 +143,13 @@ impl Workers {
     fn spawn(
         &mut self,
         name: &str,
-        niceness: i32,
+        class: ThreadClass,
         get_signal: fn(&Signals) -> &Signal,
         step: Step,
     ) {
         let (database, is_stopping) = (self.database.clone(), self.is_stopping.clone());
         let run = move || {
-            if niceness > 0 {
-                // On Linux this affects only the calling thread. A failure costs only latency.
-                let _ = rustix::process::nice(niceness);
-            }
+            class.apply();
             let signal = get_signal(&database.signals);
             loop {
                 let seen_count = signal.get_count();

@@ -9,6 +9,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 
 use crate::ServerError;
+use waybill_engine::ThreadClass;
+
 use crate::connection::serve_connection;
 use crate::context::ServerContext;
 use crate::security::Security;
@@ -86,6 +88,9 @@ fn start_io_thread() -> io::Result<Handle> {
     let handle = runtime.handle().clone();
     std::thread::Builder::new()
         .name("io".into())
-        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        .spawn(move || {
+            ThreadClass::Foreground.apply();
+            runtime.block_on(std::future::pending::<()>());
+        })?;
     Ok(handle)
 }
