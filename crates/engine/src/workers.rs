@@ -132,7 +132,7 @@ impl Workers {
         }
         self.is_stopping.store(true, SeqCst);
         database.store.interrupt();
-        set_bulk_idle_ratio(0.0);
+        set_bulk_idle_ratio(None);
         database.signals.notify_all();
         for thread in self.threads {
             thread.join().expect("a worker thread has panicked");
@@ -201,10 +201,11 @@ fn run_sequence_step(database: &Database) -> Result<Duration, StorageError> {
         return Ok(Duration::ZERO);
     }
     database.signals.write.notify();
-    // Slows admission in proportion to the store's backlog, so that writes never hit a full stop.
-    let pressure = database.store.get_pressure().min(1.0);
+    // Once bulk I/O runs at full speed, a growing backlog slows admission, so that writes never hit
+    // a full stop.
+    let excess = (2.0 * database.store.get_pressure() - 1.0).clamp(0.0, 1.0);
     let delay = Duration::from_secs_f64(
-        pressure.powi(2) * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND,
+        excess.powi(2) * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND,
     );
     thread::sleep(delay.max(SEQUENCER_POLL_INTERVAL));
     Ok(Duration::ZERO)
@@ -242,12 +243,8 @@ fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {
 fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
     while prepare_spare_page() {}
     let is_active = observe_log_activity(database);
-    let slack = (1.0 - 4.0 * database.store.get_pressure()).max(0.0);
-    set_bulk_idle_ratio(if is_active {
-        (BULK_IDLE_RATIO * slack) as f32
-    } else {
-        0.0
-    });
+    let slack = (1.0 - 2.0 * database.store.get_pressure()).max(0.0);
+    set_bulk_idle_ratio(is_active.then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))
 }
 

@@ -5,7 +5,6 @@
 //! device idle for a multiple of the time that the request took. That time includes queueing, so
 //! processes that share a device back off together. See `journal/disk-scheduling.md`.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,22 +16,20 @@ pub const BULK_REQUEST_BYTES: usize = 512 << 10;
 /// Keeps one slow request from stopping the bulk I/O for long.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(10);
 
-/// The bits of an `f32`.
-static IDLE_RATIO: AtomicU32 = AtomicU32::new(0);
+static IDLE_RATIO: Mutex<Option<f32>> = Mutex::new(None);
 static NEXT_REQUEST_TIME: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// Sets the idle time after each bulk request of this process, as a multiple of its duration. The
-/// initial value, 0, turns pacing off.
-pub fn set_bulk_idle_ratio(ratio: f32) {
-    IDLE_RATIO.store(ratio.to_bits(), Relaxed);
+/// initial value, `None`, also lets requests run concurrently.
+pub fn set_bulk_idle_ratio(ratio: Option<f32>) {
+    *IDLE_RATIO.lock() = ratio;
 }
 
 /// Runs `request`, which transfers or frees about [`BULK_REQUEST_BYTES`], when its turn comes.
 pub fn run_bulk_request<T>(request: impl FnOnce() -> T) -> T {
-    let idle_ratio = f32::from_bits(IDLE_RATIO.load(Relaxed));
-    if idle_ratio == 0.0 {
+    let Some(idle_ratio) = *IDLE_RATIO.lock() else {
         return request();
-    }
+    };
     let mut next_request_time = NEXT_REQUEST_TIME.lock();
     if let Some(time) = *next_request_time {
         thread::sleep(time.saturating_duration_since(Instant::now()));

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
-use crate::segment::{Location, Segment, align_down, align_up};
+use crate::segment::{BLOCK_BYTES, Location, Segment, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
 use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
@@ -169,41 +169,39 @@ impl Log {
             .remove_longer_than(2 * self.choose_segment_bytes())
     }
 
-    /// Durably moves the file at `path` out of the log's directory.
+    /// Durably moves the file at `path` out of the log's directory, into the spare pool.
     fn dispose_segment(&self, path: &Path) -> Result<()> {
         let file_system = &self.file_system;
-        // An earlier attempt may have failed after the rename or the removal.
+        // An earlier attempt may have failed after the rename.
         let mut spare = None;
         if file_system.exists(path).context("access", path)? {
-            spare = self.choose_spare(path)?;
-            match &spare {
-                Some(spare) => (file_system.rename(path, &spare.path)).context("recycle", path)?,
-                None => file_system.remove_file(path).context("remove", path)?,
-            }
+            let file = file_system.open(path, OpenMode::Read);
+            let length = file.and_then(|file| file.get_length());
+            let spare = spare.insert(Spare {
+                path: self.spares.allocate_path(),
+                length: align_down(length.context("access", path)?),
+                is_recycled: true,
+            });
+            file_system
+                .rename(path, &spare.path)
+                .context("recycle", path)?;
         }
         // The spare may be overwritten only when it cannot reappear under its old name.
         file_system
             .sync_directory(&self.directory)
             .context("sync", &self.directory)?;
-        if let Some(spare) = spare {
-            self.spares.add(spare);
+        let segment_bytes = self.choose_segment_bytes();
+        let is_useful = |spare: &Spare| {
+            (segment_bytes / 2..=2 * segment_bytes).contains(&spare.length)
+                && spare.length >= 2 * BLOCK_BYTES
+                && self.spares.get_total_bytes() <= self.get_retained_bytes()
+        };
+        match spare {
+            Some(spare) if is_useful(&spare) => self.spares.add(spare),
+            Some(spare) => self.spares.remove(&spare)?,
+            None => {}
         }
         Ok(())
-    }
-
-    /// Returns the spare that the segment at `path` should become, if it is worth keeping.
-    fn choose_spare(&self, path: &Path) -> Result<Option<Spare>> {
-        let file = self.file_system.open(path, OpenMode::Read);
-        let length = file.and_then(|file| file.get_length());
-        let length = align_down(length.context("access", path)?);
-        let segment_bytes = self.choose_segment_bytes();
-        let is_useful = (segment_bytes..=2 * segment_bytes).contains(&length)
-            && self.spares.get_total_bytes() <= self.get_retained_bytes() / 2;
-        Ok(is_useful.then(|| Spare {
-            path: self.spares.allocate_path(),
-            length,
-            is_recycled: true,
-        }))
     }
 
     fn choose_segment_bytes(&self) -> u64 {

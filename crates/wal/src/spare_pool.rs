@@ -91,9 +91,15 @@ impl SparePool {
     pub fn remove_longer_than(&self, max_length: u64) -> Result<()> {
         let is_too_long = |spare: &mut Spare| spare.length > max_length;
         let removed: Vec<_> = self.spares.lock().extract_if(.., is_too_long).collect();
-        removed.iter().try_for_each(|Spare { path, .. }| {
-            self.file_system.remove_file(path).context("remove", path)
-        })
+        removed.iter().try_for_each(|spare| self.remove(spare))
+    }
+
+    /// Removes a spare that is not in the pool, freeing its space gradually.
+    pub fn remove(&self, Spare { path, .. }: &Spare) -> Result<()> {
+        let file = self.file_system.open(path, OpenMode::Write);
+        file.and_then(|file| file.shrink(0))
+            .context("truncate", path)?;
+        self.file_system.remove_file(path).context("remove", path)
     }
 
     /// Returns an unused path in the pool's directory.

@@ -22,12 +22,12 @@ const CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES - size_of::<u64>();
 /// Staging a row costs about as much as writing and copying this many bytes.
 const ROW_COST_BYTES: usize = 256;
 /// The cost of the import frames that may be logged but not yet staged. It bounds how long a small
-/// commit waits behind them, to about 2 ms.
-const MAX_WINDOW_COST_BYTES: usize = 2 << 20;
+/// commit waits behind them, to about 1.5 ms.
+const MAX_WINDOW_COST_BYTES: usize = 1536 << 10;
 /// The window shrinks to this as other frames fill the pipeline.
 const MIN_WINDOW_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 4;
 /// The cost of the import frames of one step.
-const STEP_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 8;
+const STEP_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 6;
 
 /// An `IMPORT.PART`, encoded as records.
 #[derive(Debug)]
