@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use waybill_store::prepare_spare_page;
-use waybill_vfs::{StorageError, set_bulk_idle_ratio};
+use waybill_vfs::{StorageError, prioritize_bulk_requests, set_bulk_idle_ratio};
 
 use crate::signal::{Signal, Signals};
 use crate::{Database, Stage, ThreadClass};
@@ -33,7 +33,7 @@ const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// requests from a device that the primary may share.
 const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
 /// The idle time after each bulk request, as a multiple of its duration, while the log is active.
-const BULK_IDLE_RATIO: f64 = 2.0;
+const BULK_IDLE_RATIO: f64 = 1.0;
 /// The nice value of threads that no reply waits for.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -103,7 +103,7 @@ impl Database {
                 "flush",
                 ThreadClass::Background(BACKGROUND_NICENESS / 2),
                 |signals| &signals.flush,
-                |database| run_step(database, Stage::Flush),
+                run_flush_step,
             );
         }
         for _ in 0..(core_count / 2).clamp(2, 4) {
@@ -229,6 +229,12 @@ fn run_witness_step(database: &Database) -> Result<Duration, StorageError> {
         database.signals.apply.notify();
     }
     Ok(get_wait_time(has_worked))
+}
+
+/// A late flush stops commits, whereas a late compaction only slows reads.
+fn run_flush_step(database: &Database) -> Result<Duration, StorageError> {
+    prioritize_bulk_requests();
+    run_step(database, Stage::Flush)
 }
 
 fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {

@@ -19,7 +19,9 @@ use std::sync::Arc;
 pub use aligned_buffer::AlignedBuffer;
 pub use error::{IoContext, StorageError};
 pub use os::OsFileSystem;
-pub use pacing::{BULK_REQUEST_BYTES, run_bulk_request, set_bulk_idle_ratio};
+pub use pacing::{
+    BULK_REQUEST_BYTES, prioritize_bulk_requests, run_bulk_request, set_bulk_idle_ratio,
+};
 pub use sealed_file::{SealedFormat, replace_file};
 
 /// Alignment of the offsets, lengths and buffers of direct I/O.
