@@ -40,8 +40,6 @@ At ten commits per read, 5.5 uses less CPU in total. We chose 3.5 because the br
 about one read per commit on each follower, where the two are close, and because at 2 TB each extra
 run that holds a prefix is a disk read. Raise it if the disk's write bandwidth is the limit.
 
-It turned out to be the limit (`disk-scheduling.md`), so the default is now 5.5.
-
 ## Garbage
 
 The first version (9dcb666) had only the size rule. Four tests failed on it: deletions alone freed

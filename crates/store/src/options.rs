@@ -51,7 +51,7 @@ impl StoreOptions {
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
-            merge_ratio: 5.5,
+            merge_ratio: 3.5,
             max_run_count: 32,
             min_gap_length: 48,
         }
