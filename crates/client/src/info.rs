@@ -38,10 +38,19 @@ impl Info {
 
     /// Returns the advertised addresses of the followers that stream from this node.
     pub fn get_follower_addresses(&self) -> impl Iterator<Item = &str> {
-        let lines = self.iter().filter(|(name, _)| name.starts_with("follower"));
-        lines.filter_map(|(_, line)| {
-            line.split(',')
-                .find_map(|item| item.strip_prefix("address="))
+        self.list_peers("follower").map(|(address, _)| address)
+    }
+
+    /// Returns the address and node id in each numbered field of `kind`: `follower` or `voter`.
+    pub fn list_peers(&self, kind: &str) -> impl Iterator<Item = (&str, &str)> {
+        let values = (0..).map_while(move |index| self.get(&format!("{kind}{index}")));
+        values.filter_map(|value| {
+            let find = |prefix| {
+                value
+                    .split(',')
+                    .find_map(|field| field.strip_prefix(prefix))
+            };
+            Some((find("address=")?, find("node_id=").unwrap_or_default()))
         })
     }
 

@@ -153,8 +153,8 @@ impl Database {
         }
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
         self.log.truncate(required_after, retention_bytes)?;
-        // Only a primary's replies wait for its syncs, so only it pays for writing a segment twice.
-        let space = if self.is_primary() {
+        // Only a node whose syncs delay replies pays for writing a segment twice.
+        let space = if self.is_sync_awaited() {
             SpareSpace::ZeroFilled
         } else {
             SpareSpace::Allocated

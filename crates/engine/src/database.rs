@@ -12,8 +12,7 @@ use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{DatabaseId, FrameBatch, Log, LogPosition, Lsn};
 
 use crate::background::Background;
-use crate::commit::{Sequencer, Submission};
-use crate::format::payload::EpochPayload;
+use crate::commit::Submission;
 use crate::pipeline::Pipeline;
 use crate::recovery::{Recovered, recover};
 use crate::replay::CheckpointMetadata;
@@ -37,7 +36,7 @@ pub struct CheckpointPin {
 /// The log and the state of one node.
 ///
 /// It takes frames from upstream through [`Database::append_frames`], or, between
-/// [`Database::begin_epoch`] and [`Database::end_epoch`], writes through [`Database::submit`].
+/// [`Database::accept_writes`] and [`Database::end_epoch`], writes through [`Database::submit`].
 pub struct Database {
     pub(crate) file_system: SharedFileSystem,
     pub(crate) directory: PathBuf,
@@ -67,8 +66,9 @@ impl Database {
             log,
             store,
             replayer,
+            gate,
         } = recover(file_system, directory, database_id, &options)?;
-        let last_lsn = log.report.last.lsn;
+        let (last_lsn, applied_lsn) = (log.report.last.lsn, replayer.get_state().position.lsn);
         store.set_expiry_lsn(replayer.get_state().commit_ids.expiry_lsn);
         let database = Self {
             file_system: file_system.clone(),
@@ -76,12 +76,12 @@ impl Database {
             options,
             background: Background::new(&log.log, clock.get_monotonic_time()),
             clock,
-            log: log.log,
+            log: log.log.clone(),
             store,
-            pipeline: Pipeline::new(log.writer, log.witness, replayer),
+            pipeline: Pipeline::new(log, replayer, gate),
             signals: Signals::default(),
             durable_lsn: watch::Sender::new(last_lsn),
-            applied_lsn: watch::Sender::new(last_lsn),
+            applied_lsn: watch::Sender::new(applied_lsn),
             failure: watch::Sender::default(),
         };
         database.update_checkpoint_status()?;
@@ -252,14 +252,14 @@ impl Database {
 
     /// Returns the epochs of all appended frames, oldest first.
     pub fn get_epochs(&self) -> Arc<Vec<Epoch>> {
-        self.pipeline.appended.lock().epochs.clone()
+        self.pipeline.gate.lock().epochs.clone()
     }
 
     /// Queues frames from upstream, which must continue [`Self::get_appended_position`].
     pub fn append_frames(&self, batch: FrameBatch) {
         if !batch.is_empty() {
             self.background.is_following.store(true, SeqCst);
-            self.pipeline.record_epochs(&batch);
+            self.pipeline.gate.lock().record_frames(&batch);
             self.pipeline.append(batch);
             self.signals.write.notify();
         }
@@ -267,7 +267,11 @@ impl Database {
 
     /// Returns whether memory and disk space allow another [`Self::append_frames`].
     pub fn has_append_capacity(&self) -> bool {
-        self.has_pipeline_capacity() && !self.background.is_disk_low()
+        // The news of a quorum arrives behind frames, so frames that wait for one must not stop
+        // the stream. The primary's own budget bounds them.
+        let is_waiting_for_quorum =
+            || self.get_applied_lsn() >= self.pipeline.gate.lock().get_limit();
+        (self.has_pipeline_capacity() || is_waiting_for_quorum()) && !self.background.is_disk_low()
     }
 
     /// Waits until [`Self::has_append_capacity`].
@@ -281,43 +285,6 @@ impl Database {
 
 /// The primary's side.
 impl Database {
-    /// Logs an epoch frame, whose LSN it returns, and starts accepting writes. All appended frames
-    /// must be applied.
-    pub fn begin_epoch(&self, epoch_id: u64, term: u64) -> Lsn {
-        let mut active_sequencer = self.pipeline.sequencer.lock();
-        let state = self.pipeline.applier.lock().replayer.get_state().clone();
-        let commit_id_retention_ms = self.options.commit_id_retention.as_millis() as u64;
-        let epoch = EpochPayload {
-            id: epoch_id,
-            term,
-            commit_id_retention_ms,
-        };
-        let mut sequencer = Sequencer::new(
-            &state,
-            &epoch,
-            &self.options,
-            self.clock.get_monotonic_time(),
-        );
-        let frames = sequencer.take_frames();
-        let lsn = frames.get_last().lsn;
-        self.append_frames(frames);
-        *active_sequencer = Some(sequencer);
-        self.pipeline.is_primary.store(true, SeqCst);
-        self.background.is_following.store(false, SeqCst);
-        lsn
-    }
-
-    pub(crate) fn is_primary(&self) -> bool {
-        self.pipeline.is_primary.load(SeqCst)
-    }
-
-    /// Refuses writes from now on. Those already sequenced still complete.
-    pub fn end_epoch(&self) {
-        *self.pipeline.sequencer.lock() = None;
-        self.pipeline.is_primary.store(false, SeqCst);
-        self.signals.sequence.notify();
-    }
-
     /// Reads the rows that `batch` needs. Returns `false` if `io_mode` forbids a necessary disk
     /// read, or that many lookups.
     #[must_use]

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -14,25 +15,28 @@ use tokio::sync::oneshot;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;
 use waybill_wal::{
-    FRAME_HEADER_BYTES, FrameBatch, FrameKind, LogPosition, LogWriter, Lsn, MAX_PAYLOAD_BYTES,
+    FRAME_HEADER_BYTES, FrameBatch, LogPosition, LogWriter, Lsn, MAX_PAYLOAD_BYTES, OpenedLog,
     SyncedGroup, WitnessWriter,
 };
 
 use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submission};
-use crate::format::payload::EpochPayload;
-use crate::replay::{Epoch, Replayer, StagedImports};
+use crate::quorum_gate::QuorumGate;
+use crate::replay::{Replayer, StagedImports};
 use crate::{Database, View};
 
 /// One apply step replays about this much, so that a backlog does not delay its oldest replies.
 const APPLY_STEP_BYTES: usize = 128 << 10;
 const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
 
+/// The quorum LSN is stored with each group. Without groups, it is stored after this delay, or
+/// at once if it covers a new membership: elections need the earlier one until then.
+const QUORUM_RECORD_DELAY: Duration = Duration::from_millis(100);
+
 /// Frames that wait for the log writer.
 pub(crate) struct AppendQueue {
     batches: Vec<FrameBatch>,
-    /// The last frame ever appended, and the epochs up to it.
+    /// The last frame ever appended.
     pub position: LogPosition,
-    pub epochs: Arc<Vec<Epoch>>,
 }
 
 /// The state of the apply stage.
@@ -47,15 +51,18 @@ pub(crate) struct Pipeline {
     /// `None` unless this node is the primary.
     pub sequencer: Mutex<Option<Sequencer>>,
     writer: Mutex<LogWriter>,
-    witness: Mutex<WitnessWriter>,
+    /// With the time of its last write.
+    witness: Mutex<(WitnessWriter, Duration)>,
     pub applier: Mutex<Applier>,
 
     pub submissions: Mutex<Vec<Submission>>,
     pub appended: Mutex<AppendQueue>,
     synced: Mutex<Vec<SyncedGroup>>,
+    pub gate: Mutex<QuorumGate>,
+    /// Witnessed and committed.
     witnessed: Mutex<VecDeque<FrameBatch>>,
     /// By ascending LSN.
-    completions: Mutex<VecDeque<Completion>>,
+    pub completions: Mutex<VecDeque<Completion>>,
 
     pub prefetch_pins: PrefetchPins,
     pub staged_imports: ArcSwap<StagedImports>,
@@ -67,24 +74,27 @@ pub(crate) struct Pipeline {
     pub is_primary: AtomicBool,
     /// Whether the sequencer has work that the next apply step may unblock.
     is_sequencer_waiting: AtomicBool,
+    /// Whether submissions are left in their queue. Changes only under the lock of `sequencer`.
+    pub is_paused: AtomicBool,
+    /// Whether commits of the primary wait for this follower's syncs.
+    pub is_awaited_by_primary: AtomicBool,
     pub is_checkpoint_requested: AtomicBool,
     /// Whether the stages have stopped for good.
     pub is_abandoned: AtomicBool,
 }
 
 impl Pipeline {
-    pub fn new(writer: LogWriter, witness: WitnessWriter, replayer: Replayer) -> Self {
+    pub fn new(log: OpenedLog, replayer: Replayer, gate: QuorumGate) -> Self {
         let state = replayer.get_state();
         let appended = AppendQueue {
             batches: Vec::new(),
-            position: state.position,
-            epochs: Arc::new(state.epochs.clone()),
+            position: log.report.last,
         };
         Self {
             commit_id_expiry_lsn: state.commit_ids.expiry_lsn.into(),
             sequencer: Mutex::default(),
-            writer: Mutex::new(writer),
-            witness: Mutex::new(witness),
+            writer: Mutex::new(log.writer),
+            witness: Mutex::new((log.witness, Duration::ZERO)),
             applier: Mutex::new(Applier {
                 replayer,
                 view_requests: VecDeque::new(),
@@ -97,8 +107,12 @@ impl Pipeline {
             prefetch_pins: PrefetchPins::default(),
             staged_imports: ArcSwap::default(),
             appended_bytes: AtomicU64::new(0),
-            unapplied_bytes: AtomicU64::new(0),
+
             is_primary: AtomicBool::new(false),
+            unapplied_bytes: gate.get_held_bytes().into(),
+            gate: Mutex::new(gate),
+            is_paused: AtomicBool::new(false),
+            is_awaited_by_primary: AtomicBool::new(false),
             is_sequencer_waiting: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
@@ -129,21 +143,12 @@ impl Pipeline {
         self.unapplied_bytes.load(SeqCst)
     }
 
-    /// Notes the epochs that start in `batch`. Replay reports an epoch frame that is malformed.
-    pub fn record_epochs(&self, batch: &FrameBatch) {
-        let mut previous_lsn = batch.get_previous().lsn;
-        for frame in batch.iter() {
-            if frame.kind == FrameKind::Epoch
-                && let Ok(payload) = EpochPayload::decode(frame.payload)
-            {
-                Arc::make_mut(&mut self.appended.lock().epochs).push(Epoch::new(
-                    &payload,
-                    frame.lsn,
-                    previous_lsn,
-                ));
-            }
-            previous_lsn = frame.lsn;
-        }
+    /// Hands the frames that `gate` releases to the apply stage. Returns whether there were any.
+    pub fn release_frames(&self, gate: &mut QuorumGate) -> bool {
+        let mut witnessed = self.witnessed.lock();
+        let initial_count = witnessed.len();
+        witnessed.extend(std::iter::from_fn(|| gate.release()));
+        witnessed.len() > initial_count
     }
 
     /// Drops all unanswered and future requests, which reports their outcome as unknown.
@@ -158,6 +163,12 @@ impl Database {
     /// Returns whether the frames that are not yet applied fit in their memory budget.
     pub(crate) fn has_pipeline_capacity(&self) -> bool {
         self.pipeline.get_unapplied_bytes() < self.options.get_pipeline_budget_bytes()
+    }
+
+    /// Returns whether all appended frames are durable, and applied if they are committed.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.log.get_durable_position() == self.get_appended_position()
+            && self.get_applied_lsn() >= self.get_quorum_lsn()
     }
 
     pub(crate) fn run_sequence(&self) -> bool {
@@ -176,7 +187,7 @@ impl Database {
         };
         // Set before the progress of the apply stage is read, so that no wake-up is lost.
         pipeline.is_sequencer_waiting.store(true, SeqCst);
-        if !self.has_pipeline_capacity() {
+        if !self.has_pipeline_capacity() || pipeline.is_paused.load(SeqCst) {
             return false;
         }
         let submissions = std::mem::take(&mut *pipeline.submissions.lock());
@@ -192,7 +203,10 @@ impl Database {
             prefetch_pins: &pipeline.prefetch_pins,
             options: &self.options,
         };
-        let completions = sequencer.sequence(&input, submissions);
+        let mut completions = sequencer.sequence(&input, submissions);
+        if self.is_synchronous() {
+            sequencer.require_new_frame(self.get_appended_position().lsn, &mut completions);
+        }
         pipeline
             .is_sequencer_waiting
             .store(sequencer.is_waiting_for_apply(), SeqCst);
@@ -222,16 +236,31 @@ impl Database {
     }
 
     pub(crate) fn run_witness(&self) -> Result<bool, StorageError> {
-        let mut witness = self.pipeline.witness.lock();
+        let (witness, recorded_at) = &mut *self.pipeline.witness.lock();
         let groups = std::mem::take(&mut *self.pipeline.synced.lock());
-        if groups.is_empty() {
+        let (now, quorum_lsn) = (
+            self.clock.get_monotonic_time(),
+            self.pipeline.gate.lock().quorum_lsn,
+        );
+        let is_quorum_due = || {
+            let recorded_lsn = witness.get_quorum_lsn();
+            self.is_synchronous()
+                && recorded_lsn < self.get_quorum_lsn()
+                && (now >= *recorded_at + QUORUM_RECORD_DELAY
+                    || self
+                        .get_memberships()
+                        .first()
+                        .is_some_and(|logged| logged.lsn > recorded_lsn))
+        };
+        if groups.is_empty() && !is_quorum_due() {
             return Ok(false);
         }
-        let position = witness.record(&groups)?;
-        self.pipeline
-            .witnessed
-            .lock()
-            .extend(groups.iter().flat_map(SyncedGroup::get_batches).cloned());
+        *recorded_at = now;
+        let position = witness.record_with_quorum(&groups, quorum_lsn)?;
+        let mut gate = self.pipeline.gate.lock();
+        gate.hold(groups.iter().flat_map(SyncedGroup::get_batches).cloned());
+        self.pipeline.release_frames(&mut gate);
+        drop(gate);
         self.durable_lsn.send_replace(position.lsn);
         Ok(true)
     }

@@ -7,6 +7,7 @@ use waybill_store::{Store, create_store, read_checkpoint};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{CursorError, DatabaseId, LogPosition, OpenedLog, create_log, open_log};
 
+use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
 use crate::{Catalog, DatabaseOptions};
 
@@ -41,11 +42,13 @@ pub fn create_database(
     )
 }
 
-/// A database whose whole log is replayed.
+/// A database whose log is replayed as far as it is known to be committed.
 pub(crate) struct Recovered {
     pub log: OpenedLog,
     pub store: Arc<Store<Catalog>>,
     pub replayer: Replayer,
+    /// Holds the rest of the log.
+    pub gate: QuorumGate,
 }
 
 /// Verifies the checkpoint and the log before it changes any file, and then replays the log.
@@ -98,6 +101,7 @@ pub(crate) fn recover(
     );
     store.remove_unreferenced_files()?;
 
+    let mut gate = QuorumGate::new(&metadata.state, log.witness.get_quorum_lsn());
     let mut replayer = Replayer::new(writer, metadata, log_directory);
     let mut cursor = log
         .log
@@ -110,7 +114,11 @@ pub(crate) fn recover(
                 CursorError::Storage(error) => error,
                 CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
             })?;
-        replayer.apply_batches(&[batch])?;
+        gate.record_frames(&batch.split_after(checkpoint_lsn).1);
+        gate.hold([batch]);
+        while let Some(batch) = gate.release() {
+            replayer.apply_batches(&[batch])?;
+        }
         replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
         // Flushing is left to the background threads unless memory runs out first.
         while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
@@ -119,5 +127,6 @@ pub(crate) fn recover(
         log,
         store,
         replayer,
+        gate,
     })
 }

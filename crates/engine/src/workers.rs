@@ -124,10 +124,7 @@ impl Workers {
         let database = &self.database;
         database.end_epoch();
         let deadline = Instant::now() + DRAIN_TIMEOUT;
-        while database.get_applied_lsn() < database.get_appended_position().lsn
-            && !database.has_failed()
-            && Instant::now() < deadline
-        {
+        while !database.is_drained() && !database.has_failed() && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(1));
         }
         self.is_stopping.store(true, SeqCst);
@@ -217,7 +214,7 @@ fn run_write_step(database: &Database) -> Result<Duration, StorageError> {
         return Ok(IDLE_INTERVAL);
     }
     database.signals.witness.notify();
-    if !database.is_primary() && database.has_pipeline_capacity() {
+    if !database.is_sync_awaited() && database.has_pipeline_capacity() {
         thread::sleep(FOLLOWER_GROUP_INTERVAL.saturating_sub(start_time.elapsed()));
     }
     Ok(Duration::ZERO)

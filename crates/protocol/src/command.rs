@@ -130,6 +130,19 @@ pub enum Command<'a> {
     SetClientAttribute,
     DescribeCommands,
     Replicate,
+    Promote {
+        accepts_data_loss: bool,
+        ignores_majority: bool,
+    },
+    AddMember {
+        name: &'a [u8],
+    },
+    RemoveMember {
+        name: &'a [u8],
+    },
+    SetSyncFollowers {
+        count: u8,
+    },
 }
 
 impl<'a> Command<'a> {
@@ -213,6 +226,22 @@ impl<'a> Command<'a> {
             b"PING" => Self::Ping(arguments.next()),
             b"ECHO" => Self::Echo(arguments.take_bytes("message")?),
             b"QUIT" => Self::Quit,
+            b"CLUSTER.PROMOTE" => {
+                let accepts_data_loss = arguments.take_if_keyword("ACCEPTLOSS");
+                Self::Promote {
+                    accepts_data_loss,
+                    ignores_majority: accepts_data_loss && arguments.take_if_keyword("NOMAJORITY"),
+                }
+            }
+            b"CLUSTER.ADD" => Self::AddMember {
+                name: arguments.take_bytes("node")?,
+            },
+            b"CLUSTER.REMOVE" => Self::RemoveMember {
+                name: arguments.take_bytes("node")?,
+            },
+            b"CLUSTER.SYNC" => Self::SetSyncFollowers {
+                count: arguments.take_number("count")?,
+            },
             b"REPLICATE" => Self::Replicate,
             _ => {
                 return Err(Error::invalid(format_args!(

@@ -1,17 +1,18 @@
 //! How a node judges its followers, and what a primary concludes about itself from them.
 //!
 //! Invariants:
-//! - Only a serving node sends frames or checkpoints, so an outdated disk spreads nothing.
+//! - A primary sends frames or checkpoints only after its start-up check, so an outdated disk
+//!   spreads nothing.
 //! - A primary remembers a follower durably before it sends that follower anything.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
 use waybill_engine::Database;
 use waybill_vfs::StorageError;
 use waybill_wal::{DatabaseId, LogPosition};
 
+use crate::failover::{Mail, QuorumTracker};
 use crate::node_state::Phase;
 use crate::protocol::{
     CloseReason, Decision, Hello, History, Mark, Purpose, UpstreamHistory, decide_handshake,
@@ -24,12 +25,22 @@ const MAX_ANCESTOR_COUNT: usize = 32;
 /// Bounds what a follower can add to the node file and to `INFO`.
 const MAX_ADDRESS_BYTES: usize = 512;
 
+/// The log that an accepted follower is served from, and the role in which the node accepted it.
+pub(crate) struct Source {
+    pub database: Arc<Database>,
+    pub database_id: DatabaseId,
+    pub term: u64,
+    /// Present if the node is the primary.
+    pub tracker: Option<Arc<QuorumTracker>>,
+    pub is_fetch: bool,
+    role_change_count: u64,
+}
+
 /// The outcome of [`NodeState::admit_follower`].
 pub(crate) enum Admission {
-    /// Stream from `database` after `resume_after`, or seed the follower if that is `None`.
+    /// Stream from `source` after `resume_after`, or seed the follower if that is `None`.
     Accepted {
-        database: Arc<Database>,
-        database_id: DatabaseId,
+        source: Source,
         resume_after: Option<LogPosition>,
     },
     /// The follower may be accepted in a moment; the value says what is missing.
@@ -38,29 +49,19 @@ pub(crate) enum Admission {
 }
 
 impl NodeState {
-    /// Starts an epoch once a recovered primary's start-up check has passed. Returns whether the
-    /// node is still waiting for followers.
-    pub fn poll_startup_check(&self, now: Duration) -> bool {
-        let term = self.get_record().term;
-        {
+    /// Returns whether a recovered primary may start its epoch.
+    pub(crate) fn has_passed_startup_check(&self, now: Duration) -> bool {
+        let has_passed = {
             let shared = self.shared.lock();
-            match &shared.phase {
-                Phase::WaitingForFollowers(_) if shared.halt.is_some() => return false,
-                Phase::WaitingForFollowers(check) if !check.has_passed(now) => return true,
-                Phase::WaitingForFollowers(_) => {}
-                _ => return false,
-            }
+            matches!((&shared.phase, &shared.halt), (Phase::WaitingForFollowers(check), None) if check.has_passed(now))
+        };
+        if has_passed {
+            // A concurrent refusal sets `halt` before it sets the flag, so this cannot undo it.
+            self.try_update_record(|record| {
+                record.may_be_outdated = self.shared.lock().halt.is_some()
+            });
         }
-        // A concurrent refusal sets `halt` before it sets the flag, so this cannot undo it.
-        self.try_update_record(|record| record.may_be_outdated = self.shared.lock().halt.is_some());
-        self.update_shared(|shared| {
-            if let (None, Some(database)) = (&shared.halt, &shared.database) {
-                let lsn = database.begin_epoch(shared.random.random(), term);
-                tracing::info!(term, lsn, "serving as the primary");
-                shared.phase = Phase::Serving;
-            }
-        });
-        false
+        has_passed
     }
 
     pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {
@@ -85,53 +86,83 @@ impl NodeState {
                 "the advertised address exceeds {MAX_ADDRESS_BYTES} bytes"
             ));
         }
-        let lineage = self.get_lineage();
-        if lineage.iter().any(|peer| peer.node_id == follower.node_id) {
+        let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);
+        let postpone = |reason: &str| Ok(Admission::Postponed(reason.to_owned()));
+        let (role, source) = {
+            let shared = self.shared.lock();
+            match (shared.role, &shared.phase, &shared.halt) {
+                (Role::Primary, Phase::Recovering, _) => {
+                    return postpone("the upstream is recovering");
+                }
+                (Role::Follower, ..) if shared.is_campaigning => {
+                    return postpone("the upstream is a candidate");
+                }
+                (Role::Primary, ..) | (Role::Follower, Phase::Serving, None) => {}
+                (Role::Follower, Phase::Serving | Phase::CatchingUp, _) if is_fetch => {}
+                // An empty node learns only from the log who the primary is, which may need its vote.
+                (Role::Follower, Phase::CatchingUp, None)
+                    if hello.history.is_none() && shared.is_synchronous() => {}
+                (Role::Follower, ..) => {
+                    return reject("the upstream is a follower that is not up to date");
+                }
+            }
+            let (Some(database), Some(database_id)) =
+                (shared.database.clone(), record.get_database_id())
+            else {
+                return postpone("the upstream is recovering");
+            };
+            let source = Source {
+                database,
+                database_id,
+                term: shared
+                    .tracker
+                    .as_ref()
+                    .map_or(record.term, |tracker| tracker.term),
+                tracker: shared.tracker.clone(),
+                role_change_count: shared.role_change_count,
+                is_fetch,
+            };
+            (shared.role, source)
+        };
+        if !is_fetch && lineage.iter().any(|peer| peer.node_id == follower.node_id) {
             return reject("following this upstream would create a cycle");
         }
         if lineage.len() > MAX_ANCESTOR_COUNT {
             return reject("the cascade of relays is too deep");
         }
-        let database = {
-            let shared = self.shared.lock();
-            match (record.role, &shared.phase, &shared.halt) {
-                (Role::Primary, Phase::Recovering, _) => None,
-                (Role::Primary, ..) | (Role::Follower, Phase::Serving, None) => {
-                    shared.database.clone()
-                }
-                (Role::Follower, ..) => {
-                    return reject("the upstream is a follower that is not up to date");
-                }
-            }
-        };
-        let (Some(database), Some(database_id)) = (database, record.get_database_id()) else {
-            return Ok(Admission::Postponed(
-                "the upstream is recovering".to_owned(),
-            ));
-        };
 
         let history = hello.history.as_ref();
-        let resume_after = match self.compare_histories(&database, database_id, history)? {
+        let resume_after = match self.compare_histories(role, &source, history)? {
             Decision::Resume(_) => history.map(|history| history.position),
             Decision::Seed => None,
-            Decision::Postpone => {
-                return Ok(Admission::Postponed(
-                    "the upstream is behind this follower".to_owned(),
-                ));
+            Decision::Postpone => return postpone("the upstream is behind this follower"),
+            Decision::Reject {
+                reason: CloseReason::Diverged { epochs },
+                ..
+            } if epochs
+                .iter()
+                .any(|epoch| Some(epoch.id) == hello.adopted_epoch_id) =>
+            {
+                None
             }
             Decision::Reject {
                 reason,
                 is_upstream_outdated,
             } => {
-                if is_upstream_outdated && record.role == Role::Primary {
-                    self.refuse_service(follower, &reason);
+                if let CloseReason::StaleTerm { follower_term, .. } = reason {
+                    self.post_mail(Mail::Term(follower_term));
+                } else if is_upstream_outdated && role == Role::Primary {
+                    self.refuse_service(&source, follower, &reason);
                 }
                 return Ok(Admission::Rejected(reason));
             }
         };
         {
             let mut shared = self.shared.lock();
-            if let Some(halt) = &shared.halt {
+            if shared.role_change_count != source.role_change_count {
+                return postpone("the upstream is changing its role");
+            }
+            if let (Some(halt), Role::Primary) = (&shared.halt, role) {
                 return reject(&format!("the upstream is halted: {halt}"));
             }
             if let Phase::WaitingForFollowers(check) = &mut shared.phase {
@@ -144,12 +175,11 @@ impl NodeState {
                 )));
             }
         }
-        if record.role == Role::Primary && hello.purpose != Purpose::Probe {
+        if role == Role::Primary && hello.purpose != Purpose::Probe {
             self.update_record(|record| record.remember_follower(follower, history.is_none()))?;
         }
         Ok(Admission::Accepted {
-            database,
-            database_id,
+            source,
             resume_after,
         })
     }
@@ -161,48 +191,53 @@ impl NodeState {
         lineage
     }
 
-    /// Returns whether followers may still be served from `database`.
-    pub(crate) fn is_streaming_from(&self, database: &Arc<Database>) -> bool {
+    /// Returns whether followers may still be served from `source`.
+    pub(crate) fn is_streaming_from(&self, source: &Source) -> bool {
         let shared = self.shared.lock();
-        matches!((&shared.phase, &shared.halt), (Phase::Serving, None))
-            && shared
-                .database
-                .as_ref()
-                .is_some_and(|current| Arc::ptr_eq(current, database))
+        let is_current = shared.halt.is_none()
+            && match shared.phase {
+                Phase::Serving | Phase::WaitingForQuorum { .. } => true,
+                Phase::CatchingUp => shared.is_synchronous(),
+                _ => false,
+            };
+        (is_current || (source.is_fetch && source.tracker.is_none()))
+            && shared.role_change_count == source.role_change_count
+            && (shared.database.as_ref())
+                .is_some_and(|current| Arc::ptr_eq(current, &source.database))
     }
 
-    /// Returns this node's newest knowledge of the primary's log.
-    pub(crate) fn get_newest_mark(&self, now: Duration, database: &Database) -> Option<Mark> {
-        match self.get_role() {
-            Role::Primary => Some(Mark {
-                lsn: database.get_log().get_durable_position().lsn,
-                time: now.into(),
+    /// Returns this node's newest knowledge of what primaries have acknowledged.
+    pub(crate) fn get_newest_mark(&self, now: Duration) -> Option<Mark> {
+        let shared = self.shared.lock();
+        match (&shared.tracker, &shared.phase, &shared.database) {
+            (Some(tracker), Phase::Serving, Some(database)) => Some(Mark {
+                time: tracker.get_confirmed_time(now)?,
+                lsn: database.get_quorum_lsn(),
             }),
-            Role::Follower => self.shared.lock().lag.get_newest_mark(),
+            _ => shared.lag.get_newest_mark(),
         }
     }
 
     fn compare_histories(
         &self,
-        database: &Database,
-        database_id: DatabaseId,
+        role: Role,
+        source: &Source,
         follower: Option<&History>,
     ) -> Result<Decision, StorageError> {
         // The log grows and is truncated meanwhile. With this order of reads, an LSN between
         // `start_lsn` and `durable_lsn` was retained during the lookup.
-        let log = database.get_log();
+        let log = source.database.get_log();
         let durable_lsn = log.get_durable_position().lsn;
         let retained_position = match follower {
             Some(history) => log.find_position(history.position.lsn)?,
             None => None,
         };
         let start = log.get_start_position();
-        let record = self.get_record();
         let upstream = UpstreamHistory {
-            role: record.role,
-            database_id,
-            term: record.term,
-            epochs: &database.get_epochs(),
+            role,
+            database_id: source.database_id,
+            term: source.term,
+            epochs: &source.database.get_epochs(),
             start_lsn: start.lsn,
             durable_lsn,
             retained_position,
@@ -212,23 +247,26 @@ impl NodeState {
 
     /// Stops serving for the rest of this process. The next start waits for `follower` without a
     /// timeout, so a restart alone does not lift the refusal.
-    fn refuse_service(&self, follower: &Peer, reason: &CloseReason) {
+    fn refuse_service(&self, source: &Source, follower: &Peer, reason: &CloseReason) {
         let message = format!(
             "this primary is outdated and refuses service; follower {} reports: {reason}",
             follower.address
         );
-        self.update_shared(|shared| {
-            if shared.halt.is_none() {
+        let is_primary = self.update_shared(|shared| {
+            // The start-up check can have passed meanwhile, which does not end the term.
+            let is_primary = shared.role == Role::Primary && self.get_record().term == source.term;
+            if is_primary && shared.halt.is_none() {
                 tracing::error!("{message}");
                 shared.halt = Some(Unavailable::Refused(message));
-                if let (Phase::Serving, Some(database)) = (&shared.phase, &shared.database) {
-                    database.end_epoch();
-                }
+                source.database.end_epoch();
             }
+            is_primary
         });
         self.try_update_record(|record| {
-            record.may_be_outdated = true;
-            record.remember_follower(follower, false);
+            if is_primary && record.role == Role::Primary {
+                record.may_be_outdated = true;
+                record.remember_follower(follower, false);
+            }
         });
     }
 }

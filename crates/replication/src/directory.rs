@@ -107,26 +107,38 @@ pub(crate) fn open_directory(
         }
         None => return Err(NodeError::NotInitialized(directory.clone())),
     };
-    match (record.role, is_follower) {
-        (Role::Follower, false) => return Err(NodeError::FollowerDirectory(directory.clone())),
-        (Role::Primary, false) if record.contents == Contents::Empty => {
+    let has_new_upstream = is_follower && record.upstream_address != options.follow;
+    match record.role {
+        Role::Primary if record.contents == Contents::Empty && !is_follower => {
             return Err(NodeError::NotInitialized(directory.clone()));
         }
-        (Role::Primary, false) => record.may_be_outdated |= is_copy,
+        // A promotion can have made a follower of a node whose command line names no upstream.
+        Role::Follower if !is_follower && record.term == 1 => {
+            return Err(NodeError::FollowerDirectory(directory.clone()));
+        }
+        Role::Primary if !is_follower => record.may_be_outdated |= is_copy,
         // A copy of any node can start a follower, but the original may still use the node id.
-        (_, true) if is_copy => {
+        _ if is_copy || record.may_be_outdated => {
             record = NodeRecord {
                 term: record.term,
                 contents: record.contents,
+                follows_primary: record.follows_primary,
+                upstream_address: record.upstream_address,
                 ..NodeRecord::new(new_node_id, Role::Follower)
             };
         }
-        (Role::Primary, true) => return Err(NodeError::PrimaryDirectory(directory.clone())),
-        (Role::Follower, true) => {}
+        // The node file keeps the role until an upstream has accepted the node, so that a wrong
+        // flag demotes no primary.
+        Role::Primary if has_new_upstream => {
+            record.role = Role::Follower;
+            record.followers.clear();
+        }
+        Role::Primary | Role::Follower => {}
     }
-    if record.upstream_address != options.follow {
+    if has_new_upstream {
         record.upstream_address.clone_from(&options.follow);
         record.fallbacks.clear();
+        (record.upstream_id, record.follows_primary, record.primary) = (None, false, None);
     }
     Ok((lock, record))
 }

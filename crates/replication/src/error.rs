@@ -25,12 +25,9 @@ pub enum NodeError {
     /// Accepting commits in a follower's directory would fork the history.
     #[error(
         "data directory {0} belongs to a follower; pass --follow, as a second primary would fork \
-         the history"
+         the history, and run `waybill promote` to make it the primary"
     )]
     FollowerDirectory(PathBuf),
-    /// Following in the primary's directory would leave the database without a primary.
-    #[error("data directory {0} belongs to the primary; omit --follow, or use an empty directory")]
-    PrimaryDirectory(PathBuf),
     /// The node's threads could not be started, or one of them panicked.
     #[error("replication runtime failed: {0}")]
     Runtime(String),

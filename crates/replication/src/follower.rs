@@ -4,19 +4,26 @@
 //! |---|---|
 //! | a network error, silence, or a transient rejection | reconnects |
 //! | damage in transit | counts it and reconnects, which requests the same bytes again |
-//! | a foreign, forked, ahead or stale verdict | halts, and keeps offering its position |
+//! | a diverged verdict | saves and removes its last frames, and reconnects |
+//! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
 //! | stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use waybill_engine::Epoch;
+
 use crate::directory::remove_seed_directories;
+use crate::failover::Rejoin;
 use crate::node_state::Phase;
 use crate::protocol::{Channel, CloseReason, Message, Purpose};
 use crate::receiver::{Interruption, Receiver, create_hello};
 use crate::seed::{Seed, SeedFailure};
-use crate::upstream_selector::UpstreamSelector;
-use crate::{NodeError, NodeState, SeedJob, SeedJobResult, Unavailable};
+use crate::upstream_selector::{Target, UpstreamSelector};
+use crate::{
+    Call, CallId, NodeError, NodeId, NodeState, Peer, Role, SeedJob, SeedJobResult, SupervisorStep,
+    Unavailable, Wait,
+};
 
 /// The pause after a failure of the follower's own disk, such as a lack of space for a seed.
 const DISK_ERROR_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -24,36 +31,18 @@ const DISK_ERROR_RETRY_DELAY: Duration = Duration::from_secs(5);
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What the caller of [`Follower::poll`] must do before it polls again.
-pub enum FollowerStep {
-    /// Open a connection to this address, then call [`Follower::finish_connect`].
-    Connect(String),
-    /// Send the output of this channel if possible, and close the connection.
-    Disconnect(Channel),
-    /// Run this job beside the connection, then call [`Follower::finish_job`].
-    StartJob(SeedJob),
-    /// Drive a [`Probe`] on a second connection to this address, then call
-    /// [`Follower::finish_probe`].
-    StartProbe(String),
-    /// Wait until bytes were sent or received, a job or probe has finished, or `deadline`.
-    Wait {
-        /// The latest time of the next poll.
-        deadline: Duration,
-        /// Whether bytes may be received. `false` applies back-pressure to the upstream.
-        can_receive: bool,
-        /// Whether to poll also when the database has capacity for frames.
-        wakes_on_capacity: bool,
-    },
-}
-
 /// The streaming side of a recovered follower.
-pub struct Follower {
+pub(crate) struct Follower {
     node: Arc<NodeState>,
     selector: UpstreamSelector,
     link: Link,
     seed: Option<Seed>,
     /// `None` while a probe is running.
     next_probe_at: Option<Duration>,
+    /// The epochs of an upstream whose history has replaced this node's last frames.
+    diverged_from: Option<Vec<Epoch>>,
+    /// See [`Hello::adopted_epoch_id`](crate::protocol::Hello::adopted_epoch_id).
+    adopted_epoch_id: Option<u64>,
     has_met_stored_damage: bool,
     failure: Option<NodeError>,
 }
@@ -69,16 +58,76 @@ enum Link {
 }
 
 impl Follower {
-    /// Creates the follower of `node`, which prefers the upstream at `upstream_address`.
-    pub fn new(node: Arc<NodeState>, upstream_address: String) -> Self {
+    /// Creates a follower that is suspended.
+    pub fn new(node: Arc<NodeState>) -> Self {
         Self {
-            selector: UpstreamSelector::new(upstream_address, node.options.timings),
+            selector: UpstreamSelector::new(node.options.timings),
             node,
             link: Link::Disconnected,
             seed: None,
             next_probe_at: Some(Duration::ZERO),
+            diverged_from: None,
+            adopted_epoch_id: None,
             has_met_stored_damage: false,
             failure: None,
+        }
+    }
+
+    /// Closes the connection, and opens none until an upstream is chosen.
+    pub fn suspend(&mut self) {
+        self.selector.set_target(Duration::ZERO, None);
+        self.diverged_from = None;
+        self.close_link(None);
+    }
+
+    /// Streams from the node's preferred upstream, or from its ancestors while it is unavailable.
+    pub fn follow_preferred_upstream(&mut self, now: Duration) {
+        self.set_target(
+            now,
+            self.node.get_preferred_upstream().map(Target::Preferred),
+        );
+    }
+
+    /// Streams from `peer` for the time being.
+    pub fn fetch_from(&mut self, now: Duration, peer: &Peer) {
+        if self
+            .get_upstream()
+            .is_none_or(|(node_id, _)| node_id != peer.node_id)
+        {
+            self.set_target(now, Some(Target::Temporary(peer.address.clone())));
+        }
+    }
+
+    fn set_target(&mut self, now: Duration, target: Option<Target>) {
+        if self.selector.get_target() != target.as_ref() {
+            self.selector.set_target(now, target);
+            self.close_link(None);
+        }
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        self.seed.is_some()
+    }
+
+    pub fn is_streaming_from_primary(&self) -> bool {
+        matches!(self.get_upstream(), Some((_, Role::Primary)))
+            && self.selector.is_on_preferred_upstream()
+    }
+
+    /// Returns when the upstream last sent something, if one has accepted the follower.
+    pub fn get_contact_time(&self) -> Option<Duration> {
+        match &self.link {
+            Link::Connected(receiver) if receiver.is_accepted() => {
+                Some(receiver.get_last_received_time())
+            }
+            _ => None,
+        }
+    }
+
+    fn get_upstream(&self) -> Option<(NodeId, Role)> {
+        match &self.link {
+            Link::Connected(receiver) => receiver.upstream,
+            _ => None,
         }
     }
 
@@ -92,7 +141,7 @@ impl Follower {
 
     /// Handles received messages and returns the next step. May access the disk. After an error
     /// the node must exit.
-    pub fn poll(&mut self, now: Duration) -> Result<FollowerStep, NodeError> {
+    pub fn poll(&mut self, now: Duration) -> Result<SupervisorStep, NodeError> {
         let mut deadline = now + IDLE_POLL_INTERVAL;
         if let Link::Connected(receiver) = &mut self.link {
             let result = receiver.poll(now, &mut self.seed);
@@ -109,18 +158,22 @@ impl Follower {
             self.handle_interruption(now, Interruption::Seed(failure));
             None
         });
+        if self.diverged_from.is_some() && self.seed.is_none() && self.is_position_settled() {
+            self.rejoin_history(now);
+        }
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
         if let Some(job) = job {
-            return Ok(FollowerStep::StartJob(job));
+            return Ok(SupervisorStep::StartJob(job));
         }
 
-        let mut can_receive = false;
+        let (mut can_receive, mut wakes_after_lsn) = (false, None);
         match std::mem::replace(&mut self.link, Link::Disconnected) {
-            Link::Closing(channel) => return Ok(FollowerStep::Disconnect(*channel)),
-            Link::Disconnected if self.has_met_stored_damage => {}
-            Link::Disconnected if !self.is_position_settled() => {
+            Link::Closing(channel) => return Ok(SupervisorStep::Disconnect(*channel)),
+            Link::Disconnected
+                if self.has_met_stored_damage || self.selector.get_target().is_none() => {}
+            Link::Disconnected if self.diverged_from.is_some() || !self.is_position_settled() => {
                 deadline = now + SETTLE_POLL_INTERVAL
             }
             Link::Disconnected if now < self.selector.get_next_attempt_time() => {
@@ -131,16 +184,22 @@ impl Follower {
                     .selector
                     .start_attempt(now, &self.node.get_record().fallbacks);
                 self.link = Link::Connecting(address.clone());
-                return Ok(FollowerStep::Connect(address));
+                return Ok(SupervisorStep::Connect(address));
             }
             Link::Connected(receiver) => {
                 can_receive = receiver.can_receive(self.seed.as_ref());
+                wakes_after_lsn = receiver.get_awaited_lsn().filter(|_| self.seed.is_none());
                 self.link = Link::Connected(receiver);
                 if self.is_streaming_from_fallback()
+                    && let Some(address) = self.node.get_preferred_upstream()
                     && self.next_probe_at.take_if(|time| now >= *time).is_some()
                 {
-                    let address = self.selector.get_configured_address().to_owned();
-                    return Ok(FollowerStep::StartProbe(address));
+                    let hello = create_hello(&self.node, now, Purpose::Probe, None);
+                    return Ok(SupervisorStep::StartCall(Call::new(
+                        CallId::Probe,
+                        address,
+                        &hello,
+                    )));
                 }
             }
             connecting @ Link::Connecting(_) => self.link = connecting,
@@ -149,14 +208,15 @@ impl Follower {
             Some(seed) => seed.is_draining() && !seed.has_failed(),
             None => !can_receive && matches!(self.link, Link::Connected(_)),
         };
-        Ok(FollowerStep::Wait {
+        Ok(SupervisorStep::Wait(Wait {
             deadline,
             can_receive,
             wakes_on_capacity,
-        })
+            wakes_after_lsn,
+        }))
     }
 
-    /// Takes the result of [`FollowerStep::Connect`].
+    /// Takes the result of [`SupervisorStep::Connect`].
     pub fn finish_connect(&mut self, now: Duration, result: Result<(), String>) {
         let Link::Connecting(address) = &self.link else {
             panic!("no connection attempt is in progress");
@@ -166,14 +226,18 @@ impl Follower {
         }
         let purpose = match &self.seed {
             Some(seed) => Purpose::ContinueSeed(seed.get_spool_range()),
+            None if matches!(self.selector.get_target(), Some(Target::Temporary(_))) => {
+                Purpose::Fetch
+            }
             None => Purpose::Stream,
         };
-        let is_configured = self.selector.is_on_configured_upstream();
+        let hello = create_hello(&self.node, now, purpose, self.adopted_epoch_id);
+        let is_preferred = self.selector.is_on_preferred_upstream();
         let receiver = Receiver::new(
             self.node.clone(),
             address.clone(),
-            is_configured,
-            purpose,
+            is_preferred,
+            &hello,
             now,
         );
         self.link = Link::Connected(Box::new(receiver));
@@ -184,7 +248,7 @@ impl Follower {
         self.handle_interruption(now, Interruption::Connection(reason));
     }
 
-    /// Takes the result of [`FollowerStep::StartJob`].
+    /// Takes the result of [`SupervisorStep::StartJob`].
     pub fn finish_job(&mut self, now: Duration, result: SeedJobResult) {
         let seed = self.seed.as_mut().expect("a seed outlives its jobs");
         if let Err(failure) = seed.finish_job(result) {
@@ -192,19 +256,23 @@ impl Follower {
         }
     }
 
-    /// Takes the result of [`FollowerStep::StartProbe`]. A failed connection counts as `false`.
+    /// Takes the result of a probe. A failed connection counts as `false`.
     pub fn finish_probe(&mut self, now: Duration, can_resume: bool) {
         self.next_probe_at = Some(now + self.node.options.timings.probe_interval);
         if can_resume && self.is_streaming_from_fallback() {
             self.close_link(Some(CloseReason::Moved));
-            self.selector.select_configured_upstream();
+            self.selector.set_target(
+                now,
+                self.node.get_preferred_upstream().map(Target::Preferred),
+            );
         }
     }
 
     fn is_streaming_from_fallback(&self) -> bool {
-        matches!(&self.link, Link::Connected(receiver) if receiver.is_accepted())
+        !self.selector.is_on_preferred_upstream()
+            && self.get_upstream().is_some()
             && self.seed.is_none()
-            && !self.selector.is_on_configured_upstream()
+            && !self.node.follows_primary()
     }
 
     /// Returns whether `Hello` would describe everything that the follower has received.
@@ -215,6 +283,24 @@ impl Follower {
             && self.node.get_database().is_none_or(|database| {
                 database.get_log().get_durable_position() == database.get_appended_position()
             })
+    }
+
+    fn rejoin_history(&mut self, now: Duration) {
+        let epochs = self
+            .diverged_from
+            .take()
+            .expect("an upstream has sent its epochs");
+        match self.node.rejoin_history(&epochs) {
+            Ok(Rejoin::Rewound) => self.selector.set_next_attempt_time(now),
+            Ok(Rejoin::RequiresSeed { epoch_id }) => self.adopted_epoch_id = Some(epoch_id),
+            Ok(Rejoin::Refused(reason)) => self.record_error(reason, Some(Unavailable::Refused)),
+            Ok(Rejoin::Postponed(error)) => {
+                self.selector
+                    .set_next_attempt_time(now + DISK_ERROR_RETRY_DELAY);
+                self.record_error(error.to_string(), None);
+            }
+            Err(error) => self.failure = Some(error.into()),
+        }
     }
 
     fn advance_seed(&mut self) -> Result<Option<SeedJob>, SeedFailure> {
@@ -229,7 +315,8 @@ impl Follower {
                 return Ok(None);
             }
         } else if seed.drain_spool()? {
-            let is_reseed = seed.get_offer().is_log_truncated;
+            let is_reseed =
+                self.adopted_epoch_id.take().is_some() || seed.get_offer().is_log_truncated;
             self.node.shared.lock().reseed_count += u64::from(is_reseed);
             tracing::info!("switched to the seed");
         } else {
@@ -248,11 +335,14 @@ impl Follower {
 
     fn handle_interruption(&mut self, now: Duration, interruption: Interruption) {
         let address = match &self.link {
-            Link::Connecting(address) => address,
+            Link::Connecting(address) => address.as_str(),
             Link::Connected(receiver) => &receiver.address,
-            Link::Disconnected | Link::Closing(_) => self.selector.get_configured_address(),
+            Link::Disconnected | Link::Closing(_) => {
+                self.selector.get_target().map_or("", Target::get_address)
+            }
         };
         let describe = |reason: &dyn std::fmt::Display| format!("upstream {address}: {reason}");
+        let is_connect_failure = matches!(interruption, Interruption::Connection(_));
         let mut farewell = None;
         let (message, halt): (_, Option<CreateHalt>) = match interruption {
             Interruption::Connection(reason) => (describe(&reason), None),
@@ -265,15 +355,22 @@ impl Follower {
                 (message, None)
             }
             Interruption::Closed(reason) => match reason {
-                CloseReason::Transient(_) | CloseReason::Moved => (describe(&reason), None),
+                CloseReason::Transient(_) | CloseReason::Moved | CloseReason::StaleTerm { .. } => {
+                    (describe(&reason), None)
+                }
+                CloseReason::Diverged { ref epochs } => {
+                    let message = describe(&reason);
+                    self.diverged_from = Some(epochs.clone());
+                    self.fail_seed();
+                    (message, None)
+                }
                 CloseReason::StoredDamage(_) | CloseReason::DamagedSeedFile { .. } => {
                     self.has_met_stored_damage = true;
                     (describe(&reason), Some(Unavailable::Corrupt))
                 }
                 CloseReason::Foreign { .. }
                 | CloseReason::Forked { .. }
-                | CloseReason::Ahead { .. }
-                | CloseReason::StaleTerm { .. } => (describe(&reason), Some(Unavailable::Refused)),
+                | CloseReason::Ahead { .. } => (describe(&reason), Some(Unavailable::Refused)),
             },
             Interruption::Seed(SeedFailure::DamagedFile { name, error }) => {
                 let reason = CloseReason::DamagedSeedFile {
@@ -288,7 +385,7 @@ impl Follower {
             }
             Interruption::Seed(SeedFailure::Local(error)) => {
                 self.selector
-                    .postpone_next_attempt(now + DISK_ERROR_RETRY_DELAY);
+                    .set_next_attempt_time(now + DISK_ERROR_RETRY_DELAY);
                 self.fail_seed();
                 (error.to_string(), None)
             }
@@ -301,8 +398,15 @@ impl Follower {
         if self.has_met_stored_damage && self.seed.as_ref().is_some_and(Seed::is_copying) {
             self.fail_seed();
         }
+        if matches!(self.link, Link::Connecting(_)) && is_connect_failure {
+            self.link = Link::Disconnected;
+        }
         self.close_link(farewell);
         self.selector.record_failure(now);
+        self.record_error(message, halt);
+    }
+
+    fn record_error(&self, message: String, halt: Option<CreateHalt>) {
         self.node.update_shared(|shared| {
             // The same failure repeats with each attempt, and is logged once.
             match halt {
@@ -335,43 +439,14 @@ impl Follower {
                 }
                 Link::Closing(Box::new(channel))
             }
-            Link::Connecting(_) => Link::Disconnected,
+            Link::Connecting(_) => Link::Closing(Box::new(Channel::for_follower())),
             link => link,
         };
-        self.node
-            .update_shared(|shared| shared.upstream_address = None);
-    }
-}
-
-/// Asks the configured upstream whether the follower could resume there, without leaving the
-/// current upstream.
-pub struct Probe {
-    /// The bytes to and from the configured upstream.
-    pub channel: Channel,
-}
-
-impl Probe {
-    /// Creates the session of a connection that was opened at `now`.
-    pub fn new(node: &NodeState, now: Duration) -> Self {
-        let mut channel = Channel::for_follower();
-        channel
-            .output
-            .push_message(&create_hello(node, now, Purpose::Probe));
-        Self { channel }
-    }
-
-    /// Returns whether the follower can resume, or `None` if more bytes are needed.
-    pub fn poll(&mut self) -> Option<bool> {
-        let answer = self.channel.input.decode_message().transpose()?;
-        Some(matches!(
-            answer,
-            Ok((
-                Message::Accept {
-                    requires_seed: false,
-                    ..
-                },
-                _
-            ))
-        ))
+        self.node.update_shared(|shared| {
+            shared.upstream_address = None;
+            if let Some(database) = &shared.database {
+                database.set_awaited_by_primary(false);
+            }
+        });
     }
 }

@@ -68,10 +68,8 @@ impl LagTracker {
 
     pub fn get_lag(&mut self, now: Duration, applied_lsn: Lsn) -> Duration {
         self.advance_to(applied_lsn);
-        self.reached.map_or(UNKNOWN_LAG, |mark| {
-            let lag_us = Timestamp::from(now).0.saturating_sub(mark.time.0);
-            Duration::from_micros(lag_us.try_into().unwrap_or(0)).min(UNKNOWN_LAG)
-        })
+        self.reached
+            .map_or(UNKNOWN_LAG, |mark| mark.time.get_age(now).min(UNKNOWN_LAG))
     }
 
     fn advance_to(&mut self, applied_lsn: Lsn) {

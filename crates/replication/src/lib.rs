@@ -4,16 +4,18 @@
 //!
 //! - State machines that use no socket, clock or thread, and reach the disk only through
 //!   [`waybill_vfs::FileSystem`]. [`NodeState`] is what the sessions of one node share. A
-//!   [`Sender`] serves one connection from a follower. A [`Follower`] chooses an upstream, and
-//!   receives the log and seeds from it. Each takes the time as a parameter and returns the step
+//!   [`Sender`] serves one connection from a follower. A [`Supervisor`] receives the log and
+//!   seeds from an upstream, holds elections, and leads as the primary.
+//!   Each takes the time as a parameter and returns the step
 //!   that its caller must take next, so a simulator can drive a whole cluster on one thread.
 //! - [`Node`], which drives them with TCP, timers and threads.
 //!
-//! `docs/replication.md` describes the behavior and the protocol.
+//! `docs/replication.md` and `docs/failover.md` describe the behavior and the protocol.
 
 mod admission;
 mod directory;
 mod error;
+mod failover;
 mod follower;
 mod lag;
 mod node;
@@ -27,18 +29,23 @@ mod seed;
 mod sender;
 mod startup_check;
 mod status;
+mod supervisor;
 mod transport;
 mod upstream_selector;
 
 pub use directory::{initialize_node, initialize_node_with_ids, read_database_id};
 pub use error::{NodeError, Unavailable};
-pub use follower::{Follower, FollowerStep, Probe};
+pub use failover::{
+    AdminCommand, AdminError, AdminResult, Call, CallId, LoggedChange, PromoteOptions,
+};
 pub use lag::UNKNOWN_LAG;
 pub use node::Node;
-pub use node_file::{NodeId, Peer, Role};
+pub use node_file::Role;
 pub use node_state::{NodeState, StageDriver};
 pub use options::{NodeOptions, ReplicationTimings};
 pub use seed::{SeedJob, SeedJobResult};
 pub use sender::{Sender, SenderStep};
 pub use status::{FollowerStatus, NodeStatus, SeedProgress, State, StreamState};
+pub use supervisor::{Supervisor, SupervisorStep, Wait};
 pub use transport::PeerStream;
+pub use waybill_engine::{NodeId, Peer};

@@ -1,7 +1,7 @@
 //! Drives the state machines of a node with sockets, timers and threads.
 //!
-//! A supervisor thread recovers the database and then runs the duty of the node's role: the
-//! start-up check or the [`Follower`]. It may block on the disk. The [`Sender`]s run on a small
+//! A supervisor thread recovers the database and then runs the [`Supervisor`]. It may block on
+//! the disk. The [`Sender`]s run on a small
 //! pool of their own, so that neither clients nor the supervisor delay a heartbeat.
 
 use std::future::pending;
@@ -17,17 +17,18 @@ use tokio::sync::{Notify, watch};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 use waybill_engine::{Clock, Database, SystemClock};
+use waybill_net::Connector;
 use waybill_store::IoMode;
 use waybill_vfs::SharedFileSystem;
 
+use crate::protocol::Message;
 use crate::transport::{close_connection, connect_to_peer, transfer_bytes};
 use crate::{
-    Follower, FollowerStep, NodeError, NodeOptions, NodeState, NodeStatus, PeerStream, Probe,
-    Sender, SenderStep, StageDriver, Unavailable,
+    AdminCommand, AdminError, AdminResult, Call, NodeError, NodeOptions, NodeState, NodeStatus,
+    PeerStream, Sender, SenderStep, StageDriver, Supervisor, SupervisorStep, Unavailable,
 };
 
 const SENDER_THREAD_COUNT: usize = 2;
-const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A running primary or follower. Dropping it shuts it down.
 pub struct Node {
@@ -121,6 +122,13 @@ impl Node {
         self.driver.state.get_status(self.driver.get_time())
     }
 
+    /// Promotes this node, or changes the membership.
+    pub async fn execute_command(&self, command: AdminCommand) -> AdminResult {
+        let reason = "the node stopped or changed its role before the command finished";
+        let result = self.driver.state.submit_command(command).await;
+        result.unwrap_or_else(|_| Err(AdminError::Unknown(reason.to_owned())))
+    }
+
     /// Serves a connection whose `REPLICATE` command has been answered with `+OK`.
     pub fn serve_peer(&self, stream: Box<dyn PeerStream>) {
         self.sender_runtime
@@ -166,14 +174,8 @@ impl Driver {
             if let Err(error) = self.state.recover() {
                 return Some(error);
             }
-            let duty = async {
-                match self.state.options.follow.clone() {
-                    Some(upstream_address) => self.run_follower(upstream_address).await,
-                    None => self.run_primary().await,
-                }
-            };
             tokio::select! {
-                error = duty => Some(error),
+                error = self.run_supervisor() => Some(error),
                 () = shutdown_request.notified() => None,
             }
         };
@@ -181,69 +183,70 @@ impl Driver {
             .unwrap_or_else(|_| Some(NodeError::Runtime("the supervisor panicked".to_owned())))
     }
 
-    async fn run_primary(&self) -> NodeError {
-        let run_startup_check = async {
-            while self.state.poll_startup_check(self.get_time()) {
-                sleep(STARTUP_POLL_INTERVAL).await;
-            }
-            pending().await
-        };
-        tokio::select! {
-            error = wait_for_database_failure(self.state.get_database()) => error,
-            error = run_startup_check => error,
-        }
-    }
-
-    async fn run_follower(&self, upstream_address: String) -> NodeError {
-        let mut follower = Follower::new(self.state.clone(), upstream_address);
+    async fn run_supervisor(&self) -> NodeError {
+        let mut supervisor = Supervisor::new(self.state.clone(), self.get_time());
+        let (timings, connector) = (self.state.options.timings, &self.state.options.connector);
         let mut stream = None;
-        let (mut jobs, mut probes) = (JoinSet::new(), JoinSet::new());
+        // Holds at most one task. Replacing the set cancels it.
+        let mut connect = JoinSet::new();
+        let (mut jobs, mut calls) = (JoinSet::new(), JoinSet::new());
         loop {
-            let (deadline, can_receive, wakes_on_capacity) = match follower.poll(self.get_time()) {
+            let wait = match supervisor.poll(self.get_time()) {
                 Err(error) => return error,
-                Ok(FollowerStep::Wait {
-                    deadline,
-                    can_receive,
-                    wakes_on_capacity,
-                }) => (deadline, can_receive, wakes_on_capacity),
-                Ok(FollowerStep::Connect(address)) => {
-                    let result = self
-                        .limit_handshake(connect_to_peer(&self.state.options.connector, &address))
-                        .await;
-                    let result = result.map(|connected| stream = Some(connected));
-                    follower
-                        .finish_connect(self.get_time(), result.map_err(|error| error.to_string()));
+                Ok(SupervisorStep::Wait(wait)) => wait,
+                Ok(SupervisorStep::Connect(address)) => {
+                    let connector = connector.clone();
+                    connect.spawn(async move {
+                        limit_time(
+                            timings.upstream_timeout,
+                            connect_to_peer(&connector, &address),
+                        )
+                        .await
+                    });
                     continue;
                 }
-                Ok(FollowerStep::Disconnect(channel)) => {
-                    tokio::spawn(close_connection(
-                        stream.take().expect("a connection is open"),
-                        channel,
-                    ));
+                Ok(SupervisorStep::Disconnect(channel)) => {
+                    connect = JoinSet::new();
+                    if let Some(stream) = stream.take() {
+                        tokio::spawn(close_connection(stream, channel));
+                    }
                     continue;
                 }
-                Ok(FollowerStep::StartJob(job)) => {
+                Ok(SupervisorStep::StartJob(job)) => {
                     jobs.spawn_blocking(|| job.run());
                     continue;
                 }
-                Ok(FollowerStep::StartProbe(address)) => {
-                    probes.spawn(self.clone().run_probe(address));
+                Ok(SupervisorStep::StartCall(call)) => {
+                    let (id, answer) = (
+                        call.id,
+                        limit_time(timings.call_timeout, run_call(connector.clone(), call)),
+                    );
+                    calls.spawn(async move { (id, answer.await.ok()) });
                     continue;
                 }
             };
             let database = self.state.get_database();
             let transfer = async {
-                match (&mut stream, follower.get_channel()) {
+                match (&mut stream, supervisor.get_channel()) {
                     (Some(stream), Some(channel)) => {
-                        transfer_bytes(stream, channel, can_receive).await
+                        transfer_bytes(stream, channel, wait.can_receive).await
                     }
                     _ => pending().await,
                 }
             };
             let capacity = async {
                 match &database {
-                    Some(database) if wakes_on_capacity => {
+                    Some(database) if wait.wakes_on_capacity => {
                         database.wait_for_append_capacity().await
+                    }
+                    _ => pending().await,
+                }
+            };
+            let sync = async {
+                match (&database, wait.wakes_after_lsn) {
+                    (Some(database), Some(after_lsn)) => {
+                        let mut durable_lsn = database.subscribe_durable();
+                        let _ = durable_lsn.wait_for(|&lsn| lsn > after_lsn).await;
                     }
                     _ => pending().await,
                 }
@@ -252,43 +255,28 @@ impl Driver {
                 biased;
                 error = wait_for_database_failure(database.clone()) => return error,
                 Some(result) = jobs.join_next() => match result {
-                    Ok(result) => follower.finish_job(self.get_time(), result),
+                    Ok(result) => supervisor.finish_job(self.get_time(), result),
                     Err(error) => return NodeError::Runtime(error.to_string()),
                 },
-                Some(result) = probes.join_next() => {
-                    follower.finish_probe(self.get_time(), result.unwrap_or(false));
+                Some(result) = calls.join_next() => match result {
+                    Ok((id, answer)) => supervisor.finish_call(self.get_time(), id, answer),
+                    Err(error) => return NodeError::Runtime(error.to_string()),
+                },
+                Some(result) = connect.join_next() => {
+                    let result = result.map_err(io::Error::from).flatten();
+                    let result = result.map(|connected| stream = Some(connected));
+                    supervisor.finish_connect(self.get_time(), result.map_err(|error| error.to_string()));
                 }
                 result = transfer => if let Err(error) = result {
-                    follower.handle_connection_error(self.get_time(), error.to_string());
+                    supervisor.handle_connection_error(self.get_time(), error.to_string());
                 },
+                () = sync => {}
+                () = self.state.mail_signal.notified() => {}
                 // The runtime learns that the socket is ready only while this task is suspended.
                 () = capacity => tokio::task::yield_now().await,
-                () = self.sleep_until(deadline) => {}
+                () = self.sleep_until(wait.deadline) => {}
             }
         }
-    }
-
-    async fn run_probe(self, address: String) -> bool {
-        let probe = async {
-            let mut stream = connect_to_peer(&self.state.options.connector, &address).await?;
-            let mut probe = Probe::new(&self.state, self.get_time());
-            loop {
-                transfer_bytes(&mut stream, &mut probe.channel, true).await?;
-                if let Some(can_resume) = probe.poll() {
-                    return Ok(can_resume);
-                }
-            }
-        };
-        self.limit_handshake(probe).await.unwrap_or(false)
-    }
-
-    async fn limit_handshake<T>(
-        &self,
-        handshake: impl Future<Output = io::Result<T>>,
-    ) -> io::Result<T> {
-        timeout(self.state.options.timings.upstream_timeout, handshake)
-            .await
-            .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
     }
 
     async fn run_sender(self, mut stream: Box<dyn PeerStream>) {
@@ -301,6 +289,8 @@ impl Driver {
             let mut step = sender.poll(self.get_time(), IoMode::CacheOnly);
             if step == SenderStep::AccessDisk {
                 step = block_in_place(|| sender.poll(self.get_time(), IoMode::Blocking));
+                // The runtime may have shut down meanwhile, with its timers. This cancels the task then.
+                tokio::task::yield_now().await;
             }
             let SenderStep::Wait {
                 deadline,
@@ -331,6 +321,25 @@ impl Driver {
             }
         }
     }
+}
+
+async fn run_call(connector: Connector, mut call: Call) -> io::Result<Message> {
+    let mut stream = connect_to_peer(&connector, &call.address).await?;
+    loop {
+        transfer_bytes(&mut stream, &mut call.channel, true).await?;
+        if let Some(answer) = call.take_answer().map_err(io::Error::other)? {
+            return Ok(answer);
+        }
+    }
+}
+
+async fn limit_time<T>(
+    limit: Duration,
+    operation: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    timeout(limit, operation)
+        .await
+        .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
 async fn wait_for_database_failure(database: Option<Arc<Database>>) -> NodeError {

@@ -3,12 +3,14 @@
 //! The file records its own file identity, and every write replaces it with a new file. A copy of
 //! the directory is therefore recognized, and so is an older version written over the file in place.
 
-use std::fmt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use waybill_vfs::{FileSystem, IoContext, OpenMode, SealedFormat, StorageError};
-use waybill_wal::DatabaseId;
+use waybill_wal::{DatabaseId, Lsn};
+
+use crate::protocol::Vote;
+use crate::{NodeId, Peer};
 
 pub(crate) const NODE_FILE_NAME: &str = "node";
 
@@ -19,25 +21,6 @@ const FORMAT: SealedFormat = SealedFormat {
 
 /// The number of followers that a primary remembers. The oldest entry is evicted.
 const MAX_REMEMBERED_FOLLOWERS: usize = 1024;
-
-/// The random identifier of a data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeId(pub u64);
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
-    }
-}
-
-/// A node and its advertised address.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peer {
-    /// The identifier of the node.
-    pub node_id: NodeId,
-    /// The advertised `HOST:PORT`.
-    pub address: String,
-}
 
 /// Whether a node creates frames or receives them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +48,10 @@ pub(crate) struct NodeRecord {
     pub role: Role,
     /// The highest term that this node has seen.
     pub term: u64,
+    /// See [`MemberState::votes`](crate::protocol::MemberState::votes).
+    pub votes: Vec<Vote>,
+    /// The highest LSN that a promotion with this node's vote may have jumped to.
+    pub jump_lsn: Lsn,
     pub contents: Contents,
     /// Whether the primary's log may lack frames that followers hold. It then starts only after
     /// all of `followers` have reported.
@@ -75,6 +62,12 @@ pub(crate) struct NodeRecord {
     pub upstream_address: Option<String>,
     /// The ancestors of that upstream, primary first.
     pub fallbacks: Vec<Peer>,
+    /// The node that last answered at `upstream_address`.
+    pub upstream_id: Option<NodeId>,
+    /// Whether the node was a primary, or its first upstream was. It then follows each successor.
+    pub follows_primary: bool,
+    /// The last known primary or candidate, other than this node.
+    pub primary: Option<Peer>,
 }
 
 impl NodeRecord {
@@ -88,6 +81,11 @@ impl NodeRecord {
             followers: Vec::new(),
             upstream_address: None,
             fallbacks: Vec::new(),
+            votes: Vec::new(),
+            jump_lsn: 0,
+            upstream_id: None,
+            follows_primary: false,
+            primary: None,
         }
     }
 

@@ -5,7 +5,8 @@
 //! - The lock on [`Shared`] is never held during disk I/O.
 //! - No file of an existing node changes before recovery has verified its log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +14,14 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use waybill_engine::{Clock, Database, Workers};
+use tokio::sync::Notify;
+use waybill_engine::{Clock, Database, Membership, Workers};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{DatabaseId, Lsn};
 
 use crate::directory::{self, DirectoryLock};
-use crate::lag::LagTracker;
+use crate::failover::{Mail, QuorumTracker};
+use crate::lag::{LagTracker, UNKNOWN_LAG};
 use crate::node_file::{Contents, NodeRecord};
 use crate::revocable_file_system::RevocableFileSystem;
 use crate::startup_check::StartupCheck;
@@ -48,13 +51,26 @@ pub struct NodeState {
     written_record: Mutex<Option<NodeRecord>>,
     pub(crate) shared: Mutex<Shared>,
     access: ArcSwap<Access>,
+    pub(crate) mailbox: Mutex<VecDeque<Mail>>,
+    pub(crate) mail_signal: Notify,
     resources: Mutex<Option<DatabaseResources>>,
     directory_lock: Mutex<Option<DirectoryLock>>,
 }
 
 pub(crate) struct Shared {
     pub database: Option<Arc<Database>>,
+    pub role: Role,
+    /// Counts the changes of `role`. Each ends the streams to followers.
+    pub role_change_count: u64,
     pub phase: Phase,
+    /// Present on a primary that has logged its epoch frame.
+    pub tracker: Option<Arc<QuorumTracker>>,
+    /// When a follower last heard from a primary that can commit, or voted.
+    pub primary_contact_at: Option<Duration>,
+    /// Whether this node is collecting votes. Its voters are already connecting to it.
+    pub is_campaigning: bool,
+    /// Where this process last saved diverged frames.
+    pub diverged_directory: Option<PathBuf>,
     /// Why a primary refuses service, or why a follower has stopped streaming.
     pub halt: Option<Unavailable>,
     /// The nodes through which frames reach this one, primary first.
@@ -75,6 +91,11 @@ pub(crate) struct Shared {
 pub(crate) enum Phase {
     Recovering,
     WaitingForFollowers(StartupCheck),
+    /// The primary's epoch frame is not applied yet.
+    WaitingForQuorum {
+        /// Whether the node was serving reads when it was promoted.
+        is_readable: bool,
+    },
     CatchingUp,
     Reseeding(SeedProgress),
     Serving,
@@ -105,9 +126,18 @@ impl NodeState {
             directory::open_directory(&*file_system, &options, NodeId(random.random()))?;
         let shared = Shared {
             database: None,
+            role: record.role,
+            role_change_count: 0,
             phase: Phase::Recovering,
+            tracker: None,
+            primary_contact_at: None,
+            is_campaigning: false,
+            diverged_directory: None,
             halt: None,
-            ancestors: record.fallbacks.clone(),
+            ancestors: match &record.primary {
+                Some(primary) if record.fallbacks.is_empty() => vec![primary.clone()],
+                _ => record.fallbacks.clone(),
+            },
             lag: LagTracker::default(),
             upstream_address: None,
             connection_error: None,
@@ -119,7 +149,9 @@ impl NodeState {
             random,
         };
         Ok(Arc::new(Self {
-            access: ArcSwap::from_pointee(shared.derive_access(record.role, &options)),
+            access: ArcSwap::from_pointee(shared.derive_access(&options)),
+            mailbox: Mutex::default(),
+            mail_signal: Notify::new(),
             file_system,
             options,
             opened_at: clock.get_monotonic_time(),
@@ -133,9 +165,8 @@ impl NodeState {
         }))
     }
 
-    /// Finishes an interrupted switch to a seed and recovers the database. Then a primary calls
-    /// [`poll_startup_check`](Self::poll_startup_check), and a follower creates a
-    /// [`Follower`](crate::Follower).
+    /// Finishes an interrupted switch to a seed and recovers the database. Create a
+    /// [`Supervisor`](crate::Supervisor) next.
     pub fn recover(&self) -> Result<(), NodeError> {
         match self.get_record().contents {
             Contents::Empty => {}
@@ -143,6 +174,9 @@ impl NodeState {
             Contents::Database(database_id) => self.open_database(database_id)?,
         }
         directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
+        if self.has_unfinished_promotion() {
+            self.step_down(self.clock.get_monotonic_time());
+        }
         let phase = match self.get_role() {
             Role::Primary => {
                 // This gives the node file a new identity, which no earlier backup of it records.
@@ -158,11 +192,24 @@ impl NodeState {
         Ok(())
     }
 
+    /// Returns whether the node won an election and stopped before its epoch frame was durable.
+    fn has_unfinished_promotion(&self) -> bool {
+        let record = self.get_record();
+        let epochs = self
+            .get_database()
+            .map(|database| database.get_epochs())
+            .unwrap_or_default();
+        record.role == Role::Primary
+            && (record.votes.last())
+                .is_some_and(|vote| epochs.last().is_none_or(|epoch| epoch.term < vote.term))
+    }
+
     /// Stops the database and unlocks the directory. The node serves nothing afterwards.
     pub fn close(&self) {
         let reason = Unavailable::Loading("the node is shutting down".to_owned());
         self.update_shared(|shared| shared.halt = Some(reason));
         self.close_database();
+        self.mailbox.lock().clear();
         self.directory_lock.lock().take();
     }
 
@@ -183,16 +230,18 @@ impl NodeState {
 
     /// Returns the current role.
     pub fn get_role(&self) -> Role {
-        self.record.load().role
+        self.shared.lock().role
     }
 
     /// Returns a time such that the node's state includes all commits acknowledged earlier than
-    /// that before `now`: zero on a primary, [`UNKNOWN_LAG`](crate::UNKNOWN_LAG) without evidence.
+    /// that before `now`: zero on an asynchronous primary, [`UNKNOWN_LAG`] without evidence.
     pub fn get_lag(&self, now: Duration) -> Duration {
-        if self.get_role() == Role::Primary {
-            return Duration::ZERO;
-        }
         let mut shared = self.shared.lock();
+        if let (Some(tracker), Phase::Serving) = (&shared.tracker, &shared.phase) {
+            return tracker
+                .get_confirmed_time(now)
+                .map_or(UNKNOWN_LAG, |time| time.get_age(now));
+        }
         let applied_lsn = shared.get_applied_lsn();
         shared.lag.get_lag(now, applied_lsn)
     }
@@ -216,11 +265,13 @@ impl NodeState {
             .or(background_error.map(|error| error.to_string()))
             .or_else(|| shared.transit_error.clone());
         NodeStatus {
-            role: record.role,
+            role: shared.role,
             state: match shared.phase {
                 _ if shared.halt.is_some() => State::Halted,
                 Phase::Recovering => State::Recovering,
-                Phase::WaitingForFollowers(_) => State::WaitingForFollowers,
+                Phase::WaitingForFollowers(_) | Phase::WaitingForQuorum { .. } => {
+                    State::WaitingForFollowers
+                }
                 Phase::CatchingUp => State::CatchingUp,
                 Phase::Reseeding(_) => State::Reseeding,
                 Phase::Serving => State::Serving,
@@ -239,6 +290,12 @@ impl NodeState {
                 Phase::Reseeding(progress) => Some(progress),
                 _ => None,
             },
+            quorum_lsn: shared
+                .database
+                .as_deref()
+                .map_or(0, Database::get_quorum_lsn),
+            membership: shared.get_membership(),
+            diverged_directory: shared.diverged_directory.clone(),
             followers: shared.followers.values().cloned().collect(),
         }
     }
@@ -272,6 +329,14 @@ impl NodeState {
         Ok(())
     }
 
+    /// Changes the record in memory. The next `update_record` stores the change.
+    pub(crate) fn stage_record(&self, change: impl FnOnce(&mut NodeRecord)) {
+        let _written_record = self.written_record.lock();
+        let mut record = NodeRecord::clone(&self.record.load());
+        change(&mut record);
+        self.record.store(Arc::new(record));
+    }
+
     /// As `update_record`, for a change that must not stop a node whose disk is full.
     pub(crate) fn try_update_record(&self, change: impl FnOnce(&mut NodeRecord)) {
         if let Err(error) = self.update_record(change) {
@@ -283,9 +348,8 @@ impl NodeState {
     pub(crate) fn update_shared<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
         let mut shared = self.shared.lock();
         let result = change(&mut shared);
-        self.access.store(Arc::new(
-            shared.derive_access(self.get_role(), &self.options),
-        ));
+        self.access
+            .store(Arc::new(shared.derive_access(&self.options)));
         result
     }
 
@@ -298,7 +362,7 @@ impl NodeState {
         self.open_database(database_id)
     }
 
-    fn open_database(&self, database_id: DatabaseId) -> Result<(), StorageError> {
+    pub(crate) fn open_database(&self, database_id: DatabaseId) -> Result<(), StorageError> {
         let file_system = Arc::new(RevocableFileSystem::new(self.file_system.clone()));
         let database = Database::open(
             &(file_system.clone() as SharedFileSystem),
@@ -316,7 +380,7 @@ impl NodeState {
         Ok(())
     }
 
-    fn close_database(&self) {
+    pub(crate) fn close_database(&self) {
         // Dropped last and without the lock, as it may free the whole memory budget.
         let _database = self.update_shared(|shared| shared.database.take());
         let resources = self.resources.lock().take();
@@ -336,22 +400,51 @@ impl Shared {
             .map_or(0, Database::get_applied_lsn)
     }
 
-    fn derive_access(&self, role: Role, options: &NodeOptions) -> Access {
-        let is_serving = matches!(self.phase, Phase::Serving);
+    pub fn is_synchronous(&self) -> bool {
+        self.database
+            .as_deref()
+            .is_some_and(Database::is_synchronous)
+    }
+
+    /// Forgets what belongs to the previous role.
+    pub fn set_role(&mut self, role: Role) {
+        self.role = role;
+        self.role_change_count += 1;
+        self.ancestors.clear();
+        self.is_campaigning = false;
+        (self.halt, self.connection_error, self.primary_contact_at) = (None, None, None);
+    }
+
+    fn get_membership(&self) -> Option<Membership> {
+        let memberships = self.database.as_ref()?.get_memberships();
+        memberships.last().map(|logged| logged.membership.clone())
+    }
+
+    fn derive_access(&self, options: &NodeOptions) -> Access {
+        let is_serving = matches!(
+            self.phase,
+            Phase::Serving | Phase::WaitingForQuorum { is_readable: true }
+        );
         // The state of a halted follower is still that of the primary at some LSN.
-        let may_read = match role {
+        let may_read = match self.role {
             Role::Primary => is_serving && self.halt.is_none(),
             Role::Follower => is_serving || options.allow_stale_reads,
         };
-        let readable = self.database.clone().filter(|_| may_read).ok_or_else(|| {
-            let loading = Unavailable::Loading(self.describe_progress().unwrap_or_default());
-            self.halt.clone().unwrap_or(loading)
-        });
-        let writable = match role {
-            Role::Primary => readable.clone(),
-            Role::Follower => Err(Unavailable::ReadOnly {
-                primary_address: self.get_primary_address(options),
-            }),
+        let loading = Unavailable::Loading(self.describe_progress().unwrap_or_default());
+        let unavailable = self.halt.clone().unwrap_or(loading);
+        let readable = self
+            .database
+            .clone()
+            .filter(|_| may_read)
+            .ok_or_else(|| unavailable.clone());
+        let primary_address = self.get_primary_address(options);
+        let writable = match (self.role, &self.phase) {
+            (Role::Primary, Phase::Serving) => readable.clone(),
+            (Role::Primary, _) => Err(unavailable),
+            (Role::Follower, _) if primary_address == options.advertise_address => {
+                Err(Unavailable::Loading("the primary is changing".to_owned()))
+            }
+            (Role::Follower, _) => Err(Unavailable::ReadOnly { primary_address }),
         };
         Access { readable, writable }
     }
@@ -359,7 +452,10 @@ impl Shared {
     /// A follower that has never been connected knows only its configured upstream.
     fn get_primary_address(&self, options: &NodeOptions) -> String {
         (self.ancestors.first().map(|primary| &primary.address))
-            .or(options.follow.as_ref())
+            .or(options
+                .follow
+                .as_ref()
+                .filter(|_| self.role == Role::Follower))
             .unwrap_or(&options.advertise_address)
             .clone()
     }
@@ -369,6 +465,13 @@ impl Shared {
             Phase::Serving => return None,
             Phase::Recovering => "recovering from the checkpoint and the log".to_owned(),
             Phase::WaitingForFollowers(check) => check.describe_wait(),
+            Phase::WaitingForQuorum { .. } => match self.get_membership() {
+                Some(membership) if membership.is_synchronous() => format!(
+                    "waiting for {} followers to sync the epoch frame",
+                    membership.sync_follower_count
+                ),
+                _ => "logging the epoch frame".to_owned(),
+            },
             Phase::CatchingUp => match &self.upstream_address {
                 Some(address) => format!("catching up with {address}"),
                 None => "waiting for an upstream to catch up with".to_owned(),

@@ -13,8 +13,13 @@ pub struct NodeOptions {
     pub data_directory: PathBuf,
     /// The `HOST:PORT` at which other nodes and clients reach this node.
     pub advertise_address: String,
-    /// The `HOST:PORT` of the upstream. `None` runs the primary.
+    /// The `HOST:PORT` of the upstream. `None` runs the primary. A promotion overrides either.
     pub follow: Option<String>,
+    /// The number of followers that must sync a commit, which a node that starts as the primary
+    /// logs. `None` keeps the logged number.
+    pub sync_follower_count: Option<usize>,
+    /// Keeps a follower from becoming a voter.
+    pub declines_vote: bool,
     /// Lets a follower serve reads before it has caught up.
     pub allow_stale_reads: bool,
     /// Lets a primary whose directory may be outdated start although a follower is unreachable.
@@ -45,8 +50,12 @@ pub struct ReplicationTimings {
     pub upstream_timeout: Duration,
     /// The time without progress after which an upstream closes the connection to a follower.
     pub follower_timeout: Duration,
+    /// The time limit for a probe, a vote or another request to a peer.
+    pub call_timeout: Duration,
     /// How long a starting primary waits for the positions of its followers.
     pub startup_wait: Duration,
+    /// How long voters must be without a primary that can commit before they elect another.
+    pub election_timeout: Duration,
 }
 
 impl Default for ReplicationTimings {
@@ -59,7 +68,9 @@ impl Default for ReplicationTimings {
             probe_interval: Duration::from_secs(2),
             upstream_timeout: Duration::from_secs(2),
             follower_timeout: Duration::from_secs(10),
+            call_timeout: Duration::from_secs(1),
             startup_wait: Duration::from_millis(500),
+            election_timeout: Duration::from_millis(750),
         }
     }
 }

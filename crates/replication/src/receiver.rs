@@ -16,15 +16,16 @@ use waybill_wal::{FrameBatch, Lsn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::directory::remove_seed_directories;
+use crate::failover::has_vacancy;
 use crate::node_state::Phase;
 use crate::protocol::{
     Channel, CloseReason, DecodeError, EpochIdentity, Heartbeat, Hello, History, Message, Purpose,
-    Report, SeedOffer,
+    Report, SeedOffer, Timestamp,
 };
 use crate::seed::{Seed, SeedFailure};
-use crate::{NodeState, Peer};
+use crate::{NodeId, NodeState, Peer, Role};
 
-/// A follower has caught up when it applies its upstream's durable LSN this soon after learning it.
+/// A follower has caught up when it applies its upstream's quorum LSN this soon after learning it.
 const CATCH_UP_THRESHOLD: Duration = Duration::from_millis(250);
 
 /// Why a connection ends.
@@ -48,14 +49,21 @@ pub(crate) struct Receiver {
     pub channel: Channel,
     pub address: String,
     node: Arc<NodeState>,
-    is_configured_upstream: bool,
+    /// Whether this is the upstream that the follower tries first.
+    is_preferred_upstream: bool,
+    /// The node that has accepted the follower, and its role.
+    pub upstream: Option<(NodeId, Role)>,
     stage: Stage,
     /// The last time at which a message had arrived or the follower was not reading.
     last_received_at: Duration,
     received_bytes: u64,
     next_report_at: Duration,
-    /// A durable LSN of the upstream, and when it arrived.
+    last_heartbeat: Option<Heartbeat>,
+    /// The durable LSN and the heartbeat time in the last report.
+    reported: (Lsn, Option<Timestamp>),
+    /// A quorum LSN of the upstream, and when it arrived.
     catch_up_target: Option<(Lsn, Duration)>,
+    caught_up_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +75,12 @@ enum Stage {
 }
 
 /// Returns the first message of a connection.
-pub(crate) fn create_hello(node: &NodeState, now: Duration, purpose: Purpose) -> Message {
+pub(crate) fn create_hello(
+    node: &NodeState,
+    now: Duration,
+    purpose: Purpose,
+    adopted_epoch_id: Option<u64>,
+) -> Message {
     let record = node.get_record();
     let history = node.get_database().zip(record.get_database_id());
     let history = history.map(|(database, database_id)| {
@@ -90,6 +103,7 @@ pub(crate) fn create_hello(node: &NodeState, now: Duration, purpose: Purpose) ->
         sent_at: now.into(),
         history,
         purpose,
+        adopted_epoch_id,
     })
 }
 
@@ -97,29 +111,39 @@ impl Receiver {
     pub fn new(
         node: Arc<NodeState>,
         address: String,
-        is_configured_upstream: bool,
-        purpose: Purpose,
+        is_preferred_upstream: bool,
+        hello: &Message,
         now: Duration,
     ) -> Self {
         let mut channel = Channel::for_follower();
-        channel
-            .output
-            .push_message(&create_hello(&node, now, purpose));
+        channel.output.push_message(hello);
         Self {
             channel,
             address,
             node,
-            is_configured_upstream,
+            is_preferred_upstream,
+            upstream: None,
+            last_heartbeat: None,
+            reported: (0, None),
             stage: Stage::AwaitingAccept,
             last_received_at: now,
             received_bytes: 0,
             next_report_at: now,
             catch_up_target: None,
+            caught_up_at: None,
         }
     }
 
     pub fn is_accepted(&self) -> bool {
         self.stage != Stage::AwaitingAccept
+    }
+
+    /// Returns the last reported LSN, if the primary's commits wait for the report of a later one.
+    pub fn get_awaited_lsn(&self) -> Option<Lsn> {
+        let is_awaited = self
+            .last_heartbeat
+            .is_some_and(|heartbeat| heartbeat.awaits_follower);
+        (is_awaited && !self.channel.output.has_remaining()).then_some(self.reported.0)
     }
 
     pub fn get_last_received_time(&self) -> Duration {
@@ -165,14 +189,18 @@ impl Receiver {
             self.channel.output.push_message(&Message::SeedVerified);
             self.stage = Stage::Streaming;
         }
-        let database = self
-            .node
-            .get_database()
-            .filter(|_| seed.as_ref().is_none_or(Seed::is_draining));
+        // A database that a seed will replace may hold another history, and must not be reported.
+        let is_current =
+            self.stage != Stage::AwaitingOffer && seed.as_ref().is_none_or(Seed::is_draining);
+        let database = self.node.get_database().filter(|_| is_current);
         if let (Some(database), None) = (&database, seed) {
             self.check_catch_up(now, database);
         }
-        if now >= self.next_report_at {
+        if now >= self.next_report_at
+            || database
+                .as_deref()
+                .is_some_and(|database| self.has_awaited_news(database))
+        {
             self.next_report_at = now + timings.heartbeat_interval;
             self.send_report(now, database.as_deref());
         }
@@ -202,10 +230,12 @@ impl Receiver {
             (
                 AwaitingAccept,
                 Message::Accept {
+                    node_id,
+                    role,
                     term,
                     requires_seed,
                 },
-            ) => self.handle_accept(term, requires_seed, seed),
+            ) => self.handle_accept((node_id, role), term, requires_seed, seed),
             (AwaitingOffer, Message::SeedOffer(offer)) => {
                 self.handle_offer(offer, &attachment, seed)
             }
@@ -236,7 +266,7 @@ impl Receiver {
                 self.handle_ancestors(ancestors)
             }
             (CopyingFiles | Streaming, Message::Heartbeat(heartbeat)) => {
-                self.handle_heartbeat(now, heartbeat);
+                self.handle_heartbeat(now, heartbeat, seed);
                 Ok(())
             }
             _ => Err(Interruption::Connection(
@@ -247,6 +277,7 @@ impl Receiver {
 
     fn handle_accept(
         &mut self,
+        (node_id, role): (NodeId, Role),
         term: u64,
         requires_seed: bool,
         seed: &mut Option<Seed>,
@@ -257,8 +288,20 @@ impl Receiver {
                 "an empty follower was not offered a seed".to_owned(),
             ));
         }
+        if role == Role::Primary && term < node.get_record().term {
+            return Err(Interruption::Connection(format!(
+                "the term {term} of the upstream is stale"
+            )));
+        }
         // This also records the role and node id of a copied directory before it changes.
-        node.update_record(|record| record.term = record.term.max(term))?;
+        node.update_record(|record| {
+            record.term = record.term.max(term);
+            if node.options.follow.as_ref() == Some(&self.address) {
+                record.follows_primary |= role == Role::Primary && record.upstream_id.is_none();
+                record.upstream_id = Some(node_id);
+            }
+        })?;
+        self.upstream = Some((node_id, role));
         let is_seed_abandoned = !requires_seed && seed.take().is_some();
         node.update_shared(|shared| {
             shared.halt = None;
@@ -337,6 +380,10 @@ impl Receiver {
                 .get_database()
                 .expect("a streaming follower has a database");
             database.append_frames(verify_after(database.get_appended_position())?);
+            database.advance_quorum_lsn(
+                self.last_heartbeat
+                    .map_or(0, |heartbeat| heartbeat.quorum_lsn),
+            );
         }
         Ok(())
     }
@@ -349,36 +396,98 @@ impl Receiver {
             ));
         }
         // The upstream's own advertised address is left out: it would bypass a configured proxy.
-        if let (true, Some((_, fallbacks))) = (self.is_configured_upstream, ancestors.split_last())
+        if let (true, Some((upstream, fallbacks))) =
+            (self.is_preferred_upstream, ancestors.split_last())
         {
-            self.node
-                .try_update_record(|record| record.fallbacks = fallbacks.to_vec());
+            self.node.try_update_record(|record| {
+                record.fallbacks = fallbacks.to_vec();
+                if let Some((_, Role::Primary)) = self.upstream {
+                    record.primary = Some(upstream.clone());
+                }
+            });
         }
         self.node
             .update_shared(|shared| shared.ancestors = ancestors);
         Ok(())
     }
 
-    fn handle_heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
-        self.catch_up_target
-            .get_or_insert((heartbeat.durable_lsn, now));
+    fn handle_heartbeat(&mut self, now: Duration, heartbeat: Heartbeat, seed: &mut Option<Seed>) {
+        self.last_heartbeat = Some(heartbeat);
+        if heartbeat.is_serving {
+            self.catch_up_target
+                .get_or_insert((heartbeat.quorum_lsn, now));
+        }
+        let mut shared = self.node.shared.lock();
+        match (seed, &shared.database) {
+            (Some(seed), _) => seed.quorum_lsn = heartbeat.quorum_lsn,
+            (None, Some(database)) => {
+                database.advance_quorum_lsn(heartbeat.quorum_lsn);
+                database.set_awaited_by_primary(heartbeat.awaits_follower);
+            }
+            (None, None) => {}
+        }
+        if heartbeat.has_quorum {
+            shared.primary_contact_at = Some(now);
+        }
         if let Some(mark) = heartbeat.mark {
-            let mut shared = self.node.shared.lock();
             let applied_lsn = shared.get_applied_lsn();
             shared.lag.add_mark(mark, applied_lsn);
         }
     }
 
+    /// Returns whether the primary waits for a sync, or for the answer to a heartbeat, that no
+    /// report has carried and no imminent one will.
+    fn has_awaited_news(&self, database: &Database) -> bool {
+        self.get_awaited_lsn().is_some_and(|reported_lsn| {
+            let durable = database.get_log().get_durable_position();
+            durable.lsn > reported_lsn
+                || (self.reported.1 != self.get_heartbeat_time()
+                    && durable == database.get_appended_position())
+        })
+    }
+
+    fn get_heartbeat_time(&self) -> Option<Timestamp> {
+        self.last_heartbeat.map(|heartbeat| heartbeat.sent_at)
+    }
+
     fn check_catch_up(&mut self, now: Duration, database: &Database) {
         let applied_lsn = database.get_applied_lsn();
         let reached = self.catch_up_target.take_if(|(lsn, _)| *lsn <= applied_lsn);
-        let is_close =
-            reached.is_some_and(|(_, received_at)| now <= received_at + CATCH_UP_THRESHOLD);
-        if is_close && matches!(self.node.shared.lock().phase, Phase::CatchingUp) {
+        if self.caught_up_at.is_none()
+            && reached.is_some_and(|(_, received_at)| now <= received_at + CATCH_UP_THRESHOLD)
+        {
+            (self.caught_up_at, self.next_report_at) = (Some(now), now);
+        }
+        if let Some(caught_up_at) = self.caught_up_at
+            && matches!(self.node.shared.lock().phase, Phase::CatchingUp)
+            && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
+                || !self.expects_enrollment(database))
+        {
             self.node
                 .update_shared(|shared| shared.phase = Phase::Serving);
             tracing::info!(upstream = self.address, applied_lsn, "caught up");
         }
+    }
+
+    /// Returns whether the primary is about to make this node a voter. The node waits briefly for
+    /// that, so that an operator who sees it serving can count on its vote.
+    fn expects_enrollment(&self, database: &Database) -> bool {
+        let node_id = self.node.get_record().node_id;
+        self.offers_vote(database)
+            && database.get_memberships().last().is_some_and(|logged| {
+                logged.membership.find_voter(node_id).is_none() && has_vacancy(&logged.membership)
+            })
+    }
+
+    fn offers_vote(&self, database: &Database) -> bool {
+        // A primary that is not serving may be waiting for this very vote.
+        let is_needed = self.last_heartbeat.is_some_and(|heartbeat| {
+            !heartbeat.is_serving && database.get_applied_lsn() >= heartbeat.quorum_lsn
+        });
+        (self.caught_up_at.is_some() || is_needed)
+            && matches!(self.upstream, Some((_, Role::Primary)))
+            && self.is_preferred_upstream
+            && !self.node.options.declines_vote
     }
 
     fn send_report(&mut self, now: Duration, database: Option<&Database>) {
@@ -386,11 +495,16 @@ impl Receiver {
         if self.channel.output.has_remaining() {
             return;
         }
+        let durable_lsn =
+            database.map_or(0, |database| database.get_log().get_durable_position().lsn);
+        let offers_vote = database.is_some_and(|database| self.offers_vote(database));
+        self.reported = (durable_lsn, self.get_heartbeat_time());
         self.channel.output.push_message(&Message::Report(Report {
             sent_at: now.into(),
-            durable_lsn: database
-                .map_or(0, |database| database.get_log().get_durable_position().lsn),
+            durable_lsn,
             applied_lsn: database.map_or(0, Database::get_applied_lsn),
+            heartbeat_time: self.reported.1,
+            offers_vote,
         }));
     }
 }

@@ -1,7 +1,9 @@
 //! What a node reports about itself and its followers.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
+use waybill_engine::Membership;
 use waybill_wal::{DatabaseId, Lsn};
 
 use crate::{NodeId, Peer, Role};
@@ -11,7 +13,7 @@ use crate::{NodeId, Peer, Role};
 pub enum State {
     /// Replays its own log.
     Recovering,
-    /// A starting primary waits for the positions of its followers.
+    /// A starting primary waits for the positions of its followers, or for its quorum.
     WaitingForFollowers,
     /// A follower has not been close to its upstream since it started or re-seeded.
     CatchingUp,
@@ -89,6 +91,12 @@ pub struct NodeStatus {
     pub progress: Option<String>,
     /// The progress of the current seed.
     pub seed: Option<SeedProgress>,
+    /// The last durable frame that is known to be committed.
+    pub quorum_lsn: Lsn,
+    /// The newest membership in the log.
+    pub membership: Option<Membership>,
+    /// Where this process last saved diverged frames.
+    pub diverged_directory: Option<PathBuf>,
     /// The connected followers.
     pub followers: Vec<FollowerStatus>,
 }
@@ -108,6 +116,8 @@ impl NodeStatus {
             State::Serving => "serving",
             State::Halted => "halted",
         };
+        let membership = self.membership.as_ref();
+        let voters = membership.map_or(&[][..], |membership| &membership.voters);
         let fields = [
             ("role", role.to_owned()),
             ("state", state.to_owned()),
@@ -129,14 +139,40 @@ impl NodeStatus {
             ("transit_error_count", self.transit_error_count.to_string()),
             ("last_error", self.last_error.clone().unwrap_or_default()),
             ("progress", self.progress.clone().unwrap_or_default()),
+            (
+                "diverged_directory",
+                self.diverged_directory
+                    .clone()
+                    .unwrap_or_default()
+                    .display()
+                    .to_string(),
+            ),
+            ("quorum_lsn", self.quorum_lsn.to_string()),
+            (
+                "sync_followers",
+                membership
+                    .map_or(0, |membership| membership.sync_follower_count)
+                    .to_string(),
+            ),
+            ("voter_count", voters.len().to_string()),
             ("follower_count", self.followers.len().to_string()),
         ];
+        let voter_fields = voters
+            .iter()
+            .enumerate()
+            .map(|(index, Peer { node_id, address })| {
+                (
+                    format!("voter{index}"),
+                    format!("address={address},node_id={node_id}"),
+                )
+            });
         let follower_fields = (self.followers.iter().enumerate())
             .map(|(index, follower)| (format!("follower{index}"), follower.format_info_value()));
         (fields
             .into_iter()
             .map(|(name, value)| (name.to_owned(), value)))
         .chain(follower_fields)
+        .chain(voter_fields)
         .map(|(name, value)| (name, value.replace(char::is_control, " ")))
         .collect()
     }

@@ -7,11 +7,27 @@ use std::time::Duration;
 
 use crate::{Peer, ReplicationTimings};
 
+/// Where a follower should get its frames.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Target {
+    /// The configured upstream, or the primary that has replaced it.
+    Preferred(String),
+    /// A node with a more advanced log, for a promotion or while there is no primary.
+    Temporary(String),
+}
+
+impl Target {
+    pub fn get_address(&self) -> &str {
+        let (Self::Preferred(address) | Self::Temporary(address)) = self;
+        address
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct UpstreamSelector {
-    configured_address: String,
+    target: Option<Target>,
     timings: ReplicationTimings,
-    /// 0 is the configured upstream, 1 its upstream, and so on.
+    /// 0 is the target, 1 its upstream, and so on.
     candidate_index: usize,
     /// When the last accepted connection was last alive; `None` before the first attempt.
     last_contact_at: Option<Duration>,
@@ -19,9 +35,9 @@ pub(crate) struct UpstreamSelector {
 }
 
 impl UpstreamSelector {
-    pub fn new(configured_address: String, timings: ReplicationTimings) -> Self {
+    pub fn new(timings: ReplicationTimings) -> Self {
         Self {
-            configured_address,
+            target: None,
             timings,
             candidate_index: 0,
             last_contact_at: None,
@@ -29,13 +45,22 @@ impl UpstreamSelector {
         }
     }
 
-    pub fn get_configured_address(&self) -> &str {
-        &self.configured_address
+    pub fn get_target(&self) -> Option<&Target> {
+        self.target.as_ref()
     }
 
-    /// Returns whether the current attempt or connection goes to the configured upstream.
-    pub fn is_on_configured_upstream(&self) -> bool {
-        self.candidate_index == 0
+    /// Makes `target` the address of an attempt at `now`.
+    pub fn set_target(&mut self, now: Duration, target: Option<Target>) {
+        *self = Self {
+            target,
+            next_attempt_at: now,
+            ..Self::new(self.timings)
+        };
+    }
+
+    /// Returns whether the current attempt or connection goes to the preferred upstream.
+    pub fn is_on_preferred_upstream(&self) -> bool {
+        self.candidate_index == 0 && matches!(self.target, Some(Target::Preferred(_)))
     }
 
     pub fn get_next_attempt_time(&self) -> Duration {
@@ -48,7 +73,12 @@ impl UpstreamSelector {
         self.next_attempt_at = now + self.timings.reconnect_interval;
         self.candidate_index %= fallbacks.len() + 1;
         match self.candidate_index {
-            0 => self.configured_address.clone(),
+            0 => self
+                .target
+                .as_ref()
+                .expect("a target is set")
+                .get_address()
+                .to_owned(),
             distance => fallbacks[fallbacks.len() - distance].address.clone(),
         }
     }
@@ -61,16 +91,14 @@ impl UpstreamSelector {
     /// Records the end of an attempt or connection.
     pub fn record_failure(&mut self, now: Duration) {
         let outage = now.saturating_sub(self.last_contact_at.unwrap_or(now));
-        if outage >= self.timings.fallback_delay {
+        if outage >= self.timings.fallback_delay
+            && matches!(self.target, Some(Target::Preferred(_)))
+        {
             self.candidate_index += 1;
         }
     }
 
-    pub fn select_configured_upstream(&mut self) {
-        self.candidate_index = 0;
-    }
-
-    pub fn postpone_next_attempt(&mut self, time: Duration) {
+    pub fn set_next_attempt_time(&mut self, time: Duration) {
         self.next_attempt_at = time;
     }
 }
@@ -86,7 +114,8 @@ mod tests {
             node_id: NodeId(0),
             address: address.to_owned(),
         });
-        let mut selector = UpstreamSelector::new("relay".to_owned(), ReplicationTimings::default());
+        let mut selector = UpstreamSelector::new(ReplicationTimings::default());
+        selector.set_target(Duration::ZERO, Some(Target::Preferred("relay".to_owned())));
         let addresses = [0, 100, 200, 250, 300, 350].map(|time_ms| {
             let now = Duration::from_millis(time_ms);
             let address = selector.start_attempt(now, &fallbacks);

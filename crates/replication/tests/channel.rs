@@ -14,12 +14,19 @@ fn generate_message() -> impl Strategy<Value = Message> {
         Just(Message::Frames),
         ".{0,40}".prop_map(|reason| Message::Close(CloseReason::Transient(reason))),
         vec(any::<u64>(), 0..3000).prop_map(|file_offsets| Message::SeedRequest { file_offsets }),
-        any::<(u64, Option<(u64, i64)>)>().prop_map(|(durable_lsn, mark)| {
+        any::<(u64, Option<(u64, i64)>)>().prop_map(|(quorum_lsn, mark)| {
             let mark = mark.map(|(lsn, time)| Mark {
                 lsn,
                 time: Timestamp(time),
             });
-            Message::Heartbeat(Heartbeat { durable_lsn, mark })
+            Message::Heartbeat(Heartbeat {
+                sent_at: Timestamp(3),
+                is_serving: true,
+                has_quorum: true,
+                awaits_follower: false,
+                quorum_lsn,
+                mark,
+            })
         }),
     ]
 }

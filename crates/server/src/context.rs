@@ -78,7 +78,7 @@ impl ServerContext {
     }
 }
 
-fn convert_unavailable(cause: Unavailable) -> Error {
+pub fn convert_unavailable(cause: Unavailable) -> Error {
     match cause {
         Unavailable::Loading(reason) => Error::new(ErrorCode::Loading, reason),
         Unavailable::ReadOnly { primary_address } => Error::new(

@@ -9,7 +9,7 @@ use waybill_replication::NodeStatus;
 use crate::context::ServerContext;
 
 /// The name and summary of each command.
-const COMMANDS: [(&str, &str); 23] = [
+const COMMANDS: [(&str, &str); 27] = [
     (
         "table.create",
         "table column type ... [KEYPREFIX n]: creates a table",
@@ -49,6 +49,16 @@ const COMMANDS: [(&str, &str); 23] = [
     ),
     ("db.digest", "[AT lsn]: hashes all stored data"),
     ("db.checkpoint", "writes a checkpoint and returns its LSN"),
+    (
+        "cluster.promote",
+        "[ACCEPTLOSS [NOMAJORITY]]: makes this node the primary",
+    ),
+    ("cluster.add", "node: makes a follower a voter"),
+    ("cluster.remove", "node: removes a voter"),
+    (
+        "cluster.sync",
+        "count: sets the number of followers that must sync a commit",
+    ),
     ("info", "describes the node"),
     (
         "hello",

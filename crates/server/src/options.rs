@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
 use waybill_net::Connector;
-use waybill_replication::NodeOptions;
+use waybill_replication::{NodeOptions, ReplicationTimings};
 
 use crate::{HttpOptions, SecurityOptions};
 
 const MIN_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+/// Five heartbeats.
+const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Runs the primary, or a follower with `--follow`.
 #[derive(Clone, Debug, clap::Args)]
@@ -28,6 +30,16 @@ pub struct ServeOptions {
     /// Run as a follower of this primary or follower
     #[arg(long, value_name = "HOST:PORT")]
     pub follow: Option<String>,
+    /// Acknowledge a commit only once this many followers have synced it, and fail over
+    /// automatically. Logged when this node starts as the primary [default: the logged value, or 0]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=15))]
+    pub sync_followers: Option<u8>,
+    /// Keep this follower from becoming a voter
+    #[arg(long, requires = "follow")]
+    pub no_vote: bool,
+    /// Elect a new primary after this long without one that can commit
+    #[arg(long, value_name = "DURATION", default_value = "750ms", value_parser = parse_election_timeout)]
+    pub election_timeout: Duration,
     /// Let a restarted follower serve reads before it has caught up
     #[arg(long, requires = "follow")]
     pub allow_stale_reads: bool,
@@ -90,6 +102,8 @@ impl ServeOptions {
                 .clone()
                 .unwrap_or_else(|| bound_address.to_string()),
             follow: self.follow.clone(),
+            sync_follower_count: self.sync_followers.map(usize::from),
+            declines_vote: self.no_vote,
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
             connector,
@@ -107,7 +121,10 @@ impl ServeOptions {
                 scrub_interval: self.scrub_interval,
                 ..defaults
             },
-            ..NodeOptions::default()
+            timings: ReplicationTimings {
+                election_timeout: self.election_timeout,
+                ..ReplicationTimings::default()
+            },
         }
     }
 
@@ -123,6 +140,14 @@ impl ServeOptions {
 
 fn parse_size(text: &str) -> Result<u64, String> {
     parse_size::parse_size(text).map_err(|error| format!("{error}; expected a size such as 512MiB"))
+}
+
+fn parse_election_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    match (MIN_ELECTION_TIMEOUT..=Duration::from_secs(3600)).contains(&timeout) {
+        true => Ok(timeout),
+        false => Err(format!("expected {MIN_ELECTION_TIMEOUT:?} to 1h")),
+    }
 }
 
 fn parse_memory_limit(text: &str) -> Result<u64, String> {

@@ -88,7 +88,11 @@ impl Role {
             Command::DropTable { .. }
             | Command::Digest { .. }
             | Command::Checkpoint
-            | Command::Replicate => Self::Admin,
+            | Command::Replicate
+            | Command::Promote { .. }
+            | Command::AddMember { .. }
+            | Command::RemoveMember { .. }
+            | Command::SetSyncFollowers { .. } => Self::Admin,
         }
     }
 

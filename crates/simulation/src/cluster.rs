@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use waybill_engine::{Database, compute_digest};
 use waybill_replication::State;
 
@@ -70,6 +71,9 @@ impl Cluster {
                 "waited {PROGRESS_TIMEOUT:?} until {description}; {}",
                 self.describe_nodes()
             );
+            if self.world.settings.failover.is_some() && self.world.choose_one_in(100) {
+                self.replace_missing_primary();
+            }
             self.run_steps(POLL_INTERVAL_STEPS)?;
         }
         Ok(())
@@ -155,8 +159,10 @@ impl Cluster {
         if let Some(machine) = self.machines.get_mut(choice / MACHINE_WEIGHT) {
             return machine.run_step(world);
         }
-        let primary =
-            (self.machines.iter()).find_map(|machine| machine.get_node()?.get_writable().ok());
+        // A deposed primary accepts writes until it learns of its successor.
+        let primary = (self.machines.iter())
+            .filter_map(|machine| machine.get_node()?.get_writable().ok())
+            .choose(&mut world.random);
         let index = world
             .random
             .random_range(0..self.clients.len() + self.importers.len());
@@ -174,9 +180,16 @@ impl Cluster {
             self.world.model.get_last_entry().position
         );
         for machine in &self.machines {
-            let status = machine
-                .get_status()
-                .map(|status| (status.state, status.progress, status.last_error));
+            let status = machine.get_status().map(|status| {
+                (
+                    status.node_id,
+                    status.role,
+                    status.term,
+                    status.state,
+                    status.progress,
+                    status.last_error,
+                )
+            });
             description += &format!(
                 "; node {}: {:?}, {status:?}",
                 machine.index, machine.progress

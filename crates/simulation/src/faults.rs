@@ -7,12 +7,12 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 use waybill_faultfs::{FaultFileSystem, Operation};
-use waybill_replication::NodeId;
+use waybill_replication::{NodeId, Role};
 use waybill_wal::LogPosition;
 
 use crate::bit_flips::choose_bit;
 use crate::network::StreamFault;
-use crate::node::{Progress, create_disk};
+use crate::node::{Machine, Progress, create_disk};
 use crate::world::World;
 use crate::{Cluster, CrashKind, DiskFault, NodeIndex, Result};
 
@@ -33,7 +33,7 @@ pub const FAILING_OPERATIONS: [Operation; 10] = [
 type InjectFault = fn(&mut FaultInjector, &mut Cluster, NodeIndex) -> Result;
 
 /// Each kind of fault with the limit on its weight.
-const FAULTS: [(InjectFault, u64); 12] = [
+const FAULTS: [(InjectFault, u64); 15] = [
     (FaultInjector::inject_crash, 128),
     (FaultInjector::inject_cluster_power_loss, 8),
     (FaultInjector::inject_io_error, 32),
@@ -46,7 +46,13 @@ const FAULTS: [(InjectFault, u64); 12] = [
     (FaultInjector::restore_backup, 8),
     (FaultInjector::inject_empty_disk, 4),
     (FaultInjector::check_convergence, 4),
+    // These strike only in a run with failover.
+    (FaultInjector::inject_promotion, 64),
+    (FaultInjector::inject_membership_change, 64),
+    (FaultInjector::inject_primary_loss, 128),
 ];
+
+const FAILOVER_FAULT_COUNT: usize = 3;
 
 /// An earlier state of a node's disk.
 struct Backup {
@@ -68,6 +74,9 @@ impl FaultInjector {
         let world = &mut cluster.world;
         let mut weights = FAULTS.map(|(_, limit)| world.choose_size(0..limit));
         weights[0] += 8;
+        if world.settings.failover.is_none() {
+            weights[FAULTS.len() - FAILOVER_FAULT_COUNT..].fill(0);
+        }
         Self {
             weights: WeightedIndex::new(weights).expect("the first weight is positive"),
             backups: cluster.machines.iter().map(|_| None).collect(),
@@ -114,6 +123,56 @@ impl FaultInjector {
     /// Ends all faults for a while. Otherwise the next crash would hide a process that is stuck.
     fn check_convergence(&mut self, cluster: &mut Cluster, _: NodeIndex) -> Result {
         cluster.check_liveness()
+    }
+
+    fn inject_promotion(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        cluster.request_promotion(index);
+        if cluster.world.choose_one_in(3) {
+            cluster.request_promotion((index + 1) % cluster.machines.len());
+        }
+        Ok(())
+    }
+
+    fn inject_membership_change(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        cluster.request_membership_change(index);
+        Ok(())
+    }
+
+    /// Takes the primary away, and often with it a follower that has synced its last frames.
+    fn inject_primary_loss(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let is_primary = |machine: &&Machine| {
+            machine
+                .get_node()
+                .is_some_and(|node| node.get_role() == Role::Primary)
+        };
+        let Some(primary_index) = cluster
+            .machines
+            .iter()
+            .find(is_primary)
+            .map(|machine| machine.index)
+        else {
+            return self.inject_promotion(cluster, index);
+        };
+        match cluster.world.random.random_range(0..5) {
+            0 => self.inject_empty_disk(cluster, primary_index),
+            1 => self.inject_pause(cluster, primary_index),
+            2 => self.inject_crash(cluster, primary_index),
+            _ => {
+                let (world, side) = (&mut cluster.world, [primary_index, index]);
+                let deadline = world.choose_deadline(3000) + Duration::from_millis(100);
+                for other in (0..cluster.machines.len()).filter(|other| !side.contains(other)) {
+                    for member in side {
+                        world.network.block_route(member, other, deadline);
+                        world.network.block_route(other, member, deadline);
+                    }
+                }
+                world.record_event(
+                    "partitions of the primary",
+                    format_args!("nodes {side:?} until {deadline:?}"),
+                );
+                Ok(())
+            }
+        }
     }
 
     fn inject_crash(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
@@ -234,6 +293,14 @@ impl FaultInjector {
     }
 
     fn restore_backup(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        if cluster.world.settings.failover.is_some() {
+            let backup = self.backups[index]
+                .as_ref()
+                .filter(|backup| cluster.world.model.contains_position(backup.appended));
+            return backup.map_or(Ok(()), |backup| {
+                cluster.lose_disk(index, backup.disk.copy_disk(), true)
+            });
+        }
         let upstreams = &cluster.world.settings.upstreams;
         if upstreams[index].is_some() {
             // A copy of any node's directory, or a block-level snapshot of its own, starts a follower.
@@ -273,7 +340,9 @@ impl FaultInjector {
 
     fn inject_empty_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
         let disk = create_disk(&mut cluster.world);
-        if cluster.world.settings.upstreams[index].is_some() {
+        if cluster.world.settings.failover.is_some() {
+            cluster.lose_disk(index, disk, false)
+        } else if cluster.world.settings.upstreams[index].is_some() {
             cluster
                 .replace_disk(index, disk, "empty disks on a follower")
                 .map(drop)

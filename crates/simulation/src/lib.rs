@@ -26,6 +26,7 @@ mod faults;
 mod model;
 mod network;
 mod node;
+mod operator;
 mod reads;
 mod runner;
 mod settings;

@@ -15,6 +15,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Mode {
     /// A random cluster and workload under random faults.
     Random,
+    /// As `random`, with synchronous followers, promotions, membership changes and lost primaries.
+    Failover,
     /// A kill, a power loss and an I/O error at every I/O step of a small scenario.
     DiskFaults,
     /// Every bit flip of a small data directory.
@@ -56,10 +58,14 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
     match options.mode {
         Mode::DiskFaults => run_sweeps(sweep_disk_faults),
         Mode::BitFlips => run_sweeps(sweep_bit_flips),
-        Mode::Random => run_cases(seeds, thread_count, |seed| {
+        Mode::Random | Mode::Failover => run_cases(seeds, thread_count, |seed| {
+            let settings = match options.mode {
+                Mode::Failover => Settings::from_seed_with_failover(seed),
+                _ => Settings::from_seed(seed),
+            };
             let settings = Settings {
                 prints_trace: options.trace,
-                ..Settings::from_seed(seed)
+                ..settings
             };
             if options.trace {
                 println!("{settings:?}");

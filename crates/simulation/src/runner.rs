@@ -40,7 +40,9 @@ pub fn run_seed(settings: Settings) -> Result<Report> {
         injector.run_until_fault(&mut cluster)?;
     }
     cluster.check_liveness()?;
-    injector.run_with_stored_damage(&mut cluster)?;
+    if cluster.world.settings.failover.is_none() {
+        injector.run_with_stored_damage(&mut cluster)?;
+    }
     Ok(cluster.get_report().clone())
 }
 

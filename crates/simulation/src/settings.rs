@@ -24,6 +24,9 @@ pub struct Settings {
     pub seed: u64,
     /// The configured upstream of each node. The primary has none.
     pub upstreams: Vec<Option<NodeIndex>>,
+    /// The initial `--sync-followers` of a run with promotions, membership changes and lost
+    /// primaries. `None` keeps the first primary.
+    pub failover: Option<usize>,
     /// The options of every node's database.
     pub database: DatabaseOptions,
     /// Whether followers serve reads before they have caught up.
@@ -76,6 +79,7 @@ impl Settings {
         let mut settings = Self {
             seed,
             upstreams,
+            failover: None,
             database,
             client_count: choose_size(1..6) as usize,
             importer_count: choose_size(0..4) as usize,
@@ -102,6 +106,27 @@ impl Settings {
         settings
     }
 
+    /// Derives the settings of a run with failover from `seed`.
+    pub fn from_seed_with_failover(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(!seed);
+        let node_count = random.random_range(3..=5);
+        let sync_follower_count = if random.random_ratio(1, 6) {
+            0
+        } else {
+            random.random_range(1..node_count - 1)
+        };
+        let settings = Self::from_seed(seed);
+        Self {
+            upstreams: (0..node_count)
+                .map(|index| (index > 0).then_some(0))
+                .collect(),
+            failover: Some(sync_follower_count),
+            // A failover takes longer than a restart.
+            fault_interval_steps: 2 * settings.fault_interval_steps,
+            ..settings
+        }
+    }
+
     pub(crate) fn get_database_id(&self) -> DatabaseId {
         DatabaseId(u128::from(self.seed) + 1)
     }
@@ -111,6 +136,7 @@ impl Settings {
             data_directory: PathBuf::from(DATA_DIRECTORY),
             advertise_address: format_address(index),
             follow: self.upstreams[index].map(format_address),
+            sync_follower_count: self.failover,
             allow_stale_reads: self.allows_stale_reads,
             database: self.database.clone(),
             // About a tenth of the defaults, so that a run spends few steps on waiting.
@@ -122,6 +148,7 @@ impl Settings {
                 upstream_timeout: Duration::from_millis(300),
                 follower_timeout: Duration::from_secs(1),
                 startup_wait: Duration::from_millis(50),
+                election_timeout: Duration::from_millis(100),
                 ..ReplicationTimings::default()
             },
             ..NodeOptions::default()

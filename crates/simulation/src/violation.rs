@@ -9,6 +9,8 @@ pub enum Check {
     WitnessedBeforeExposure,
     /// A follower holds only frames of the primary's durable log.
     FollowerPrefix,
+    /// A term has at most one primary.
+    SinglePrimary,
     /// A request commits at most once, and never after its rejection or `COMMIT.RESOLVE`.
     ExactlyOnce,
     /// Each commit and each reply agrees with a serial execution in log order.

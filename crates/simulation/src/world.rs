@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use waybill_engine::Clock;
+use waybill_replication::NodeId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Settings;
@@ -60,6 +61,8 @@ pub(crate) struct World {
     pub network: Network,
     pub model: Model,
     pub report: Report,
+    /// The primary of each term.
+    pub primary_ids: BTreeMap<u64, NodeId>,
     /// The last time at which the primary ran on an outdated disk; `MAX` while it does.
     pub outdated_primary_time: Option<Duration>,
     /// Whether a bit was flipped on the disk of a running node, which explains corruption errors.
@@ -77,6 +80,7 @@ impl World {
                 trace_hash: 0,
                 counters: Counters::default(),
             },
+            primary_ids: BTreeMap::new(),
             outdated_primary_time: None,
             has_stored_damage: false,
             time_us: Arc::default(),

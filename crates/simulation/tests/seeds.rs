@@ -34,6 +34,24 @@ fn random_faults_violate_no_check() {
 }
 
 #[test]
+fn failovers_violate_no_check() {
+    let run_case =
+        |seed| run_seed(Settings::from_seed_with_failover(seed)).map(|report| report.counters);
+    let counters =
+        run_cases(0..60, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
+    for name in [
+        "barrier frames",
+        "diverged suffixes saved",
+        "membership frames",
+        "old disks on a follower",
+        "partitions of the primary",
+        "primaries destroyed",
+    ] {
+        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
+    }
+}
+
+#[test]
 fn seed_determines_trace() {
     let run = |seed| {
         run_seed(Settings::from_seed(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))

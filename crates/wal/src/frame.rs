@@ -38,6 +38,10 @@ pub enum FrameKind {
     ImportChunk = 5,
     /// An open import was discarded.
     ImportAbort = 6,
+    /// The voting members changed.
+    Membership = 7,
+    /// Has no effect. Its commit proves that its writer was still the primary.
+    Barrier = 8,
 }
 
 impl FrameKind {
@@ -50,6 +54,8 @@ impl FrameKind {
             Self::ImportBegin => "import_begin",
             Self::ImportChunk => "import_chunk",
             Self::ImportAbort => "import_abort",
+            Self::Membership => "membership",
+            Self::Barrier => "barrier",
         }
     }
 
@@ -61,6 +67,8 @@ impl FrameKind {
             4 => Self::ImportBegin,
             5 => Self::ImportChunk,
             6 => Self::ImportAbort,
+            7 => Self::Membership,
+            8 => Self::Barrier,
             _ => return None,
         })
     }

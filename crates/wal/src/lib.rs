@@ -37,7 +37,7 @@ pub use frame::{FRAME_HEADER_BYTES, Frame, FrameError, FrameKind, MAX_PAYLOAD_BY
 pub use log::Log;
 pub use options::LogOptions;
 pub use position::{DatabaseId, LogPosition, Lsn};
-pub use recovery::{OpenedLog, create_log, open_log};
+pub use recovery::{OpenedLog, create_log, cut_log, open_log};
 pub use scanner::{LogScanner, RecoveryReport, ScannedFrame, TornTail};
 pub use scrubber::LogScrubber;
 pub use spare_pool::SpareSpace;

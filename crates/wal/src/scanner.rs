@@ -65,6 +65,7 @@ pub struct LogScanner {
     file_system: SharedFileSystem,
     witness_path: PathBuf,
     database_id: DatabaseId,
+    quorum_lsn: Lsn,
     segments: Vec<Arc<Segment>>,
     /// The index of the segment that `reader` reads.
     segment_index: usize,
@@ -78,6 +79,7 @@ pub struct LogScanner {
 /// The result of a complete scan, from which recovery repairs the tail.
 pub(crate) struct ScannedLog {
     pub report: RecoveryReport,
+    pub quorum_lsn: Lsn,
     pub segments: Vec<Arc<Segment>>,
     /// The segment index and the location of `report.witnessed`.
     pub witnessed_at: (usize, Location),
@@ -106,6 +108,7 @@ impl LogScanner {
             file_system: file_system.clone(),
             witness_path: directory.join(WITNESS_FILE_NAME),
             database_id: witness.database_id,
+            quorum_lsn: witness.quorum_lsn,
             reader: SegmentReader::open(file_system, segment, 0)?,
             coverage: Coverage::NotReached,
             witnessed_at: None,
@@ -176,6 +179,7 @@ impl LogScanner {
             witnessed_at: self.witnessed_at.expect("the verdict requires the witness"),
             last_at: (self.segment_index, self.reader.get_location()),
             report: self.report,
+            quorum_lsn: self.quorum_lsn,
             segments: self.segments,
         })
     }

@@ -19,7 +19,7 @@ use waybill_vfs::{
 };
 
 use crate::segment::BLOCK_BYTES;
-use crate::{DatabaseId, Log, LogPosition, Result, SyncedGroup};
+use crate::{DatabaseId, Log, LogPosition, Lsn, Result, SyncedGroup};
 
 pub(crate) const WITNESS_FILE_NAME: &str = "witness";
 
@@ -38,6 +38,8 @@ const FORMAT: SealedFormat = SealedFormat {
 pub(crate) struct Witness {
     pub database_id: DatabaseId,
     pub position: LogPosition,
+    /// The frames through this LSN are committed. At most `position.lsn`.
+    pub quorum_lsn: Lsn,
 }
 
 impl Witness {
@@ -73,7 +75,9 @@ impl Witness {
                 Err(error) => return Err(error),
             }
         }
-        let highest = copies.into_iter().max_by_key(|copy| copy.position.lsn);
+        let highest = copies
+            .into_iter()
+            .max_by_key(|copy| (copy.position.lsn, copy.quorum_lsn));
         let highest = highest.ok_or_else(|| build_error("no copy of the witness is valid"))?;
         Ok((highest, invalid_copy_count))
     }
@@ -94,6 +98,7 @@ impl Witness {
         output.put_u128_le(self.database_id.0);
         output.put_u64_le(self.position.lsn);
         output.put_u64_le(self.position.checksum);
+        output.put_u64_le(self.quorum_lsn);
         let copy = FORMAT.seal(&contents);
         for chunk in slots.chunks_mut(COPY_STRIDE_BYTES) {
             chunk[..COPY_BYTES].copy_from_slice(&copy);
@@ -107,6 +112,7 @@ impl Witness {
                 lsn: contents.get_u64_le(),
                 checksum: contents.get_u64_le(),
             },
+            quorum_lsn: contents.get_u64_le(),
         }
     }
 }
@@ -119,13 +125,14 @@ pub struct WitnessWriter {
     file: Arc<dyn File>,
     buffer: AlignedBuffer,
     position: LogPosition,
+    quorum_lsn: Lsn,
     next_slot_index: usize,
     failure: Option<StorageError>,
 }
 
 impl WitnessWriter {
     /// Opens the witness file, both slots of which must hold the durable position of `log`.
-    pub(crate) fn open(log: &Arc<Log>) -> Result<Self> {
+    pub(crate) fn open(log: &Arc<Log>, quorum_lsn: Lsn) -> Result<Self> {
         let path = log.directory.join(WITNESS_FILE_NAME);
         let file = log.file_system.open(&path, OpenMode::WriteDirect);
         Ok(Self {
@@ -134,9 +141,15 @@ impl WitnessWriter {
             path,
             buffer: AlignedBuffer::default(),
             position: log.get_durable_position(),
+            quorum_lsn,
             next_slot_index: 0,
             failure: None,
         })
+    }
+
+    /// Returns the quorum LSN in the witness file.
+    pub fn get_quorum_lsn(&self) -> Lsn {
+        self.quorum_lsn
     }
 
     /// Makes `groups` part of the synced history with one write and one sync, and returns the new
@@ -146,6 +159,16 @@ impl WitnessWriter {
     ///
     /// If `groups` are not the next results of [`write_group`](crate::LogWriter::write_group).
     pub fn record(&mut self, groups: &[SyncedGroup]) -> Result<LogPosition> {
+        self.record_with_quorum(groups, self.quorum_lsn)
+    }
+
+    /// As [`record`](Self::record), and also stores that the witnessed frames through `quorum_lsn`
+    /// are committed.
+    pub fn record_with_quorum(
+        &mut self,
+        groups: &[SyncedGroup],
+        quorum_lsn: Lsn,
+    ) -> Result<LogPosition> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
@@ -154,19 +177,21 @@ impl WitnessWriter {
             assert_eq!(batch.get_previous(), position, "a group is out of order");
             position = batch.get_last();
         }
-        if position != self.position {
-            self.write_slot(position)
+        let quorum_lsn = quorum_lsn.clamp(self.quorum_lsn, position.lsn);
+        if (position, quorum_lsn) != (self.position, self.quorum_lsn) {
+            self.write_slot(position, quorum_lsn)
                 .inspect_err(|error| self.failure = Some(error.clone()))?;
-            self.position = position;
+            (self.position, self.quorum_lsn) = (position, quorum_lsn);
             self.log.publish_groups(groups);
         }
         Ok(position)
     }
 
-    fn write_slot(&mut self, position: LogPosition) -> Result<()> {
+    fn write_slot(&mut self, position: LogPosition, quorum_lsn: Lsn) -> Result<()> {
         let witness = Witness {
             database_id: self.log.database_id,
             position,
+            quorum_lsn,
         };
         let slot = self.buffer.get_slice(BLOCK_SIZE_BYTES);
         witness.encode_slots(slot);

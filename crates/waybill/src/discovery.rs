@@ -23,6 +23,13 @@ pub struct AddressOptions {
     /// Use only the listed nodes, without the primary and the followers that they name.
     #[arg(long)]
     no_discovery: bool,
+    #[command(flatten)]
+    credentials: CredentialOptions,
+}
+
+/// How a subcommand connects to a node.
+#[derive(Args)]
+pub struct CredentialOptions {
     /// Authenticate with the first line of this file. WAYBILL_PASSWORD can hold the password instead.
     #[arg(long, env = "WAYBILL_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
@@ -37,7 +44,7 @@ pub struct DiscoveredNode {
     pub info: Result<Info>,
 }
 
-impl AddressOptions {
+impl CredentialOptions {
     /// Loads the password and the trusted certificates.
     pub fn load_connector(&self) -> Result<Connector> {
         let mut connector = Connector::default();
@@ -49,6 +56,13 @@ impl AddressOptions {
             Some(password) => connector.with_password(password),
             None => connector,
         })
+    }
+}
+
+impl AddressOptions {
+    /// See [`CredentialOptions::load_connector`].
+    pub fn load_connector(&self) -> Result<Connector> {
+        self.credentials.load_connector()
     }
 
     /// Returns each node once: the primary first, then the others by address.

@@ -117,6 +117,15 @@ pub(crate) struct Completion {
 }
 
 impl Completion {
+    /// Returns whether an outcome says more than that the client should try again.
+    pub fn depends_on_state(&self) -> bool {
+        let is_retry = |error: &Error| error.code == ErrorCode::TryAgain;
+        !self
+            .outcomes
+            .iter()
+            .all(|outcome| outcome.as_ref().is_err_and(is_retry))
+    }
+
     pub fn send(self) {
         // An error means that the client has disconnected.
         let _ = self.sender.send(self.outcomes);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_protocol::{Error, ErrorCode, Quoted};
-use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
+use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
 
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
 use super::executor::{ExecutionContext, Executor};
@@ -13,7 +13,7 @@ use super::recent_writes::{PrefetchPins, RecentWrites};
 use super::{Completion, Outcome, Submission, WriteRequest};
 use crate::DatabaseOptions;
 use crate::catalog::{Catalog, SchemaChange, SchemaPlan};
-use crate::format::payload::{ChainSummary, CommitHeader, EpochPayload, FENCED_FINGERPRINT};
+use crate::format::payload::{ChainSummary, CommitHeader, FENCED_FINGERPRINT};
 use crate::format::record::Record;
 use crate::replay::{ReplayState, StagedImports};
 
@@ -91,18 +91,16 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// Starts an epoch after the fully replayed log `state`. The first step returns its frame.
+    /// Continues the log after `position`. `state` must include all commits up to there.
     pub fn new(
         state: &ReplayState,
-        epoch: &EpochPayload,
+        position: LogPosition,
         options: &DatabaseOptions,
         now: Duration,
     ) -> Self {
-        let mut builder = BatchBuilder::new(state.position);
-        builder.append(FrameKind::Epoch, &[&epoch.encode()]);
         Self {
             logger: CommitLogger {
-                builder,
+                builder: BatchBuilder::new(position),
                 header_bytes: Vec::new(),
             },
             log_offset: 0,
@@ -122,6 +120,25 @@ impl Sequencer {
     /// Returns whether work is waiting for earlier frames to be applied.
     pub fn is_waiting_for_apply(&self) -> bool {
         self.imports.has_queued_parts() || !self.deferred.is_empty()
+    }
+
+    /// Appends a frame that belongs to no transaction.
+    pub fn append_frame(&mut self, kind: FrameKind, payload: &[u8]) {
+        self.logger.builder.append(kind, &[payload]);
+    }
+
+    /// Makes each of `completions` wait for a frame after `previous_lsn`, the end of the log before
+    /// their step. Otherwise a deposed primary could reject a commit because of outdated rows.
+    pub fn require_new_frame(&mut self, previous_lsn: Lsn, completions: &mut [Completion]) {
+        if !completions.iter().any(Completion::depends_on_state) {
+            return;
+        }
+        if self.logger.builder.get_last().lsn == previous_lsn {
+            self.append_frame(FrameKind::Barrier, &[]);
+        }
+        for completion in completions {
+            completion.lsn = completion.lsn.max(previous_lsn + 1);
+        }
     }
 
     /// Returns the frames that were appended since the last call.

@@ -28,6 +28,9 @@ pub struct EpochPayload {
 }
 
 impl EpochPayload {
+    /// The encoded length. A membership may follow in the frame.
+    pub const LENGTH: usize = 24;
+
     pub fn encode(&self) -> Vec<u8> {
         [self.id, self.term, self.commit_id_retention_ms]
             .map(u64::to_le_bytes)

@@ -17,6 +17,7 @@ use waybill_store::{KeyPrefix, RowWrite, StagedView, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::{Frame, FrameBatch, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
 
+use crate::LoggedMembership;
 use crate::catalog::{COMMIT_ID_TABLE, Catalog, SchemaChange};
 use crate::format::payload::{ChainSummary, CommitHeader, EpochPayload, get_commit_id_key};
 use crate::format::record::Record;
@@ -225,6 +226,11 @@ impl Replayer {
             _ if self.commit_chunks.is_some() => {
                 Err(FormatError::invalid("it interrupts the chunks of a commit"))
             }
+            FrameKind::Membership => {
+                self.state.membership = LoggedMembership::decode(frame)?;
+                Ok(())
+            }
+            FrameKind::Barrier => Ok(()),
             FrameKind::ImportBegin | FrameKind::ImportChunk | FrameKind::ImportAbort => {
                 self.apply_import_frame(frame)
             }
@@ -244,6 +250,7 @@ impl Replayer {
         self.state
             .epochs
             .push(Epoch::new(&payload, frame.lsn, self.position.lsn));
+        self.state.membership = LoggedMembership::decode(frame)?;
         self.state.commit_ids.retention_ms = payload.commit_id_retention_ms;
         self.commit_chunks = None;
         self.imports.clear();

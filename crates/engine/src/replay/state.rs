@@ -9,6 +9,7 @@ use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
 use waybill_wal::{LogPosition, Lsn};
 
+use crate::LoggedMembership;
 use crate::catalog::Catalog;
 use crate::format::payload::EpochPayload;
 
@@ -45,6 +46,7 @@ pub struct ReplayState {
     pub commit_lsn: Lsn,
     pub catalog: Arc<Catalog>,
     pub epochs: Vec<Epoch>,
+    pub membership: Option<LoggedMembership>,
     pub commit_ids: CommitIdExpiry,
 }
 
@@ -66,6 +68,7 @@ impl CheckpointMetadata {
             commit_lsn: origin.lsn,
             catalog: Arc::default(),
             epochs: Vec::new(),
+            membership: None,
             commit_ids: CommitIdExpiry::default(),
         };
         Self {

@@ -67,22 +67,33 @@ pub fn decide_handshake(upstream: &UpstreamHistory, follower: Option<&History>) 
         );
     }
     let is_relay = upstream.role == Role::Follower;
-    if follower.term > upstream.term {
+    if follower.term > upstream.term && !is_relay {
         let (follower_term, upstream_term) = (follower.term, upstream.term);
-        return match is_relay {
-            true => Decision::Postpone,
-            false => reject(
-                CloseReason::StaleTerm {
-                    follower_term,
-                    upstream_term,
-                },
-                true,
-            ),
-        };
+        return reject(
+            CloseReason::StaleTerm {
+                follower_term,
+                upstream_term,
+            },
+            true,
+        );
+    }
+    let follower_log_term = follower.epoch.map_or(0, |epoch| epoch.term);
+    let upstream_log_term = upstream.epochs.last().map_or(0, |epoch| epoch.term);
+    if follower_log_term > upstream_log_term && is_relay {
+        return Decision::Postpone;
     }
 
     let lsn = follower.position.lsn;
     let epoch_end_lsn = find_epoch_end(upstream.epochs, follower);
+    // The upstream's log is that of a later primary, which holds every frame that has committed.
+    if follower_log_term < upstream_log_term && epoch_end_lsn.is_none_or(|end_lsn| lsn > end_lsn) {
+        return reject(
+            CloseReason::Diverged {
+                epochs: upstream.epochs.to_vec(),
+            },
+            false,
+        );
+    }
     let reason = if lsn < upstream.start_lsn {
         if epoch_end_lsn.is_some_and(|end_lsn| lsn <= end_lsn) {
             return Decision::Seed;

@@ -7,6 +7,9 @@
 //!   SeedRequest              ->
 //!                            <-     Ancestors, Heartbeat, Frames, FileChunk ...
 //!   Report ..., SeedVerified ->
+//!
+//!   Request                  ->
+//!                            <-     Response
 //! ```
 //!
 //! Only the handshake and `SeedRequest` take a round trip. TCP provides the flow control.
@@ -14,13 +17,23 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use waybill_engine::Epoch;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
-use crate::Peer;
+use super::{Action, MemberState};
+use crate::{NodeId, Peer, Role};
 
 /// Microseconds on one node's monotonic clock. Negative for a time before that clock's origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp(pub i64);
+
+impl Timestamp {
+    /// Returns the time from this one until `now`, or zero if it is later.
+    pub fn get_age(self, now: Duration) -> Duration {
+        let age_us = Self::from(now).0.saturating_sub(self.0);
+        Duration::from_micros(age_us.try_into().unwrap_or(0))
+    }
+}
 
 impl From<Duration> for Timestamp {
     fn from(time: Duration) -> Self {
@@ -35,7 +48,11 @@ pub enum Message {
     Hello(Hello),
     /// The upstream accepts the follower.
     Accept {
-        /// The term of the upstream.
+        /// The upstream.
+        node_id: NodeId,
+        /// Its role.
+        role: Role,
+        /// Its term.
         term: u64,
         /// Whether a `SeedOffer` follows. Otherwise the frames after the follower's position do.
         requires_seed: bool,
@@ -68,6 +85,15 @@ pub enum Message {
     },
     /// The follower has verified all files, so the upstream can release the checkpoint.
     SeedVerified,
+    /// The first and only message of a call.
+    Request {
+        /// The database of the caller. Another database's node does not answer.
+        database_id: DatabaseId,
+        /// What to do before answering.
+        action: Action,
+    },
+    /// The answer to a `Request`.
+    Response(MemberState),
 }
 
 /// Introduces a follower.
@@ -81,6 +107,9 @@ pub struct Hello {
     pub history: Option<History>,
     /// What the follower asks for.
     pub purpose: Purpose,
+    /// The follower has saved its frames that a history with this epoch lacks, and accepts a seed
+    /// from that history.
+    pub adopted_epoch_id: Option<u64>,
 }
 
 /// What a follower asks for.
@@ -90,6 +119,8 @@ pub enum Purpose {
     Stream,
     /// As `Stream`; an interrupted seed has already spooled these frames.
     ContinueSeed(SpoolRange),
+    /// As `Stream`, for a short time and from any node that has a log.
+    Fetch,
     /// Only the answer: `Accept` if the follower could resume here without a seed.
     Probe,
 }
@@ -125,10 +156,10 @@ pub struct EpochIdentity {
     pub term: u64,
 }
 
-/// States that the primary had no durable frame after `lsn` at `time`.
+/// States that no primary had acknowledged a frame after `lsn` at `time`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// The primary's durable LSN at `time` or later.
+    /// The primary's quorum LSN at `time` or later.
     pub lsn: Lsn,
     /// A time on the clock of the node that holds or receives the mark.
     pub time: Timestamp,
@@ -137,8 +168,16 @@ pub struct Mark {
 /// Tells a follower how far behind it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The durable LSN of the upstream.
-    pub durable_lsn: Lsn,
+    /// The upstream's clock.
+    pub sent_at: Timestamp,
+    /// The last frame of the upstream that is committed. In asynchronous mode, each durable one is.
+    pub quorum_lsn: Lsn,
+    /// Whether the upstream serves reads, so that a follower at `quorum_lsn` has caught up.
+    pub is_serving: bool,
+    /// Whether the upstream is a primary that can commit.
+    pub has_quorum: bool,
+    /// Whether commits wait for this follower, which must then sync and report without delay.
+    pub awaits_follower: bool,
     /// The upstream's newest knowledge of the primary.
     pub mark: Option<Mark>,
 }
@@ -152,6 +191,10 @@ pub struct Report {
     pub durable_lsn: Lsn,
     /// The last frame that the follower has replayed.
     pub applied_lsn: Lsn,
+    /// The `sent_at` of the last heartbeat that the follower has received.
+    pub heartbeat_time: Option<Timestamp>,
+    /// Whether the follower has caught up and may become a voter.
+    pub offers_vote: bool,
 }
 
 /// Describes a pinned checkpoint and the frames that stream alongside it.
@@ -188,6 +231,12 @@ pub enum CloseReason {
     Forked {
         /// The last LSN of the follower.
         lsn: Lsn,
+    },
+    /// A later term has replaced the follower's last frames. The follower saves and removes them.
+    #[error("a later term has replaced the follower's last frames")]
+    Diverged {
+        /// All epochs of the upstream, oldest first.
+        epochs: Vec<Epoch>,
     },
     /// The follower holds frames after the last one of the primary.
     #[error(

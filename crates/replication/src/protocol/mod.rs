@@ -1,10 +1,12 @@
 //! The messages between a follower and its upstream, their encoding, and the handshake decision.
 
 mod channel;
+mod election;
 mod handshake;
 mod message;
 
 pub use channel::{Channel, DecodeError, Decoder, OutputQueue, PROTOCOL_VERSION};
+pub use election::{Action, Ballot, LogRank, MemberState, Standing, Vote};
 pub use handshake::{Decision, UpstreamHistory, decide_handshake};
 pub use message::{
     CloseReason, EpochIdentity, Heartbeat, Hello, History, Mark, Message, Purpose, Report,

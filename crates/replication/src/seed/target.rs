@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use waybill_store::{Checkpoint, CheckpointFile};
 use waybill_vfs::{IoContext, StorageError};
-use waybill_wal::FrameBatch;
+use waybill_wal::{FrameBatch, Lsn};
 
 use super::job::{SeedJob, SeedJobResult, Task};
 use super::paced_file::PacedFile;
@@ -50,6 +50,8 @@ pub(crate) struct Seed {
     files: Vec<SeedFile>,
     progress: SeedProgress,
     spool: Arc<Mutex<Spool>>,
+    /// The upstream's quorum LSN, which applies to the new database only.
+    pub quorum_lsn: Lsn,
     stage: Stage,
     queued_tasks: VecDeque<Task>,
     running_job_count: usize,
@@ -145,6 +147,7 @@ impl Seed {
             files,
             progress,
             spool,
+            quorum_lsn: 0,
             stage: Stage::Copying,
             queued_tasks: VecDeque::new(),
             running_job_count: 0,
@@ -275,6 +278,7 @@ impl Seed {
         let mut spool = self.spool.lock();
         // The bound lets the caller receive frames and send reports between calls.
         for _ in 0..16 {
+            database.advance_quorum_lsn(self.quorum_lsn);
             if !database.has_append_capacity() {
                 break;
             }
@@ -283,6 +287,7 @@ impl Seed {
                 None => break,
             }
         }
+        database.advance_quorum_lsn(self.quorum_lsn);
         Ok(spool.get_unread_bytes() == 0)
     }
 

@@ -1,24 +1,27 @@
-//! Serves one connection from a follower: the handshake, then frames, heartbeats and a seed.
+//! Serves one connection from a peer: the handshake of a follower, then frames, heartbeats and a
+//! seed; or one request.
 
 mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::oneshot::{self, error::TryRecvError};
 use waybill_engine::Database;
 use waybill_store::IoMode;
 use waybill_vfs::StorageError;
 
-use crate::NodeState;
 use crate::admission::Admission;
+use crate::failover::Mail;
 use crate::lag::ClockOffset;
-use crate::protocol::{Channel, CloseReason, Hello, Message, Purpose};
+use crate::protocol::{Action, Channel, CloseReason, Hello, MemberState, Message, Purpose};
 use crate::seed::SeedSource;
+use crate::{NodeState, Role};
 use stream::Stream;
 
 /// How long an answer is withheld while the node is about to be able to accept the follower.
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(500);
-const POSTPONEMENT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const POSTPONEMENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the caller of [`Sender::poll`] must do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +58,8 @@ enum Stage {
         received_at: Duration,
     },
     Streaming(Box<Stream>),
+    /// The supervisor is working on a request.
+    Answering(oneshot::Receiver<MemberState>),
     Closed,
 }
 
@@ -96,7 +101,7 @@ impl Sender {
     /// Returns the database whose log is being sent, once the follower has been accepted.
     pub fn get_database(&self) -> Option<&Arc<Database>> {
         match &self.stage {
-            Stage::Streaming(stream) => Some(&stream.database),
+            Stage::Streaming(stream) => Some(&stream.source.database),
             _ => None,
         }
     }
@@ -172,6 +177,17 @@ impl Sender {
                 let output = &mut self.channel.output;
                 stream.poll(&self.node, self.id, now, io_mode, output)
             }
+            Stage::Answering(answer) => match answer.try_recv() {
+                Ok(state) => {
+                    self.channel.output.push_message(&Message::Response(state));
+                    self.stage = Stage::Closed;
+                    Ok(SenderStep::Close)
+                }
+                Err(TryRecvError::Empty) if now < hello_deadline => {
+                    wait_until(now + POSTPONEMENT_POLL_INTERVAL)
+                }
+                Err(_) => fail("the node cannot handle the request"),
+            },
             Stage::Closed => Ok(SenderStep::Close),
         }
     }
@@ -194,8 +210,26 @@ impl Sender {
                     received_at: now,
                 };
             }
+            (
+                Stage::AwaitingHello,
+                Message::Request {
+                    database_id,
+                    action,
+                },
+            ) => {
+                if self.node.get_record().get_database_id() != Some(database_id) {
+                    return fail(format!("this node does not hold database {database_id}"));
+                }
+                let (reply, answer) = oneshot::channel();
+                match action {
+                    // Answered here, because the supervisor may be recovering.
+                    Action::Describe => drop(reply.send(self.node.describe_member(now))),
+                    action => self.node.post_mail(Mail::Request(action, reply)),
+                }
+                self.stage = Stage::Answering(answer);
+            }
             (Stage::Streaming(stream), Message::Report(report)) => {
-                stream.handle_report(now, &report);
+                stream.handle_report(now, report);
             }
             (Stage::Streaming(stream), Message::SeedRequest { file_offsets }) => {
                 if !stream
@@ -234,19 +268,24 @@ impl Sender {
         hello: &Hello,
         received_at: Duration,
     ) -> Result<(), Failure> {
-        let (database, database_id, resume_after) = match self.node.admit_follower(hello)? {
+        let (source, resume_after) = match self.node.admit_follower(hello)? {
             Admission::Accepted {
-                database,
-                database_id,
+                source,
                 resume_after,
-            } => (database, database_id, resume_after),
+            } => (source, resume_after),
             Admission::Postponed(_) if now < received_at + MAX_POSTPONEMENT => return Ok(()),
             Admission::Postponed(reason) => return fail(reason),
             Admission::Rejected(reason) => return Err(Failure::Close(reason)),
         };
-        let output = &mut self.channel.output;
+        let (database, output) = (&source.database, &mut self.channel.output);
         output.push_message(&Message::Accept {
-            term: self.node.get_record().term,
+            node_id: self.node.get_record().node_id,
+            role: if source.tracker.is_some() {
+                Role::Primary
+            } else {
+                Role::Follower
+            },
+            term: source.term,
             requires_seed: resume_after.is_none(),
         });
         let (seed, stream_after) = match (hello.purpose, resume_after) {
@@ -256,8 +295,8 @@ impl Sender {
             }
             (_, Some(position)) => (None, position),
             (purpose, None) => {
-                let seed = SeedSource::new(&self.node, &database);
-                let stream_after = seed.offer(&database, database_id, purpose, output)?;
+                let seed = SeedSource::new(&self.node, database);
+                let stream_after = seed.offer(database, source.database_id, purpose, output)?;
                 (Some(seed), stream_after)
             }
         };
@@ -276,7 +315,7 @@ impl Sender {
         );
         let clock_offset = ClockOffset::new(hello.sent_at, received_at);
         let stream = Stream::new(
-            database,
+            source,
             cursor,
             seed,
             hello.follower.clone(),

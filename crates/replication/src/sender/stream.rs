@@ -5,16 +5,16 @@
 //! - Output is produced only when the previous output has been sent. A frozen follower therefore
 //!   holds one send's worth of memory, and nothing of the node waits for it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use waybill_engine::Database;
 use waybill_store::IoMode;
-use waybill_wal::{CursorError, LogCursor};
+use waybill_wal::{CursorError, LogCursor, Lsn};
 
 use super::{Failure, SenderStep, fail};
+use crate::admission::Source;
 use crate::lag::ClockOffset;
+use crate::node_state::Phase;
 use crate::protocol::{Heartbeat, Message, OutputQueue, Report};
 use crate::seed::SeedSource;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
@@ -25,12 +25,16 @@ const MAX_SEND_BYTES: usize = 1 << 20;
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
 pub(super) struct Stream {
-    pub database: Arc<Database>,
+    pub source: Source,
     pub seed: Option<SeedSource>,
     pub status: FollowerStatus,
     cursor: LogCursor,
     clock_offset: ClockOffset,
     sent_lineage: Vec<Peer>,
+    /// Whether commits wait for this follower, so that its frames must not be delayed.
+    awaits_follower: bool,
+    sent_quorum_lsn: Lsn,
+    frames_sent_at: Duration,
     next_send_at: Duration,
     next_heartbeat_at: Duration,
     next_refresh_at: Duration,
@@ -42,7 +46,7 @@ pub(super) struct Stream {
 
 impl Stream {
     pub fn new(
-        database: Arc<Database>,
+        source: Source,
         cursor: LogCursor,
         seed: Option<SeedSource>,
         peer: Peer,
@@ -59,7 +63,10 @@ impl Stream {
             idle_time: Duration::ZERO,
         };
         Self {
-            database,
+            source,
+            awaits_follower: false,
+            sent_quorum_lsn: 0,
+            frames_sent_at: now,
             seed,
             status,
             cursor,
@@ -74,7 +81,11 @@ impl Stream {
         }
     }
 
-    pub fn handle_report(&mut self, now: Duration, report: &Report) {
+    pub fn handle_report(&mut self, now: Duration, mut report: Report) {
+        report.durable_lsn = report.durable_lsn.min(self.cursor.get_position().lsn);
+        if let Some(tracker) = &self.source.tracker {
+            tracker.record_report(now, &self.status.peer, report);
+        }
         self.clock_offset = ClockOffset::new(report.sent_at, now);
         self.status.durable_lsn = report.durable_lsn;
         self.status.applied_lsn = report.applied_lsn;
@@ -115,7 +126,7 @@ impl Stream {
     ) -> Result<(), Failure> {
         let timings = &node.options.timings;
         self.next_refresh_at = now + timings.heartbeat_interval;
-        if !node.is_streaming_from(&self.database) {
+        if !node.is_streaming_from(&self.source) {
             return fail("the upstream has stopped serving");
         }
         self.status.idle_time = now.saturating_sub(self.last_progress_at.min(self.last_report_at));
@@ -135,8 +146,10 @@ impl Stream {
             .lock()
             .followers
             .insert(sender_id, self.status.clone());
+        self.awaits_follower = (self.source.tracker.as_ref())
+            .is_some_and(|tracker| tracker.awaits_follower(self.status.peer.node_id));
         let lineage = node.get_lineage();
-        if lineage != self.sent_lineage {
+        if lineage != self.sent_lineage && !self.source.is_fetch {
             output.push_message(&Message::Ancestors(lineage.clone()));
             self.sent_lineage = lineage;
         }
@@ -161,21 +174,36 @@ impl Stream {
             });
         }
         // Taken before the frames are read, so that they reach the mark unless there is a backlog.
-        let durable_lsn = self.database.get_log().get_durable_position().lsn;
-        let mark = node.get_newest_mark(now, &self.database);
+        let is_serving = matches!(node.shared.lock().phase, Phase::Serving);
+        let mark = node.get_newest_mark(now);
+        let quorum_lsn = self.source.database.get_quorum_lsn();
+        let durable_lsn = self.source.database.get_log().get_durable_position().lsn;
         let Some(frames) = self.read_frames(io_mode)? else {
             return Ok(SenderStep::AccessDisk);
         };
         let timings = &node.options.timings;
-        if !frames.is_empty() || now >= self.next_heartbeat_at {
+        // Under load the quorum LSN travels with the next frames, and needs no message of its own.
+        let is_quorum_due =
+            quorum_lsn > self.sent_quorum_lsn && now >= self.frames_sent_at + timings.send_interval;
+        if !frames.is_empty() || is_quorum_due || now >= self.next_heartbeat_at {
             let mark = mark.map(|mark| self.clock_offset.convert_mark(mark));
-            output.push_message(&Message::Heartbeat(Heartbeat { durable_lsn, mark }));
+            output.push_message(&Message::Heartbeat(Heartbeat {
+                sent_at: now.into(),
+                quorum_lsn,
+                is_serving,
+                has_quorum: (self.source.tracker.as_ref())
+                    .is_some_and(|tracker| tracker.has_quorum(now, timings.election_timeout)),
+                awaits_follower: self.awaits_follower,
+                mark,
+            }));
+            self.sent_quorum_lsn = quorum_lsn;
             self.next_heartbeat_at = now + timings.heartbeat_interval;
         }
         let has_backlog = self.cursor.get_position().lsn < durable_lsn;
         if !frames.is_empty() {
             output.push_message_with_attachment(&Message::Frames, frames);
-            self.next_send_at = if has_backlog {
+            self.frames_sent_at = now;
+            self.next_send_at = if has_backlog || self.awaits_follower {
                 now
             } else {
                 now + timings.send_interval
@@ -185,8 +213,17 @@ impl Stream {
         if let Some(seed) = self.seed.as_mut().filter(|_| has_chunks && !has_backlog) {
             seed.send_chunk(output)?;
         }
+        let mut deadline = self.next_heartbeat_at;
+        if self.sent_quorum_lsn < self.cursor.get_position().lsn {
+            // Polls for the quorum of the sent frames, less often the longer it takes.
+            deadline = deadline.min(
+                now + now
+                    .saturating_sub(self.frames_sent_at)
+                    .max(timings.send_interval),
+            );
+        }
         Ok(SenderStep::Wait {
-            deadline: self.next_heartbeat_at,
+            deadline,
             wakes_on_frames: !output.has_remaining(),
         })
     }

@@ -13,8 +13,8 @@ use waybill_engine::{Clock, Database, Outcome, Stage};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::protocol::Channel;
 use waybill_replication::{
-    Follower, FollowerStep, NodeError, NodeId, NodeOptions, NodeState, NodeStatus, Probe, SeedJob,
-    Sender, SenderStep, StageDriver, State, initialize_node_with_ids,
+    Call, NodeError, NodeId, NodeOptions, NodeState, NodeStatus, SeedJob, Sender, SenderStep,
+    StageDriver, State, Supervisor, SupervisorStep, initialize_node_with_ids,
 };
 use waybill_store::IoMode;
 use waybill_wal::DatabaseId;
@@ -44,10 +44,10 @@ pub struct Machine {
     pub failure: Option<NodeError>,
     clock: Arc<VirtualClock>,
     state: Option<Arc<NodeState>>,
-    follower: Option<Follower>,
+    supervisor: Option<Supervisor>,
     jobs: VecDeque<SeedJob>,
     connection: Option<Connection>,
-    probe: Option<(Probe, Connection)>,
+    calls: Vec<(Call, Connection)>,
 }
 
 #[derive(Default)]
@@ -125,10 +125,10 @@ impl Cluster {
                 origin,
             }),
             state: None,
-            follower: None,
+            supervisor: None,
             jobs: VecDeque::new(),
             connection: None,
-            probe: None,
+            calls: Vec::new(),
         });
         index
     }
@@ -159,8 +159,10 @@ impl Cluster {
             self.start_count,
         )?;
         state.recover()?;
-        machine.follower =
-            (machine.options.follow.clone()).map(|address| Follower::new(state.clone(), address));
+        machine.supervisor = Some(Supervisor::new(
+            state.clone(),
+            machine.clock.get_monotonic_time(),
+        ));
         machine.state = Some(state);
         machine.failure = None;
         Ok(())
@@ -170,16 +172,12 @@ impl Cluster {
     pub fn crash_node(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         machine.disk = machine.disk.simulate_power_loss();
-        (
-            machine.state,
-            machine.follower,
-            machine.connection,
-            machine.probe,
-        ) = (None, None, None, None);
+        (machine.state, machine.supervisor, machine.connection) = (None, None, None);
+        machine.calls.clear();
         machine.jobs.clear();
         for machine in &mut self.machines {
-            let probe = machine.probe.as_mut().map(|(_, connection)| connection);
-            for connection in machine.connection.iter_mut().chain(probe) {
+            let calls = machine.calls.iter_mut().map(|(_, connection)| connection);
+            for connection in machine.connection.iter_mut().chain(calls) {
                 connection
                     .sender
                     .take_if(|_| connection.upstream_index == index);
@@ -302,12 +300,12 @@ impl Machine {
             return Ok(());
         };
         let now = self.clock.get_monotonic_time();
-        state.poll_startup_check(now);
-        if let Some(follower) = &mut self.follower {
+
+        if let Some(supervisor) = &mut self.supervisor {
             if let Some(job) = self.jobs.pop_back_if(|_| !self.holds_jobs) {
-                follower.finish_job(now, job.run());
+                supervisor.finish_job(now, job.run());
             }
-            let can_receive = self.poll_follower(now, upstreams)?;
+            let can_receive = self.poll_supervisor(now, upstreams)?;
             self.exchange_bytes(now, upstreams, can_receive)?;
         }
         if let Some(database) = state.get_database() {
@@ -320,8 +318,8 @@ impl Machine {
     }
 
     /// Polls until the follower waits, and returns whether it can receive.
-    fn poll_follower(&mut self, now: Duration, upstreams: &Upstreams) -> Result<bool, NodeError> {
-        let follower = self.follower.as_mut().unwrap();
+    fn poll_supervisor(&mut self, now: Duration, upstreams: &Upstreams) -> Result<bool, NodeError> {
+        let supervisor = self.supervisor.as_mut().unwrap();
         let connect = |address: String| {
             let upstream_index: usize = address.parse().unwrap();
             let (state, upstream_now) = upstreams[upstream_index].clone();
@@ -335,30 +333,27 @@ impl Machine {
             })
         };
         loop {
-            match follower.poll(now)? {
-                FollowerStep::Wait { can_receive, .. } => return Ok(can_receive),
-                FollowerStep::Connect(address) => {
+            match supervisor.poll(now)? {
+                SupervisorStep::Wait(wait) => return Ok(wait.can_receive),
+                SupervisorStep::Connect(address) => {
                     self.connection = connect(address);
                     let result = self
                         .connection
                         .as_ref()
                         .map(drop)
                         .ok_or("refused".to_owned());
-                    follower.finish_connect(now, result);
+                    supervisor.finish_connect(now, result);
                 }
-                FollowerStep::Disconnect(mut channel) => {
+                SupervisorStep::Disconnect(mut channel) => {
                     let mut connection = self.connection.take().unwrap();
                     if !self.link.is_silent {
                         connection.exchange_bytes(upstreams, &mut channel, &mut Link::default());
                     }
                 }
-                FollowerStep::StartJob(job) => self.jobs.push_back(job),
-                FollowerStep::StartProbe(address) => match connect(address) {
-                    Some(connection) => {
-                        self.probe =
-                            Some((Probe::new(self.state.as_ref().unwrap(), now), connection));
-                    }
-                    None => follower.finish_probe(now, false),
+                SupervisorStep::StartJob(job) => self.jobs.push_back(job),
+                SupervisorStep::StartCall(call) => match connect(call.address.clone()) {
+                    Some(connection) => self.calls.push((call, connection)),
+                    None => supervisor.finish_call(now, call.id, None),
                 },
             }
         }
@@ -370,16 +365,18 @@ impl Machine {
         upstreams: &Upstreams,
         can_receive: bool,
     ) -> Result<(), NodeError> {
-        let follower = self.follower.as_mut().unwrap();
-        if let Some((probe, connection)) = &mut self.probe {
+        let supervisor = self.supervisor.as_mut().unwrap();
+        self.calls.retain_mut(|(call, connection)| {
             let is_open =
-                connection.exchange_bytes(upstreams, &mut probe.channel, &mut Link::default());
-            if let Some(can_resume) = probe.poll().or((!is_open).then_some(false)) {
-                follower.finish_probe(now, can_resume);
-                self.probe = None;
+                connection.exchange_bytes(upstreams, &mut call.channel, &mut Link::default());
+            let answer = call.take_answer().unwrap();
+            let is_running = is_open && answer.is_none();
+            if !is_running {
+                supervisor.finish_call(now, call.id, answer);
             }
-        }
-        let (Some(connection), Some(channel)) = (&mut self.connection, follower.get_channel())
+            is_running
+        });
+        let (Some(connection), Some(channel)) = (&mut self.connection, supervisor.get_channel())
         else {
             return Ok(());
         };
@@ -394,14 +391,14 @@ impl Machine {
             &mut paused_link
         };
         let is_open = connection.exchange_bytes(upstreams, channel, link);
-        self.poll_follower(now, upstreams)?;
+        self.poll_supervisor(now, upstreams)?;
         if !is_open
             && self
                 .connection
                 .as_ref()
                 .is_some_and(|connection| connection.sender.is_none())
         {
-            self.follower
+            self.supervisor
                 .as_mut()
                 .unwrap()
                 .handle_connection_error(now, "closed".to_owned());

@@ -88,11 +88,6 @@ fn start_refuses_wrong_role_and_empty_primary_without_changing_files() {
     let cases = [
         (follower_disk.clone_disk(), None, "belongs to a follower"),
         (follower_disk.copy_disk(), None, "belongs to a follower"),
-        (
-            create_primary_disk(2),
-            Some(PRIMARY),
-            "belongs to the primary",
-        ),
         (FaultFileSystem::with_seed(0), None, "holds no database"),
     ];
     for (disk, upstream_index, expected) in cases {
@@ -102,6 +97,17 @@ fn start_refuses_wrong_role_and_empty_primary_without_changing_files() {
         assert!(error.contains(expected), "{error}");
         assert!(disk.snapshot_files() == files);
     }
+}
+
+#[test]
+fn wrong_follow_flag_demotes_no_primary() {
+    let mut cluster = Cluster::new();
+    let index = cluster.add_machine(create_primary_disk(2), Some(PRIMARY));
+    cluster.start_node(index).unwrap();
+    cluster.wait_for_state(index, State::Halted);
+    cluster.machines[index].options.follow = None;
+    cluster.restart_node(index, None);
+    cluster.wait_until(|cluster| cluster.get_node(index).get_writable().is_ok());
 }
 
 #[test]

@@ -41,7 +41,8 @@ fn restart_waits_only_until_followers_report_or_timeout() {
     cluster.restart_node(PRIMARY, None);
     assert_eq!(
         cluster.wait_for_state(PRIMARY, State::Serving),
-        Duration::from_millis(500)
+        Duration::from_millis(505),
+        "the timeout, and one tick to log the epoch frame"
     );
 }
 

@@ -126,6 +126,8 @@ fn seed_survives_cut_or_bit_flip_at_every_byte() {
     cluster.commit_rows("logged", 1, 10);
     let follower = cluster.add_follower(PRIMARY);
     let byte_count = cluster.machines[follower].link.delivered_bytes;
+    // Each empty disk would otherwise add a membership frame to all later seeds.
+    cluster.machines[follower].options.declines_vote = true;
     for offset in 0..byte_count {
         for is_cut in [true, false] {
             cluster.restart_node(

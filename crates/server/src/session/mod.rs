@@ -5,6 +5,7 @@
 //! other.
 
 mod authentication;
+mod cluster;
 mod feed;
 mod reads;
 mod writes;
@@ -15,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, Hello, ReplyWriter};
+use waybill_replication::{AdminCommand, PromoteOptions};
 
 use crate::context::ServerContext;
 use crate::counters;
@@ -182,6 +184,30 @@ impl<'a> Session<'a> {
             Command::Quit => {
                 self.get_writer().write_status("OK");
                 return Ok(Disposition::Close);
+            }
+            Command::Promote {
+                accepts_data_loss,
+                ignores_majority,
+            } => {
+                self.promote(PromoteOptions {
+                    accepts_data_loss,
+                    ignores_majority,
+                })
+                .await?
+            }
+            Command::AddMember { name } => {
+                self.change_membership(AdminCommand::AddVoter(String::from_utf8_lossy(name).into()))
+                    .await?
+            }
+            Command::RemoveMember { name } => {
+                self.change_membership(AdminCommand::RemoveVoter(
+                    String::from_utf8_lossy(name).into(),
+                ))
+                .await?
+            }
+            Command::SetSyncFollowers { count } => {
+                self.change_membership(AdminCommand::SetSyncFollowerCount(count.into()))
+                    .await?
             }
             Command::Replicate => {
                 self.get_writer().write_status("OK");

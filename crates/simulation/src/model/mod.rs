@@ -1,4 +1,4 @@
-//! The reference for all checks: the frames that the primary has reported as durable, and the
+//! The reference for all checks: the frames that a node has reported as committed, and the
 //! state after each of them.
 //!
 //! The log decides only the order of the commits, and which unacknowledged ones survive a crash.
@@ -122,7 +122,7 @@ impl Model {
         self.requests.len() - 1
     }
 
-    /// Appends the next durable frame of the primary. Returns the name of its counter.
+    /// Appends the next committed frame. Returns the name of its counter.
     pub fn append_frame(&mut self, frame: &Frame<'_>, now: Duration) -> Result<&'static str> {
         let mut entry = Entry {
             position: frame.get_position(),
@@ -154,6 +154,8 @@ impl Model {
                 self.first_chunk_lsn = Some(first_lsn);
                 "chunk frames"
             }
+            FrameKind::Membership => "membership frames",
+            FrameKind::Barrier => "barrier frames",
             FrameKind::ImportChunk => "chunk frames",
             FrameKind::ImportBegin => {
                 entry.state.open_imports.insert(frame.lsn);

@@ -19,7 +19,7 @@ pub struct Attempt {
     pub is_resolve: bool,
     /// The applied LSN of the primary when it parsed the command.
     pub bind_lsn: Lsn,
-    /// The applied LSN of the primary when it queued the command.
+    /// The applied LSN of the primary when it queued the command, or a higher acknowledged one.
     pub submit_lsn: Lsn,
 }
 

@@ -1,9 +1,9 @@
 //! A machine: a disk, and the process that runs on it between two crashes.
 
-mod follower_driver;
 mod observer;
 mod preemption;
 mod process;
+mod supervisor_driver;
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -183,7 +183,8 @@ impl Machine {
             && !world.has_stored_damage
         {
             check_witness(&self.disk, index, self.progress)?;
-            if world.choose_one_in(8) {
+            // The model does not know the uncommitted frames that a log may end with.
+            if world.settings.failover.is_none() && world.choose_one_in(8) {
                 check_random_bit_flip(world, self)?;
             }
         }

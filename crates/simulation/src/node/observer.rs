@@ -1,6 +1,6 @@
 //! The checks that run after each step of a node.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{NodeStatus, Role, State};
 use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
 
+use crate::network::format_address;
 use crate::reads::{ReadFailure, check_random_read, check_whole_view};
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
@@ -34,6 +35,8 @@ pub struct Observer {
     /// A snapshot that a client keeps open across checkpoints and compactions.
     snapshot: Option<Arc<View>>,
     start_time: Duration,
+    standing: (Role, u64),
+    diverged_directory: Option<PathBuf>,
     /// The result of the last call of [`Self::check_status`].
     pub state: State,
 }
@@ -46,6 +49,8 @@ impl Observer {
             cursor: None,
             snapshot: None,
             start_time: world.get_time(),
+            standing: (Role::Follower, 0),
+            diverged_directory: None,
             state: State::Recovering,
         }
     }
@@ -67,7 +72,15 @@ impl Observer {
             )
             .into());
         }
-        if role == Role::Primary {
+        // With failover, any node can be the first to show that a frame is committed.
+        let has_failover = world.settings.failover.is_some();
+        if has_failover {
+            self.check_committed_frames(world, database)?;
+            if !self.checked_database.ptr_eq(&Arc::downgrade(database)) {
+                // Recovery replays only as far as the stored quorum LSN.
+                progress.applied_lsn = 0;
+            }
+        } else if role == Role::Primary {
             self.extend_history(world, database)?;
         }
         self.check_positions(world, database, role, progress)?;
@@ -94,7 +107,35 @@ impl Observer {
         Ok(())
     }
 
-    /// Appends the primary's new durable frames to the model.
+    /// Checks that the frames which `database` takes as committed agree with the model.
+    fn check_committed_frames(
+        &mut self,
+        world: &mut World,
+        database: &Database,
+    ) -> Result<(), ReadFailure> {
+        let (log, quorum_lsn) = (database.get_log(), database.get_quorum_lsn());
+        let last = world.model.get_last_entry().position;
+        if quorum_lsn > last.lsn {
+            self.cursor = None;
+            return self.extend_history(world, database);
+        }
+        if !world.model.contains_position(log.get_durable_position())
+            && let Some(position) = log
+                .find_position(quorum_lsn)
+                .map_err(ReadFailure::Storage)?
+            && !world.model.contains_position(position)
+        {
+            return Err(violation!(
+                FollowerPrefix,
+                "node {} takes {position} as committed, which is not in the history",
+                self.index
+            )
+            .into());
+        }
+        Ok(())
+    }
+
+    /// Appends the new committed frames of `database` to the model.
     fn extend_history(
         &mut self,
         world: &mut World,
@@ -115,7 +156,8 @@ impl Observer {
                 })?)
             }
         };
-        while cursor.get_position().lsn < log.get_durable_position().lsn {
+        let quorum_lsn = database.get_quorum_lsn();
+        while cursor.get_position().lsn < quorum_lsn {
             let batch = cursor
                 .read_batch(READ_BATCH_BYTES)
                 .map_err(|error| match error {
@@ -133,7 +175,7 @@ impl Observer {
                 )
                 .into());
             }
-            for frame in batch.iter() {
+            for frame in batch.split_after(quorum_lsn).0.iter() {
                 let now = world.get_time();
                 let name = world.model.append_frame(&frame, now)?;
                 world.record_event(name, format_args!("LSN {}", frame.lsn));
@@ -156,8 +198,9 @@ impl Observer {
         );
         let (applied_lsn, view_lsn) = (database.get_applied_lsn(), database.load_view().get_lsn());
         ensure!(
-            model.contains_position(durable)
-                && (role == Role::Primary || model.contains_position(appended)),
+            world.settings.failover.is_some()
+                || (model.contains_position(durable)
+                    && (role == Role::Primary || model.contains_position(appended))),
             FollowerPrefix,
             "node {index} holds {appended}; the primary's durable log ends at {}",
             model.get_last_entry().position
@@ -179,7 +222,12 @@ impl Observer {
             "node {index} is back at LSN {applied_lsn} after {progress:?}"
         );
         *progress = Progress {
-            durable_lsn: durable.lsn,
+            // A later primary may remove frames that are not committed.
+            durable_lsn: if model.contains_position(durable) {
+                durable.lsn
+            } else {
+                progress.durable_lsn.max(applied_lsn)
+            },
             applied_lsn,
         };
         world.record_value(appended.checksum ^ applied_lsn);
@@ -202,15 +250,41 @@ impl Observer {
             "node {index} has halted: {:?}",
             status.last_error
         );
-        if status.state != self.state {
-            let name = if status.state == State::Reseeding {
+        if status.role == Role::Primary && status.state != State::Recovering {
+            let primary_id = *world.primary_ids.entry(status.term).or_insert_with(|| {
+                world.report.counters.add("terms with a primary", 1);
+                status.node_id
+            });
+            ensure!(
+                primary_id == status.node_id,
+                SinglePrimary,
+                "nodes {primary_id} and {} are primaries of term {}",
+                status.node_id,
+                status.term
+            );
+        }
+        if status.diverged_directory != self.diverged_directory {
+            self.diverged_directory
+                .clone_from(&status.diverged_directory);
+            world.record_event(
+                "diverged suffixes saved",
+                format_args!("node {index}, {:?}", status.diverged_directory),
+            );
+        }
+        let is_new_state = status.state != self.state;
+        if is_new_state || (status.role, status.term) != self.standing {
+            self.standing = (status.role, status.term);
+            let name = if is_new_state && status.state == State::Reseeding {
                 "seeds started"
             } else {
                 "other state changes"
             };
             world.record_event(
                 name,
-                format_args!("node {index} is {:?} at LSN {applied_lsn}", status.state),
+                format_args!(
+                    "node {index} is {:?}, {:?} at LSN {applied_lsn}",
+                    self.standing, status.state
+                ),
             );
             self.state = status.state;
         }
@@ -226,12 +300,12 @@ impl Observer {
             "node {index} reports a lag of {:?} at LSN {applied_lsn}, but LSN {required_lsn} was acknowledged earlier",
             status.lag
         );
-        // A follower of a relay has caught up when it has reached that relay.
+        // A node has caught up when it has reached its upstream, which may be a follower or deposed.
         let start_lsn = world.model.get_acknowledged_lsn(self.start_time);
-        let upstreams = &world.settings.upstreams;
-        let follows_relay = upstreams[index].is_some_and(|upstream| upstreams[upstream].is_some());
+        let is_current = world.settings.failover.is_none()
+            && (status.role == Role::Primary || status.upstream_address == Some(format_address(0)));
         ensure!(
-            follows_relay || applied_lsn >= start_lsn,
+            !(is_new_state && is_current) || applied_lsn >= start_lsn,
             Freshness,
             "node {index} serves at LSN {applied_lsn}, but LSN {start_lsn} was acknowledged before its start"
         );

@@ -11,8 +11,8 @@ use waybill_replication::{NodeError, NodeState, Sender, SenderStep, StageDriver}
 use waybill_store::IoMode;
 use waybill_vfs::{SharedFileSystem, StorageError};
 
-use super::follower_driver::FollowerDriver;
 use super::preemption::Preemptor;
+use super::supervisor_driver::SupervisorDriver;
 use crate::network::Socket;
 use crate::reads::ReadFailure;
 use crate::world::World;
@@ -48,8 +48,7 @@ const TASKS: [(Task, u64); 12] = [
 
 enum Duty {
     Recovery,
-    StartupCheck,
-    Follower(Box<FollowerDriver>),
+    Supervisor(Box<SupervisorDriver>),
 }
 
 /// A failed step.
@@ -134,7 +133,7 @@ impl Process {
                 .run_supervisor(world)
                 .map(|()| true)
                 .map_err(StepError::Fatal),
-            (Task::SeedJob, Duty::Follower(driver)) => Ok(driver.run_job(world)),
+            (Task::SeedJob, Duty::Supervisor(driver)) => Ok(driver.run_job(world)),
             (Task::SeedJob, _) => Ok(false),
             (Task::Senders, _) => Ok(self.run_senders(world)),
             (Task::Reader, _) => match self.node.get_readable() {
@@ -173,17 +172,13 @@ impl Process {
         match &mut self.duty {
             Duty::Recovery => {
                 self.node.recover()?;
-                self.duty = match world.settings.get_node_options(self.index).follow {
-                    Some(address) => Duty::Follower(Box::new(FollowerDriver::new(
-                        self.index,
-                        self.node.clone(),
-                        address,
-                    ))),
-                    None => Duty::StartupCheck,
-                };
+                self.duty = Duty::Supervisor(Box::new(SupervisorDriver::new(
+                    self.index,
+                    self.node.clone(),
+                    now,
+                )));
             }
-            Duty::StartupCheck => drop(self.node.poll_startup_check(now)),
-            Duty::Follower(driver) => driver.run_step(world, now)?,
+            Duty::Supervisor(driver) => driver.run_step(world, now)?,
         }
         Ok(())
     }

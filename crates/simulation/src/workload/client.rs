@@ -146,7 +146,9 @@ impl Client {
             }
         } else if world.get_time() >= unsubmitted.delayed_until {
             for attempt in &mut unsubmitted.attempts {
-                attempt.submit_lsn = database.get_applied_lsn();
+                attempt.submit_lsn = database
+                    .get_applied_lsn()
+                    .max(world.model.get_acknowledged_lsn(Duration::MAX));
                 world.model.record_submission(attempt);
             }
             let replies = database.submit(WriteRequest::Commits(unsubmitted.batch));

@@ -7,6 +7,8 @@ pub mod demo;
 pub mod export;
 pub mod import;
 pub mod init;
+pub mod member;
+pub mod promote;
 pub mod serve;
 pub mod status;
 pub mod tail;
@@ -32,6 +34,10 @@ pub enum Command {
     Demo(demo::Options),
     /// Show the role, state, position and lag of every node.
     Status(status::Options),
+    /// Make a follower the primary: a planned switchover, or a failover by hand.
+    Promote(promote::Options),
+    /// List or change the voters, and the number of synchronous followers.
+    Member(member::Options),
     /// Load a CSV or JSON Lines file into a table, in one transaction and at most once.
     Import(import::Options),
     /// Write one snapshot of a table as CSV or JSON Lines.
@@ -56,6 +62,8 @@ impl Command {
             Self::Cluster(options) => run_to_completion(cluster::run(options)),
             Self::Demo(options) => run_to_completion(demo::run(options)),
             Self::Status(options) => run_to_completion(status::run(options)),
+            Self::Promote(options) => run_to_completion(promote::run(options)),
+            Self::Member(options) => run_to_completion(member::run(options)),
             Self::Import(options) => run_to_completion(import::run(options)),
             Self::Export(options) => run_to_completion(export::run(options)),
             Self::Tail(options) => run_to_completion(tail::run(options)),

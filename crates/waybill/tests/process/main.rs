@@ -5,6 +5,7 @@ mod authentication;
 mod chains;
 mod change_feed;
 mod cluster_commands;
+mod failover;
 mod harness;
 mod limits;
 mod load_commands;

@@ -1,0 +1,174 @@
+//! How a database starts and stops being the primary, and learns which frames are committed.
+//!
+//! ```text
+//! append_epoch ─ (the quorum LSN reaches it, the log is applied) ─ accept_writes ─ end_epoch
+//! ```
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, Lsn};
+
+use crate::commit::Sequencer;
+use crate::format::payload::EpochPayload;
+use crate::{Database, LoggedMembership, Membership};
+
+/// The contents of an epoch frame.
+#[derive(Clone, Debug, Default)]
+pub struct EpochStart {
+    /// The random id of the epoch.
+    pub id: u64,
+    /// The term of the primary.
+    pub term: u64,
+    /// The LSN of the frame, if it jumps past LSNs that a discarded history may have used.
+    pub jump_lsn: Option<Lsn>,
+    /// The members. `None` starts an asynchronous history without any.
+    pub membership: Option<Membership>,
+}
+
+/// The quorum.
+impl Database {
+    /// Returns the last committed membership and all later ones, oldest first.
+    pub fn get_memberships(&self) -> Arc<Vec<LoggedMembership>> {
+        self.pipeline.gate.lock().memberships.clone()
+    }
+
+    /// Returns whether frames wait for [`Self::advance_quorum_lsn`] before they are replayed.
+    pub fn is_synchronous(&self) -> bool {
+        !self.pipeline.gate.lock().is_open()
+    }
+
+    /// Returns the last LSN that is both durable on this node and known to be committed.
+    pub fn get_quorum_lsn(&self) -> Lsn {
+        // Read first, as a frame can close the gate only before it is durable.
+        let durable_lsn = self.log.get_durable_position().lsn;
+        durable_lsn.min(self.pipeline.gate.lock().get_limit())
+    }
+
+    /// Declares the appended frames through `lsn` committed, which lets them be replayed.
+    pub fn advance_quorum_lsn(&self, lsn: Lsn) {
+        let lsn = lsn.min(self.get_appended_position().lsn);
+        let mut gate = self.pipeline.gate.lock();
+        let membership_count = gate.memberships.len();
+        gate.advance(lsn);
+        if gate.memberships.len() < membership_count {
+            self.signals.witness.notify();
+        }
+        if self.pipeline.release_frames(&mut gate) {
+            drop(gate);
+            self.signals.apply.notify();
+        }
+    }
+
+    /// Returns whether a client's reply waits for the next sync of this node.
+    pub(crate) fn is_sync_awaited(&self) -> bool {
+        self.pipeline.is_primary.load(SeqCst) || self.pipeline.is_awaited_by_primary.load(SeqCst)
+    }
+
+    /// Sets whether commits of the primary wait for this follower's syncs, which then must not be
+    /// delayed.
+    pub fn set_awaited_by_primary(&self, is_awaited: bool) {
+        self.pipeline
+            .is_awaited_by_primary
+            .store(is_awaited, SeqCst);
+    }
+}
+
+/// The primary's life cycle.
+impl Database {
+    /// Logs the frame of an asynchronous epoch without members, whose LSN it returns, and starts
+    /// accepting writes. All appended frames must be applied.
+    pub fn begin_epoch(&self, epoch_id: u64, term: u64) -> Lsn {
+        let lsn = self.append_epoch(&EpochStart {
+            id: epoch_id,
+            term,
+            ..EpochStart::default()
+        });
+        self.accept_writes();
+        lsn
+    }
+
+    /// Logs an epoch frame and returns its LSN. The database must not be accepting writes.
+    pub fn append_epoch(&self, start: &EpochStart) -> Lsn {
+        let payload = EpochPayload {
+            id: start.id,
+            term: start.term,
+            commit_id_retention_ms: self.options.commit_id_retention.as_millis() as u64,
+        };
+        let membership = start.membership.as_ref().map(Membership::encode);
+        let mut builder = BatchBuilder::new(self.get_appended_position());
+        if let Some(jump_lsn) = start.jump_lsn {
+            builder.jump_to(jump_lsn);
+        }
+        let parts = [&*payload.encode(), &membership.unwrap_or_default()];
+        let lsn = builder.append(FrameKind::Epoch, &parts);
+        self.append_own_frames(builder.take_batch());
+        lsn
+    }
+
+    /// Logs a new membership and returns its LSN. It bypasses the writes that wait for a quorum,
+    /// because it may be what restores the quorum.
+    pub fn append_membership(&self, membership: &Membership) -> Lsn {
+        let mut sequencer = self.pipeline.sequencer.lock();
+        let payload = membership.encode();
+        let frames = match &mut *sequencer {
+            Some(sequencer) => {
+                sequencer.append_frame(FrameKind::Membership, &payload);
+                sequencer.take_frames()
+            }
+            None => {
+                let mut builder = BatchBuilder::new(self.get_appended_position());
+                builder.append(FrameKind::Membership, &[&payload]);
+                builder.take_batch()
+            }
+        };
+        let lsn = frames.get_last().lsn;
+        self.append_own_frames(frames);
+        lsn
+    }
+
+    fn append_own_frames(&self, frames: FrameBatch) {
+        self.append_frames(frames);
+        self.background.is_following.store(false, SeqCst);
+    }
+
+    /// Starts accepting writes. All frames before the last epoch frame must be applied.
+    pub fn accept_writes(&self) {
+        let mut sequencer = self.pipeline.sequencer.lock();
+        let state = self.pipeline.applier.lock().replayer.get_state().clone();
+        let epoch = *self.get_epochs().last().expect("an epoch is appended");
+        assert!(
+            state.position.lsn >= epoch.previous_lsn,
+            "replay is at {}, before {epoch:?}",
+            state.position
+        );
+        self.pipeline.is_paused.store(false, SeqCst);
+        self.pipeline.is_primary.store(true, SeqCst);
+        *sequencer = Some(Sequencer::new(
+            &state,
+            self.get_appended_position(),
+            &self.options,
+            self.clock.get_monotonic_time(),
+        ));
+    }
+
+    /// Holds back or releases submitted writes. While paused, no write is appended.
+    pub fn set_writes_paused(&self, is_paused: bool) {
+        let _sequencer = self.pipeline.sequencer.lock();
+        self.pipeline.is_paused.store(is_paused, SeqCst);
+        self.signals.sequence.notify();
+    }
+
+    /// Refuses writes from now on. Those already sequenced still complete.
+    pub fn end_epoch(&self) {
+        *self.pipeline.sequencer.lock() = None;
+        self.pipeline.is_primary.store(false, SeqCst);
+        self.signals.sequence.notify();
+    }
+
+    /// As [`Self::end_epoch`], but reports the outcome of all unanswered writes as unknown.
+    pub fn abandon_epoch(&self) {
+        self.end_epoch();
+        self.pipeline.completions.lock().clear();
+    }
+}

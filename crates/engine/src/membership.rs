@@ -1,0 +1,83 @@
+//! The voting members of a cluster, as the log records them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use waybill_wal::{Frame, FrameKind, Lsn};
+
+use crate::format::FormatError;
+use crate::format::payload::EpochPayload;
+
+/// The random identifier of a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// A node and its advertised address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    /// The identifier of the node.
+    pub node_id: NodeId,
+    /// The advertised `HOST:PORT`.
+    pub address: String,
+}
+
+/// Who votes, and how many followers must sync a frame. The field order is part of the log format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The primary that logged this membership. It is one of `voters`.
+    pub primary_id: NodeId,
+    /// The number of voting followers that must sync a frame. 0 is asynchronous replication.
+    pub sync_follower_count: usize,
+    /// The primary and the voting followers.
+    pub voters: Vec<Peer>,
+    /// The nodes that an operator has removed, which do not become voters again by themselves.
+    pub removed_ids: Vec<NodeId>,
+}
+
+/// A membership and the LSN of the frame that holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedMembership {
+    /// The LSN of an epoch frame or a membership frame.
+    pub lsn: Lsn,
+    /// The contents of the frame.
+    pub membership: Membership,
+}
+
+impl Membership {
+    /// Returns the voter that has `node_id`.
+    pub fn find_voter(&self, node_id: NodeId) -> Option<&Peer> {
+        self.voters.iter().find(|peer| peer.node_id == node_id)
+    }
+
+    /// Returns whether frames wait for followers.
+    pub fn is_synchronous(&self) -> bool {
+        self.sync_follower_count > 0
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a membership is serializable")
+    }
+}
+
+impl LoggedMembership {
+    /// Returns the membership in an epoch frame or a membership frame. An epoch frame without one
+    /// starts a history that has no members yet.
+    pub(crate) fn decode(frame: &Frame<'_>) -> Result<Option<Self>, FormatError> {
+        let bytes = match frame.kind {
+            FrameKind::Epoch => match frame.payload.get(EpochPayload::LENGTH..) {
+                None | Some([]) => return Ok(None),
+                Some(bytes) => bytes,
+            },
+            _ => frame.payload,
+        };
+        let membership = postcard::from_bytes(bytes).map_err(FormatError::invalid)?;
+        let lsn = frame.lsn;
+        Ok(Some(Self { lsn, membership }))
+    }
+}

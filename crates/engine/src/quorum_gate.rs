@@ -1,0 +1,116 @@
+//! Holds witnessed frames back from replay until they are committed.
+//!
+//! Replay is what exposes a frame to readers, releases its reply and lets a checkpoint cover it, so
+//! this one gate withholds all three. It is open while replication is asynchronous.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use waybill_wal::{FrameBatch, FrameKind, Lsn};
+
+use crate::format::payload::EpochPayload;
+use crate::replay::ReplayState;
+use crate::{Epoch, LoggedMembership};
+
+/// What the appended frames say about who commits them, and the frames that wait for that.
+pub(crate) struct QuorumGate {
+    /// The epochs of all appended frames, oldest first.
+    pub epochs: Arc<Vec<Epoch>>,
+    /// The last committed membership, and all later ones.
+    pub memberships: Arc<Vec<LoggedMembership>>,
+    /// All frames through this LSN are committed. Not maintained while the gate is open.
+    pub quorum_lsn: Lsn,
+    held: VecDeque<FrameBatch>,
+}
+
+impl QuorumGate {
+    /// Continues from a checkpoint, which holds only committed frames.
+    pub fn new(state: &ReplayState, quorum_lsn: Lsn) -> Self {
+        Self {
+            epochs: Arc::new(state.epochs.clone()),
+            memberships: Arc::new(state.membership.iter().cloned().collect()),
+            quorum_lsn: quorum_lsn.max(state.position.lsn),
+            held: VecDeque::new(),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !(self.memberships.iter()).any(|logged| logged.membership.is_synchronous())
+    }
+
+    /// Returns the last LSN that may be replayed.
+    pub fn get_limit(&self) -> Lsn {
+        if self.is_open() {
+            Lsn::MAX
+        } else {
+            self.quorum_lsn
+        }
+    }
+
+    /// Notes the epochs and memberships in `batch`, before it is appended. Replay reports a frame
+    /// that is malformed.
+    pub fn record_frames(&mut self, batch: &FrameBatch) {
+        let mut last_lsn = batch.get_previous().lsn;
+        for frame in batch.iter() {
+            let previous_lsn = std::mem::replace(&mut last_lsn, frame.lsn);
+            if !matches!(frame.kind, FrameKind::Epoch | FrameKind::Membership) {
+                continue;
+            }
+            if frame.kind == FrameKind::Epoch
+                && let Ok(payload) = EpochPayload::decode(frame.payload)
+            {
+                Arc::make_mut(&mut self.epochs).push(Epoch::new(&payload, frame.lsn, previous_lsn));
+            }
+            if let Ok(logged) = LoggedMembership::decode(&frame) {
+                self.record_membership(logged, previous_lsn);
+            }
+        }
+    }
+
+    fn record_membership(&mut self, logged: Option<LoggedMembership>, previous_lsn: Lsn) {
+        let was_open = self.is_open();
+        if was_open {
+            self.advance(previous_lsn);
+        }
+        let memberships = Arc::make_mut(&mut self.memberships);
+        // An asynchronous primary decides alone, and an LSN jump starts a new history. In neither
+        // case do the earlier members have a say.
+        if was_open || (logged.as_ref()).is_none_or(|logged| logged.lsn > previous_lsn + 1) {
+            memberships.clear();
+        }
+        memberships.extend(logged);
+        // Recovery can already know that the frame is committed.
+        self.advance(0);
+    }
+
+    /// Records that all frames through `lsn` are committed.
+    pub fn advance(&mut self, lsn: Lsn) {
+        self.quorum_lsn = self.quorum_lsn.max(lsn);
+        while (self.memberships.get(1)).is_some_and(|next| next.lsn <= self.quorum_lsn) {
+            Arc::make_mut(&mut self.memberships).remove(0);
+        }
+    }
+
+    /// Takes the next witnessed frames.
+    pub fn hold(&mut self, batches: impl IntoIterator<Item = FrameBatch>) {
+        self.held.extend(batches);
+    }
+
+    /// Returns the next held frames that may be replayed.
+    pub fn release(&mut self) -> Option<FrameBatch> {
+        let limit = self.get_limit();
+        let front = self.held.front_mut()?;
+        if front.get_last().lsn <= limit {
+            return self.held.pop_front();
+        }
+        let (committed, rest) = front.split_after(limit);
+        *front = rest;
+        (!committed.is_empty()).then_some(committed)
+    }
+
+    pub fn get_held_bytes(&self) -> u64 {
+        (self.held.iter())
+            .map(|batch| batch.get_length() as u64)
+            .sum()
+    }
+}

@@ -1,0 +1,53 @@
+//! Removes the frames after a fork from a database, and keeps a copy of them.
+
+use std::path::Path;
+
+use waybill_store::read_checkpoint;
+use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_wal::{CursorError, DatabaseId, LogPosition, Lsn, create_log, cut_log, open_log};
+
+use crate::replay::CheckpointMetadata;
+use crate::{Database, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
+
+const COPY_BATCH_BYTES: usize = 4 << 20;
+
+impl Database {
+    /// Writes the durable frames after `after_lsn` to a new log in `directory`.
+    pub fn copy_log_suffix(
+        &self,
+        database_id: DatabaseId,
+        after_lsn: Lsn,
+        directory: &Path,
+    ) -> Result<(), CursorError> {
+        let cursor = self.log.open_cursor(after_lsn)?;
+        let mut cursor = cursor.ok_or(CursorError::Truncated)?;
+        let (start, options) = (cursor.get_position(), self.options.get_log_options());
+        create_log(&self.file_system, directory, database_id, start, &options)?;
+        let mut copy = open_log(&self.file_system, directory, database_id, start, &options)?;
+        loop {
+            let batch = cursor.read_batch(COPY_BATCH_BYTES)?;
+            if batch.is_empty() {
+                return Ok(());
+            }
+            let group = copy.writer.write_group(&[batch])?;
+            copy.witness.record(&[group])?;
+        }
+    }
+}
+
+/// Makes `position` the end of the closed database in `directory`. Returns `false`, and changes
+/// nothing, if its checkpoint covers a later frame.
+pub fn rewind_database(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    position: LogPosition,
+) -> Result<bool, StorageError> {
+    let store_directory = directory.join(STORE_DIRECTORY_NAME);
+    let checkpoint = read_checkpoint(file_system, &store_directory)?;
+    let metadata = CheckpointMetadata::decode(&checkpoint, &store_directory)?;
+    if metadata.state.position.lsn > position.lsn {
+        return Ok(false);
+    }
+    cut_log(file_system, &directory.join(LOG_DIRECTORY_NAME), position)?;
+    Ok(true)
+}

@@ -1,0 +1,469 @@
+//! One promotion, whether an operator or the failure detector asks for it.
+//!
+//! ```text
+//! Surveying ─ Fetching ─ (Pausing ─ Fetching, if the primary is alive) ─ Settling ─ Voting
+//! ```
+//!
+//! Only the votes prove anything. The earlier stages make sure that a term is raised only when the
+//! votes are likely to come, because raising it deposes the primary.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use waybill_engine::{Database, EpochStart, Membership, NodeId, Peer};
+use waybill_wal::Lsn;
+
+use super::quorum::{Support, get_election_size};
+use super::survey::Survey;
+use super::voter::{JUMP_LENGTH, get_log_rank};
+use super::{AdminError, AdminReply, PromoteOptions};
+use crate::follower::Follower;
+use crate::protocol::{Action, Ballot, LogRank, MemberState, Standing, Vote};
+use crate::{NodeState, Role};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// An operator's promotion makes no further attempt after this time.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Clients in JavaScript would round a larger LSN.
+const MAX_LSN: Lsn = 1 << 53;
+
+pub(crate) struct Campaign {
+    node: Arc<NodeState>,
+    stage: Stage,
+    /// `None` in an automatic election, which makes one attempt.
+    order: Option<Order>,
+}
+
+/// An operator's request.
+struct Order {
+    options: PromoteOptions,
+    reply: AdminReply,
+    deadline: Duration,
+    /// The highest term in the first survey.
+    initial_term: Option<u64>,
+}
+
+enum Stage {
+    Waiting {
+        start_time: Duration,
+    },
+    Surveying,
+    Fetching {
+        plan: Plan,
+        target: LogRank,
+        last_progress: (LogRank, Duration),
+    },
+    Pausing(Plan, Peer),
+    Settling(Plan),
+    Voting(Plan),
+}
+
+#[derive(Clone)]
+struct Plan {
+    term: u64,
+    proof: Proof,
+    jump_lsn: Option<Lsn>,
+    /// The live primary, until it has paused its writes.
+    primary: Option<Peer>,
+}
+
+/// The votes that make the candidate the primary.
+#[derive(Clone)]
+enum Proof {
+    Lossless,
+    Exclusive,
+    /// The votes of exactly these nodes, which become the only voters.
+    Unanimous(Vec<NodeId>),
+}
+
+pub(crate) enum CampaignProgress {
+    /// Poll again at this time, or when a call has finished.
+    Wait(Duration),
+    /// The node file names this node the primary, which must now log this epoch.
+    Won(EpochStart, Option<AdminReply>),
+    Ended,
+}
+
+/// Why an attempt ends.
+enum Setback {
+    Transient(String),
+    Final(String),
+}
+
+impl Campaign {
+    pub fn start_promotion(
+        node: Arc<NodeState>,
+        now: Duration,
+        options: PromoteOptions,
+        reply: AdminReply,
+    ) -> Self {
+        let order = Order {
+            options,
+            reply,
+            deadline: now + PROMOTION_TIMEOUT,
+            initial_term: None,
+        };
+        Self {
+            node,
+            stage: Stage::Waiting { start_time: now },
+            order: Some(order),
+        }
+    }
+
+    /// Starts an election in which `supporters` have given their pre-vote.
+    pub fn start_election(
+        node: Arc<NodeState>,
+        now: Duration,
+        supporters: &[MemberState],
+        follower: &mut Follower,
+    ) -> Option<Self> {
+        let mut campaign = Self {
+            node,
+            stage: Stage::Surveying,
+            order: None,
+        };
+        campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
+        tracing::warn!("the primary is unavailable; starting an election");
+        Some(campaign)
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        follower: &mut Follower,
+        survey: &mut Survey,
+    ) -> CampaignProgress {
+        let setback = match self.advance(now, follower, survey) {
+            Ok(None) => return CampaignProgress::Wait(now + POLL_INTERVAL),
+            Ok(Some(epoch)) => {
+                return CampaignProgress::Won(epoch, self.order.take().map(|order| order.reply));
+            }
+            Err(setback) => setback,
+        };
+        self.node.shared.lock().is_campaigning = false;
+        follower.follow_preferred_upstream(now);
+        match (setback, &self.order) {
+            (Setback::Transient(reason), Some(order)) if now < order.deadline => {
+                tracing::info!(reason, "retrying the promotion");
+                let delay = self
+                    .node
+                    .options
+                    .timings
+                    .election_timeout
+                    .mul_f64(self.node.shared.lock().random.random_range(0.02..0.4));
+                self.stage = Stage::Waiting {
+                    start_time: now + delay,
+                };
+                CampaignProgress::Wait(now + delay)
+            }
+            (Setback::Transient(reason) | Setback::Final(reason), _) => {
+                tracing::warn!(reason, "the promotion failed");
+                if let Some(order) = self.order.take() {
+                    let _ = order.reply.send(Err(AdminError::Refused(reason)));
+                }
+                CampaignProgress::Ended
+            }
+        }
+    }
+
+    /// Returns the epoch to log once the election is won.
+    fn advance(
+        &mut self,
+        now: Duration,
+        follower: &mut Follower,
+        survey: &mut Survey,
+    ) -> Result<Option<EpochStart>, Setback> {
+        let database = self.node.get_database().filter(|_| !follower.is_seeding());
+        let Some(database) = database else {
+            return Err(Setback::Final(
+                "this node is copying a checkpoint; promote it once it serves".into(),
+            ));
+        };
+        let (own, timings) = (self.node.describe_member(now), self.node.options.timings);
+        let own_rank = get_log_rank(&database);
+        self.stage = match &mut self.stage {
+            Stage::Waiting { start_time } if now >= *start_time => {
+                survey.ask_members(now, Action::Describe);
+                Stage::Surveying
+            }
+            Stage::Surveying if survey.is_complete() => {
+                self.plan_attempt(now, survey.get_answers(), follower)?
+            }
+            Stage::Fetching { plan, target, .. } if own_rank >= *target => {
+                match plan.primary.take() {
+                    Some(primary) => {
+                        survey.ask_nodes(
+                            now,
+                            Action::PauseWrites,
+                            [primary.address.clone()].into(),
+                        );
+                        Stage::Pausing(plan.clone(), primary)
+                    }
+                    None => {
+                        follower.suspend();
+                        Stage::Settling(plan.clone())
+                    }
+                }
+            }
+            Stage::Fetching {
+                target,
+                last_progress,
+                ..
+            } => {
+                if last_progress.0 != own_rank {
+                    *last_progress = (own_rank, now);
+                } else if now >= last_progress.1 + timings.election_timeout {
+                    return Err(Setback::Transient(format!(
+                        "cannot fetch the log from LSN {} through LSN {}",
+                        own_rank.lsn, target.lsn
+                    )));
+                }
+                return Ok(None);
+            }
+            Stage::Pausing(plan, primary) if survey.is_complete() => {
+                let target = survey.get_answers().first().and_then(|state| state.log);
+                let target = target.ok_or_else(|| {
+                    Setback::Transient(format!(
+                        "the primary {} did not pause its writes",
+                        primary.address
+                    ))
+                })?;
+                Stage::Fetching {
+                    plan: plan.clone(),
+                    target,
+                    last_progress: (own_rank, now),
+                }
+            }
+            Stage::Settling(plan) if own.term >= plan.term => return Err(describe_rival(own.term)),
+            Stage::Settling(plan)
+                if database.get_log().get_durable_position().lsn == own_rank.lsn =>
+            {
+                let ballot = Ballot {
+                    term: plan.term,
+                    candidate: own.peer,
+                    log: own_rank,
+                    jump_lsn: plan.jump_lsn,
+                };
+                self.node.shared.lock().is_campaigning = true;
+                (self.node.cast_vote(now, &ballot))
+                    .map_err(|error| Setback::Final(error.to_string()))?;
+                survey.ask_members(now, Action::Vote(ballot));
+                Stage::Voting(plan.clone())
+            }
+            Stage::Voting(plan) => {
+                let plan = plan.clone();
+                return self.count_votes(&plan, &own, &database, survey);
+            }
+            _ => return Ok(None),
+        };
+        Ok(None)
+    }
+
+    /// Chooses the term and the proof from `answers`, and starts fetching the most advanced log.
+    fn plan_attempt(
+        &mut self,
+        now: Duration,
+        answers: &[MemberState],
+        follower: &mut Follower,
+    ) -> Result<Stage, Setback> {
+        let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
+        let own_rank = own
+            .log
+            .ok_or_else(|| Setback::Final("this node has no database".into()))?;
+        let is_voter = |state: &MemberState| {
+            memberships
+                .iter()
+                .any(|logged| logged.membership.find_voter(state.peer.node_id).is_some())
+        };
+        let others = answers
+            .iter()
+            .filter(|state| state.log.is_some() && is_voter(state));
+        let supporters: Vec<_> = others.chain([&own]).collect();
+        let highest_term = answers
+            .iter()
+            .map(|state| state.term)
+            .fold(own.term, u64::max);
+        let primary = answers
+            .iter()
+            .find(|state| state.standing == Standing::Primary && state.term == highest_term);
+        let mut options = PromoteOptions::default();
+        if let Some(order) = &mut self.order {
+            options = order.options;
+            let initial_term = *order.initial_term.get_or_insert(highest_term);
+            if let Some(primary) = primary.filter(|primary| primary.term > initial_term) {
+                return Err(Setback::Final(format!(
+                    "{} has become the primary of term {} meanwhile",
+                    primary.peer.address, primary.term
+                )));
+            }
+        }
+
+        let source = supporters
+            .iter()
+            .copied()
+            .max_by_key(|state| state.log)
+            .unwrap_or(&own);
+        let target = source.log.unwrap_or(own_rank);
+        let support = Support {
+            memberships: &memberships,
+            log_term: target.term,
+            supporters: &supporters,
+        };
+        let sync_follower_count = memberships
+            .last()
+            .map_or(0, |logged| logged.membership.sync_follower_count);
+        if primary.is_some() && supporters.len() <= sync_follower_count {
+            return Err(Setback::Final(format!(
+                "the new primary would wait for {sync_follower_count} followers, but only {} other voters answered",
+                supporters.len() - 1
+            )));
+        }
+        let proof = choose_proof(&support, options)?;
+        let highest_lsn = supporters
+            .iter()
+            .map(|state| state.jump_lsn)
+            .fold(target.lsn, Lsn::max);
+        let jump_lsn = (!matches!(proof, Proof::Lossless)).then_some(highest_lsn + JUMP_LENGTH);
+        if jump_lsn.is_some_and(|lsn| lsn + JUMP_LENGTH > MAX_LSN) {
+            return Err(Setback::Final(format!(
+                "a jump from LSN {highest_lsn} would exhaust the LSNs"
+            )));
+        }
+        if let Some(source) = primary.or((target > own_rank).then_some(source)) {
+            follower.fetch_from(now, &source.peer);
+        }
+        let plan = Plan {
+            term: highest_term + 1,
+            proof,
+            jump_lsn,
+            primary: primary.map(|state| state.peer.clone()),
+        };
+        Ok(Stage::Fetching {
+            plan,
+            target,
+            last_progress: (own_rank, now),
+        })
+    }
+
+    fn count_votes(
+        &self,
+        plan: &Plan,
+        own: &MemberState,
+        database: &Database,
+        survey: &Survey,
+    ) -> Result<Option<EpochStart>, Setback> {
+        let vote = Vote {
+            term: plan.term,
+            candidate_id: own.peer.node_id,
+        };
+        if own.term > plan.term || !own.votes.contains(&vote) {
+            return Err(describe_rival(own.term));
+        }
+        let states = survey.get_answers().iter().chain([own]);
+        let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
+        let memberships = database.get_memberships();
+        let support = Support {
+            memberships: &memberships,
+            log_term: get_log_rank(database).term,
+            supporters: &supporters,
+        };
+        let has_won = match &plan.proof {
+            Proof::Lossless => support.is_lossless(),
+            Proof::Exclusive => support.is_exclusive(),
+            Proof::Unanimous(node_ids) => node_ids.iter().all(|&node_id| support.includes(node_id)),
+        };
+        if !has_won {
+            return match survey.is_complete() {
+                true => Err(Setback::Transient(format!(
+                    "term {} got only {} votes",
+                    plan.term,
+                    supporters.len()
+                ))),
+                false => Ok(None),
+            };
+        }
+        let mut membership = self.node.create_membership(database);
+        if let Proof::Unanimous(node_ids) = &plan.proof {
+            membership
+                .voters
+                .retain(|peer| node_ids.contains(&peer.node_id));
+        }
+        let result = self.node.update_record(|record| {
+            (record.role, record.follows_primary, record.primary) = (Role::Primary, true, None);
+            // A copy of this directory must hear from every voter before it leads again.
+            record.followers.clone_from(&membership.voters);
+            record
+                .followers
+                .retain(|peer| peer.node_id != record.node_id);
+        });
+        result.map_err(|error| Setback::Final(error.to_string()))?;
+        let id = self.node.shared.lock().random.random();
+        Ok(Some(EpochStart {
+            id,
+            term: plan.term,
+            jump_lsn: plan.jump_lsn,
+            membership: Some(membership),
+        }))
+    }
+}
+
+fn describe_rival(term: u64) -> Setback {
+    Setback::Transient(format!("another node is a candidate in term {term}"))
+}
+
+fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Proof, Setback> {
+    let refuse = |problem: &str, flags: &str| {
+        let situation = support.memberships.last().map_or_else(
+            || "the log names no voters".to_owned(),
+            |logged| describe_voters(support, &logged.membership),
+        );
+        Err(Setback::Final(format!(
+            "{problem}: {situation}. Restore the missing nodes, or pass {flags}"
+        )))
+    };
+    if support.is_lossless() {
+        Ok(Proof::Lossless)
+    } else if !options.accepts_data_loss {
+        refuse(
+            "cannot prove that no acknowledged commit is lost",
+            "--accept-data-loss",
+        )
+    } else if support.is_exclusive() {
+        Ok(Proof::Exclusive)
+    } else if options.ignores_majority {
+        Ok(Proof::Unanimous(
+            support
+                .supporters
+                .iter()
+                .map(|state| state.peer.node_id)
+                .collect(),
+        ))
+    } else {
+        refuse(
+            "without a majority, the other voters could have a primary too",
+            "--without-majority once they are stopped for good",
+        )
+    }
+}
+
+fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
+    let missing = membership
+        .voters
+        .iter()
+        .filter(|peer| !support.includes(peer.node_id));
+    let missing: Vec<_> = missing.map(|peer| peer.address.as_str()).collect();
+    let requirement = match membership.is_synchronous() {
+        true => format!(
+            "{} voters, or a majority with the primary",
+            get_election_size(membership)
+        ),
+        false => "a majority with the primary, as replication is asynchronous".to_owned(),
+    };
+    format!(
+        "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}",
+        support.count_voters(membership),
+        membership.voters.len(),
+        missing.join(", ")
+    )
+}

@@ -1,0 +1,88 @@
+//! What operators and peers ask of a node's supervisor.
+
+use tokio::sync::oneshot;
+use waybill_wal::Lsn;
+
+use crate::NodeState;
+use crate::protocol::{Action, MemberState};
+
+/// Bounds the mail of a supervisor that is busy with its disk. Further mail is dropped.
+const MAX_MAIL_COUNT: usize = 256;
+
+/// A request of an operator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminCommand {
+    /// Makes this node the primary.
+    Promote(PromoteOptions),
+    /// Makes the follower with this address or node id a voter.
+    AddVoter(String),
+    /// Removes the voter with this address or node id.
+    RemoveVoter(String),
+    /// Changes the number of followers that must sync a commit.
+    SetSyncFollowerCount(usize),
+}
+
+/// Which proofs a promotion may do without.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PromoteOptions {
+    /// Proceed although an acknowledged commit may be lost.
+    pub accepts_data_loss: bool,
+    /// Proceed although the unreachable voters could have another primary, and remove them.
+    pub ignores_majority: bool,
+}
+
+/// The frame with which a command took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoggedChange {
+    /// The term of the primary.
+    pub term: u64,
+    /// The LSN of the epoch frame or membership frame.
+    pub lsn: Lsn,
+    /// Whether acknowledged commits may have been discarded.
+    pub may_lose_commits: bool,
+}
+
+/// Why a command did not complete.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// The command needs the primary, which is at this address.
+    #[error("this node is a follower; the primary is {0}")]
+    NotPrimary(String),
+    /// The command has not taken effect.
+    #[error("{0}")]
+    Refused(String),
+    /// The command may still take effect.
+    #[error("{0}")]
+    Unknown(String),
+}
+
+/// The result of an [`AdminCommand`].
+pub type AdminResult = Result<LoggedChange, AdminError>;
+
+/// Sending fails only if the operator has disconnected, which is ignored.
+pub(crate) type AdminReply = oneshot::Sender<AdminResult>;
+
+/// Work that another thread leaves for the supervisor.
+pub(crate) enum Mail {
+    Command(AdminCommand, AdminReply),
+    Request(Action, oneshot::Sender<MemberState>),
+    /// A follower has seen this term.
+    Term(u64),
+}
+
+impl NodeState {
+    /// Queues `command` for the supervisor. The receiver fails if the node stops first.
+    pub fn submit_command(&self, command: AdminCommand) -> oneshot::Receiver<AdminResult> {
+        let (reply, receiver) = oneshot::channel();
+        self.post_mail(Mail::Command(command, reply));
+        receiver
+    }
+
+    pub(crate) fn post_mail(&self, mail: Mail) {
+        let mut mailbox = self.mailbox.lock();
+        if mailbox.len() < MAX_MAIL_COUNT {
+            mailbox.push_back(mail);
+        }
+        self.mail_signal.notify_one();
+    }
+}

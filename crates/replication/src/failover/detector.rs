@@ -1,0 +1,219 @@
+//! Finds the primary for a follower that has lost it, and decides when to start an election.
+//!
+//! The survey is also the pre-vote: a follower raises no term unless the voters that have lost the
+//! primary suffice to elect it. One that is isolated or flapping therefore disturbs nobody.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::quorum::Support;
+use super::survey::Survey;
+use crate::NodeState;
+use crate::follower::Follower;
+use crate::node_state::Phase;
+use crate::protocol::{Action, MemberState, Standing};
+
+pub(crate) struct FailureDetector {
+    node: Arc<NodeState>,
+    is_surveying: bool,
+    next_poll_at: Duration,
+    /// No election starts before this time.
+    quiet_until: Duration,
+    /// Since when each survey has shown that this node could win an election.
+    electable_since: Option<Duration>,
+}
+
+impl FailureDetector {
+    /// Starts no election before `quiet_until`.
+    pub fn new(node: Arc<NodeState>, quiet_until: Duration) -> Self {
+        Self {
+            node,
+            is_surveying: false,
+            next_poll_at: Duration::ZERO,
+            quiet_until,
+            electable_since: None,
+        }
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.next_poll_at
+    }
+
+    /// Returns the voters that would elect this node, if it should start an election.
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        follower: &mut Follower,
+        survey: &mut Survey,
+    ) -> Option<Vec<MemberState>> {
+        let timings = self.node.options.timings;
+        if !self.is_surveying {
+            if now >= self.next_poll_at {
+                self.next_poll_at = now + timings.heartbeat_interval;
+                if self.needs_survey(now, follower) {
+                    survey.ask_members(now, Action::Describe);
+                    self.is_surveying = true;
+                    self.next_poll_at = survey.get_due_time();
+                } else {
+                    self.electable_since = None;
+                }
+            }
+            return None;
+        }
+        let own = self.node.describe_member(now);
+        let answers = survey.get_answers();
+        let primary = (answers.iter())
+            .filter(|state| state.standing == Standing::Primary && state.term >= own.term)
+            .max_by_key(|state| state.term);
+        if !(survey.is_complete()
+            || now >= self.next_poll_at
+            || primary.is_some_and(|state| state.has_live_primary))
+        {
+            return None;
+        }
+        self.is_surveying = false;
+        match primary {
+            Some(primary) => self.follow_primary(now, &own, primary, follower),
+            None => self.catch_up_without_primary(now, &own, answers, follower),
+        }
+        let is_election_possible = self.node.shared.lock().is_synchronous();
+        let interval = match primary {
+            None if is_election_possible => timings.reconnect_interval,
+            _ => timings.fallback_delay,
+        };
+        self.next_poll_at =
+            now + interval.mul_f64(self.node.shared.lock().random.random_range(0.5..1.0));
+        if follower.is_seeding() {
+            return None;
+        }
+        self.decide_election(now, &own, primary, answers)
+    }
+
+    fn needs_survey(&self, now: Duration, follower: &Follower) -> bool {
+        if self.node.get_memberships().is_empty() {
+            return false;
+        }
+        let contact_at = match self.node.follows_primary() {
+            true => self
+                .node
+                .shared
+                .lock()
+                .primary_contact_at
+                .filter(|_| follower.is_streaming_from_primary()),
+            false => follower.get_contact_time(),
+        };
+        contact_at.is_none_or(|time| now >= time + self.node.options.timings.fallback_delay)
+    }
+
+    fn follow_primary(
+        &self,
+        now: Duration,
+        own: &MemberState,
+        primary: &MemberState,
+        follower: &mut Follower,
+    ) {
+        let is_new = own.log.is_some_and(|log| log.term < primary.term);
+        if self.node.follows_primary() {
+            self.node
+                .try_update_record(|record| record.primary = Some(primary.peer.clone()));
+        } else if is_new {
+            self.node
+                .try_update_record(|record| record.fallbacks = vec![primary.peer.clone()]);
+        }
+        if is_new {
+            self.node
+                .update_shared(|shared| shared.ancestors = vec![primary.peer.clone()]);
+        }
+        follower.follow_preferred_upstream(now);
+    }
+
+    /// Lets a restarted follower catch up with the most advanced follower that is serving.
+    fn catch_up_without_primary(
+        &self,
+        now: Duration,
+        own: &MemberState,
+        answers: &[MemberState],
+        follower: &mut Follower,
+    ) {
+        if follower.get_contact_time().is_some() || follower.is_seeding() {
+            return;
+        }
+        let is_catching_up = {
+            let shared = self.node.shared.lock();
+            matches!((&shared.phase, &shared.halt), (Phase::CatchingUp, None))
+        };
+        let serving = answers
+            .iter()
+            .filter(|state| state.is_serving && state.standing == Standing::Follower);
+        let source = serving
+            .max_by_key(|state| (state.log, state.applied_lsn))
+            .filter(|_| is_catching_up);
+        match source {
+            Some(source) if source.log > own.log => follower.fetch_from(now, &source.peer),
+            Some(source)
+                if source.epoch_id == own.epoch_id && source.applied_lsn <= own.applied_lsn =>
+            {
+                self.node
+                    .update_shared(|shared| shared.phase = Phase::Serving);
+                tracing::info!(
+                    follower = source.peer.address,
+                    "caught up with a serving follower"
+                );
+            }
+            _ => follower.follow_preferred_upstream(now),
+        }
+    }
+
+    fn decide_election(
+        &mut self,
+        now: Duration,
+        own: &MemberState,
+        primary: Option<&MemberState>,
+        answers: &[MemberState],
+    ) -> Option<Vec<MemberState>> {
+        let electable_since = self.electable_since.take().unwrap_or(now);
+        let memberships = self.node.get_memberships();
+        let membership = &memberships.last()?.membership;
+        let is_willing = |state: &&MemberState| {
+            state.standing == Standing::Follower && state.log.is_some() && !state.has_live_primary
+        };
+        let supporters: Vec<_> = answers.iter().chain([own]).filter(is_willing).collect();
+        let support = Support {
+            memberships: &memberships,
+            log_term: own.log?.term,
+            supporters: &supporters,
+        };
+        let node_id = own.peer.node_id;
+        // A primary that answers is replaced only if it cannot commit and its successor could.
+        let is_improvement = primary.is_none_or(|primary| {
+            !primary.has_live_primary
+                && support.count_voters(membership) > membership.sync_follower_count
+        });
+        if !(membership.is_synchronous()
+            && membership.find_voter(node_id).is_some()
+            && support.includes(node_id)
+            && support.is_lossless()
+            && is_improvement)
+        {
+            return None;
+        }
+        self.electable_since = Some(electable_since);
+        // The most advanced voter goes first, which avoids both a split vote and a log transfer.
+        let is_better = |state: &&&MemberState| {
+            membership.find_voter(state.peer.node_id).is_some()
+                && (state.log, state.peer.node_id) > (own.log, node_id)
+        };
+        let turn_count =
+            supporters.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());
+        let start_time =
+            electable_since + turn_count * self.node.options.timings.election_timeout / 2;
+        (now >= start_time.max(self.quiet_until)).then(|| {
+            let others = supporters
+                .into_iter()
+                .filter(|state| state.peer.node_id != node_id);
+            others.cloned().collect()
+        })
+    }
+}

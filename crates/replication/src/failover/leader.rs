@@ -1,0 +1,343 @@
+//! The duty of a primary: it starts its epoch, changes the membership and watches for a successor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tokio::sync::oneshot;
+use waybill_engine::{Database, EpochStart, Membership};
+use waybill_wal::Lsn;
+
+use super::enrollment::{LiveFollower, is_live, plan_command, plan_enrollment};
+use super::survey::Survey;
+use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
+use crate::node_state::Phase;
+use crate::protocol::{Action, MemberState};
+use crate::{NodeState, Role};
+
+/// The interval of polls while something is about to finish.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long an operator waits for a frame to commit.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the memberships that commits and elections must satisfy together.
+const MAX_UNCOMMITTED_MEMBERSHIPS: usize = 8;
+
+pub(crate) struct Leader {
+    node: Arc<NodeState>,
+    database: Arc<Database>,
+    /// `None` during the start-up check.
+    tracker: Option<Arc<QuorumTracker>>,
+    started_at: Duration,
+    next_review_at: Duration,
+    next_survey_at: Duration,
+    /// Followers that start together enroll one by one, so reviews are frequent until this time.
+    enrolling_until: Duration,
+    followers: Vec<LiveFollower>,
+    /// The frame that an operator is waiting for.
+    pending: Option<PendingChange>,
+    pause: Option<Pause>,
+}
+
+struct PendingChange {
+    change: LoggedChange,
+    reply: AdminReply,
+    deadline: Duration,
+}
+
+/// Writes are held back for a switchover.
+struct Pause {
+    started_at: Duration,
+    /// Answered once the writes in flight are acknowledged.
+    replies: Vec<oneshot::Sender<MemberState>>,
+}
+
+impl NodeState {
+    /// Returns the newest membership in `database` with this node as its primary.
+    pub(super) fn create_membership(&self, database: &Database) -> Membership {
+        let peer = self.get_peer();
+        let mut membership = match database.get_memberships().last() {
+            Some(logged) => Membership {
+                primary_id: peer.node_id,
+                ..logged.membership.clone()
+            },
+            None => Membership {
+                primary_id: peer.node_id,
+                sync_follower_count: 0,
+                voters: Vec::new(),
+                removed_ids: Vec::new(),
+            },
+        };
+        match membership
+            .voters
+            .iter_mut()
+            .find(|voter| voter.node_id == peer.node_id)
+        {
+            Some(voter) => *voter = peer,
+            None => membership.voters.push(peer),
+        }
+        membership
+    }
+}
+
+impl Leader {
+    /// Creates the duty of a primary that has recovered or was elected.
+    pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
+        Self {
+            database: node.get_database().expect("a primary has a database"),
+            node,
+            tracker: None,
+            started_at: now,
+            next_review_at: now,
+            next_survey_at: now,
+            enrolling_until: now,
+
+            followers: Vec::new(),
+            pending: None,
+            pause: None,
+        }
+    }
+
+    /// Logs the epoch frame and starts accepting followers, unless the node refuses service.
+    pub fn start_epoch(&mut self, now: Duration, epoch: &EpochStart, reply: Option<AdminReply>) {
+        let node_id = self.node.get_record().node_id;
+        self.tracker = self.node.update_shared(|shared| {
+            if shared.role == Role::Primary && shared.halt.is_some() {
+                return None;
+            }
+
+            let lsn = self.database.append_epoch(epoch);
+            let tracker = Arc::new(QuorumTracker::new(
+                self.database.clone(),
+                node_id,
+                epoch.term,
+                lsn,
+            ));
+            shared.phase = Phase::WaitingForQuorum {
+                is_readable: matches!(shared.phase, Phase::Serving),
+            };
+            shared.set_role(Role::Primary);
+            shared.tracker = Some(tracker.clone());
+            Some(tracker)
+        });
+        self.started_at = now;
+        if let (Some(reply), Some(tracker)) = (reply, &self.tracker) {
+            let change = LoggedChange {
+                term: epoch.term,
+                lsn: tracker.first_lsn,
+                may_lose_commits: epoch.jump_lsn.is_some(),
+            };
+            self.pending = Some(PendingChange {
+                change,
+                reply,
+                deadline: now + COMMIT_TIMEOUT,
+            });
+        }
+    }
+
+    /// Returns the latest time of the next poll.
+    pub fn poll(&mut self, now: Duration, survey: &mut Survey) -> Duration {
+        let timings = self.node.options.timings;
+        if self.tracker.is_none() && self.node.has_passed_startup_check(now) {
+            let mut membership = self.node.create_membership(&self.database);
+            if let Some(count) = self.node.options.sync_follower_count {
+                membership.sync_follower_count = count;
+            }
+            let id = self.node.shared.lock().random.random();
+            let epoch = EpochStart {
+                id,
+                term: self.node.get_record().term,
+                jump_lsn: None,
+                membership: Some(membership),
+            };
+            self.start_epoch(now, &epoch, None);
+        }
+        if now >= self.next_review_at {
+            self.review_followers(now);
+            self.next_review_at = now
+                + if now < self.enrolling_until {
+                    POLL_INTERVAL
+                } else {
+                    timings.heartbeat_interval / 2
+                };
+        }
+        if now >= self.next_survey_at {
+            // A voter that is not streaming may have moved to a later term.
+            self.next_survey_at = now + timings.fallback_delay;
+            let voters = self
+                .node
+                .create_membership(&self.database)
+                .voters
+                .into_iter();
+            let absent = voters.filter(|peer| !is_live(&self.followers, peer.node_id));
+            survey.ask_nodes(
+                now,
+                Action::Describe,
+                absent.map(|peer| peer.address).collect(),
+            );
+        }
+        let is_serving = self.start_serving();
+        self.finish_change(now, is_serving);
+        self.advance_pause(now);
+        let is_starting = !is_serving && now < self.started_at + timings.election_timeout;
+        match is_starting || self.pending.is_some() || self.pause.is_some() {
+            true => now + POLL_INTERVAL,
+            false => self.next_review_at,
+        }
+    }
+
+    /// Holds back new writes, so that a candidate can fetch the whole log.
+    pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
+        self.database.set_writes_paused(true);
+        let pause = self.pause.get_or_insert(Pause {
+            started_at: now,
+            replies: Vec::new(),
+        });
+        pause.replies.push(reply);
+    }
+
+    /// Logs the membership that `command` asks for, and replies once it is committed.
+    pub fn change_membership(&mut self, now: Duration, command: &AdminCommand, reply: AdminReply) {
+        self.review_followers(now);
+        match self.log_change(command) {
+            Ok(change) => {
+                self.pending = Some(PendingChange {
+                    change,
+                    reply,
+                    deadline: now + COMMIT_TIMEOUT,
+                })
+            }
+            Err(reason) => drop(reply.send(Err(AdminError::Refused(reason)))),
+        }
+    }
+
+    fn log_change(&self, command: &AdminCommand) -> Result<LoggedChange, String> {
+        let tracker = self
+            .tracker
+            .as_ref()
+            .filter(|_| self.can_log_membership() && self.pending.is_none());
+        let tracker =
+            tracker.ok_or("the primary is starting, halted, or busy with another change")?;
+        let membership = plan_command(
+            &self.node.create_membership(&self.database),
+            command,
+            &self.followers,
+        )?;
+        Ok(LoggedChange {
+            term: tracker.term,
+            lsn: self.log_membership(&membership),
+            may_lose_commits: false,
+        })
+    }
+
+    fn can_log_membership(&self) -> bool {
+        self.pause.is_none()
+            && self.node.shared.lock().halt.is_none()
+            && self.database.get_memberships().len() <= MAX_UNCOMMITTED_MEMBERSHIPS
+    }
+
+    fn log_membership(&self, membership: &Membership) -> Lsn {
+        let lsn = self.database.append_membership(membership);
+        let voters: Vec<_> = membership
+            .voters
+            .iter()
+            .map(|peer| peer.address.as_str())
+            .collect();
+        tracing::info!(
+            lsn,
+            sync_followers = membership.sync_follower_count,
+            voters = voters.join(","),
+            "logged a membership"
+        );
+        lsn
+    }
+
+    fn review_followers(&mut self, now: Duration) {
+        let Some(tracker) = &self.tracker else {
+            return;
+        };
+        let followers = tracker
+            .refresh_followers(now, self.node.options.timings.election_timeout)
+            .into_iter();
+        self.followers = followers
+            .map(|follower| LiveFollower {
+                is_ready: follower.report.offers_vote,
+                peer: follower.peer,
+            })
+            .collect();
+
+        let memberships = self.database.get_memberships();
+        let current = memberships
+            .last()
+            .expect("the epoch frame holds a membership");
+        let is_committed = current.lsn <= self.database.get_quorum_lsn();
+        if self.can_log_membership()
+            && let Some(membership) =
+                plan_enrollment(&current.membership, is_committed, &self.followers)
+        {
+            self.log_membership(&membership);
+            self.enrolling_until = now + self.node.options.timings.heartbeat_interval;
+        }
+    }
+
+    /// Accepts writes once the epoch frame is applied. Returns whether the node is serving.
+    fn start_serving(&self) -> bool {
+        let Some(tracker) = &self.tracker else {
+            return false;
+        };
+        if matches!(self.node.shared.lock().phase, Phase::Serving) {
+            return true;
+        }
+        if self.database.get_applied_lsn() < tracker.first_lsn || self.pause.is_some() {
+            return false;
+        }
+        self.node.update_shared(|shared| {
+            if shared.halt.is_none() {
+                self.database.accept_writes();
+                tracing::info!(
+                    term = tracker.term,
+                    lsn = tracker.first_lsn,
+                    "serving as the primary"
+                );
+                shared.phase = Phase::Serving;
+            }
+            shared.halt.is_none()
+        })
+    }
+
+    fn finish_change(&mut self, now: Duration, is_serving: bool) {
+        let is_applied = |pending: &PendingChange| {
+            is_serving && self.database.get_applied_lsn() >= pending.change.lsn
+        };
+        if let Some(pending) = self
+            .pending
+            .take_if(|pending| is_applied(pending) || now >= pending.deadline)
+        {
+            let LoggedChange { term, lsn, .. } = pending.change;
+            let result = is_applied(&pending).then_some(pending.change).ok_or_else(|| {
+                AdminError::Unknown(format!(
+                    "this node is the primary of term {term}, but too few voters have synced the change at LSN {lsn}; it takes effect when they have"
+                ))
+            });
+            let _ = pending.reply.send(result);
+        }
+    }
+
+    fn advance_pause(&mut self, now: Duration) {
+        let Some(pause) = &mut self.pause else {
+            return;
+        };
+        let timeout = self.node.options.timings.election_timeout;
+        let is_drained =
+            self.database.get_applied_lsn() == self.database.get_appended_position().lsn;
+        if is_drained || now >= pause.started_at + timeout / 4 {
+            for reply in pause.replies.drain(..) {
+                let _ = reply.send(self.node.describe_member(now));
+            }
+        }
+        if now >= pause.started_at + 2 * timeout {
+            tracing::warn!("the switchover did not finish; resuming writes");
+            self.database.set_writes_paused(false);
+            self.pause = None;
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Synchronous commit, promotion and membership: Raft with flexible quorums on the existing log.
+//!
+//! Invariants:
+//! - A node votes at most once in a term, durably, and only for a log at least as advanced as its
+//!   own. From then on it reports no sync to the primary of an earlier term.
+//! - A primary counts syncs only from its own epoch frame on, and only from voters.
+//! - Every set of voters that elects a primary intersects every set that commits a frame, in each
+//!   membership that may be in force. [`quorum`] holds that arithmetic.
+//! - A vote belongs to a node id. A disk that is empty or a copy gets a new id, and so no vote.
+//! - Terms, votes and roles change only on the supervisor's thread.
+//!
+//! Timers decide only when an election starts. `docs/failover.md` describes the behavior.
+
+mod campaign;
+mod command;
+mod detector;
+mod enrollment;
+mod leader;
+mod quorum;
+mod rejoin;
+mod survey;
+mod tracker;
+mod voter;
+
+pub(crate) use campaign::{Campaign, CampaignProgress};
+pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOptions};
+pub(crate) use command::{AdminReply, Mail};
+pub(crate) use detector::FailureDetector;
+pub(crate) use enrollment::has_vacancy;
+pub(crate) use leader::Leader;
+pub(crate) use rejoin::Rejoin;
+pub(crate) use survey::Survey;
+pub use survey::{Call, CallId};
+pub(crate) use tracker::QuorumTracker;

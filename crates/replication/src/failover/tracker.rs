@@ -1,0 +1,126 @@
+//! Turns the reports of followers into the quorum LSN of a primary.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use waybill_engine::{Database, NodeId, Peer};
+use waybill_wal::Lsn;
+
+use super::quorum::find_quorum_value;
+use crate::protocol::{Report, Timestamp};
+
+/// What the primary of one epoch knows about its followers. Shared by its senders.
+pub(crate) struct QuorumTracker {
+    pub term: u64,
+    /// The LSN of the epoch frame.
+    pub first_lsn: Lsn,
+    node_id: NodeId,
+    database: Arc<Database>,
+    /// `None` once the epoch has ended.
+    progress: Mutex<Option<Progress>>,
+}
+
+#[derive(Default)]
+struct Progress {
+    followers: BTreeMap<NodeId, FollowerProgress>,
+    confirmed_at: Option<Timestamp>,
+}
+
+/// The last report of a follower.
+#[derive(Clone)]
+pub(crate) struct FollowerProgress {
+    pub peer: Peer,
+    pub report: Report,
+    pub received_at: Duration,
+}
+
+impl QuorumTracker {
+    pub fn new(database: Arc<Database>, node_id: NodeId, term: u64, first_lsn: Lsn) -> Self {
+        Self {
+            term,
+            first_lsn,
+            node_id,
+            database,
+            progress: Mutex::new(Some(Progress::default())),
+        }
+    }
+
+    /// Takes a report from a follower that this epoch has accepted.
+    pub fn record_report(&self, now: Duration, peer: &Peer, report: Report) {
+        if let Some(progress) = &mut *self.progress.lock() {
+            let follower = FollowerProgress {
+                peer: peer.clone(),
+                report,
+                received_at: now,
+            };
+            progress.followers.insert(peer.node_id, follower);
+            self.advance_quorum(now, progress);
+        }
+    }
+
+    /// Forgets the followers that were silent for `timeout`, and returns the others.
+    pub fn refresh_followers(&self, now: Duration, timeout: Duration) -> Vec<FollowerProgress> {
+        let Some(progress) = &mut *self.progress.lock() else {
+            return Vec::new();
+        };
+        // The membership, or the primary's own log, may have changed since the last report.
+        self.advance_quorum(now, progress);
+        (progress.followers).retain(|_, follower| now < follower.received_at + timeout);
+        progress.followers.values().cloned().collect()
+    }
+
+    /// Returns the latest time at which no later primary can have existed: a committing set of
+    /// voters has answered a heartbeat sent then. An asynchronous primary takes this on trust.
+    pub fn get_confirmed_time(&self, now: Duration) -> Option<Timestamp> {
+        match self.database.is_synchronous() {
+            true => self.progress.lock().as_ref()?.confirmed_at,
+            false => Some(now.into()),
+        }
+    }
+
+    /// Returns whether a committing set of voters has answered within `timeout`.
+    pub fn has_quorum(&self, now: Duration, timeout: Duration) -> bool {
+        self.get_confirmed_time(now)
+            .is_some_and(|time| time.get_age(now) < timeout)
+    }
+
+    /// Returns whether commits wait for the syncs of `node_id`.
+    pub fn awaits_follower(&self, node_id: NodeId) -> bool {
+        let memberships = self.database.get_memberships();
+        self.database.is_synchronous()
+            && (memberships.iter()).any(|logged| logged.membership.find_voter(node_id).is_some())
+    }
+
+    /// Ignores all later reports.
+    pub fn close(&self) {
+        *self.progress.lock() = None;
+    }
+
+    fn advance_quorum(&self, now: Duration, progress: &mut Progress) {
+        // Read before the memberships, which then include all that are logged up to this LSN.
+        let durable_lsn = self.database.get_log().get_durable_position().lsn;
+        let memberships = self.database.get_memberships();
+        let get_report = |node_id| {
+            progress
+                .followers
+                .get(&node_id)
+                .map(|follower| follower.report)
+        };
+        let lsn = find_quorum_value(&memberships, |node_id| match node_id == self.node_id {
+            true => Some(durable_lsn),
+            false => Some(get_report(node_id)?.durable_lsn.min(durable_lsn)),
+        });
+        // A frame of an earlier term can still be replaced, however many voters hold it, until a
+        // frame of this term is committed after it.
+        if let Some(lsn) = lsn.filter(|&lsn| lsn >= self.first_lsn) {
+            self.database.advance_quorum_lsn(lsn);
+        }
+        let time = find_quorum_value(&memberships, |node_id| match node_id == self.node_id {
+            true => Some(now.into()),
+            false => get_report(node_id)?.heartbeat_time,
+        });
+        progress.confirmed_at = progress.confirmed_at.max(time);
+    }
+}

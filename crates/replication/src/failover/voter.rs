@@ -1,0 +1,183 @@
+//! The changes of a node's term, vote and role, and how it describes itself to its peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use waybill_engine::{Database, LoggedMembership, NodeId, Peer};
+use waybill_vfs::StorageError;
+use waybill_wal::Lsn;
+
+use crate::node_state::Phase;
+use crate::protocol::{Ballot, LogRank, MemberState, Standing, Vote};
+use crate::{NodeState, Role};
+
+/// How far a promotion that may discard commits jumps. A lost primary would need a month at
+/// 400,000 frames a second to get there, and 8,191 jumps fit below 2^53.
+pub const JUMP_LENGTH: Lsn = 1 << 40;
+
+pub fn get_log_rank(database: &Database) -> LogRank {
+    let lsn = database.get_appended_position().lsn;
+    let epochs = database.get_epochs();
+    let epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= lsn);
+    LogRank {
+        term: epoch.map_or(0, |epoch| epoch.term),
+        lsn,
+    }
+}
+
+pub fn get_last_epoch_id(database: &Database) -> Option<u64> {
+    database.get_epochs().last().map(|epoch| epoch.id)
+}
+
+impl NodeState {
+    /// Lets a follower replay what `peer` has replayed, if one log is a prefix of the other.
+    pub(crate) fn learn_commits(&self, peer: &MemberState) {
+        if let Some(database) = self.get_database().filter(|database| {
+            peer.epoch_id.is_some() && peer.epoch_id == get_last_epoch_id(database)
+        }) {
+            database.advance_quorum_lsn(peer.applied_lsn);
+        }
+    }
+
+    /// Returns the memberships that may be in force, oldest first.
+    pub(crate) fn get_memberships(&self) -> Arc<Vec<LoggedMembership>> {
+        self.get_database()
+            .map_or_else(Arc::default, |database| database.get_memberships())
+    }
+
+    /// Returns whether this follower belongs directly under the primary, whichever node that is.
+    pub(crate) fn follows_primary(&self) -> bool {
+        let (record, peer) = (self.get_record(), self.get_peer());
+        // With the address of a voter, this node is that voter or is about to replace it.
+        let is_this_node =
+            |voter: &Peer| voter.node_id == peer.node_id || voter.address == peer.address;
+        record.follows_primary
+            || self.get_memberships().last().is_some_and(
+                |LoggedMembership { membership, .. }| {
+                    membership.is_synchronous() && membership.voters.iter().any(is_this_node)
+                },
+            )
+    }
+
+    /// Returns the address that a follower tries first. The configured address stays in use while
+    /// it leads to the primary, as it may be that of a proxy.
+    pub(crate) fn get_preferred_upstream(&self) -> Option<String> {
+        let record = self.get_record();
+        let primary = record.primary.as_ref().filter(|primary| {
+            self.follows_primary()
+                && (self.options.follow.is_none() || Some(primary.node_id) != record.upstream_id)
+        });
+        primary
+            .map(|peer| peer.address.clone())
+            .or_else(|| self.options.follow.clone())
+    }
+
+    pub(crate) fn describe_member(&self, now: Duration) -> MemberState {
+        let (record, timeout) = (self.get_record(), self.options.timings.election_timeout);
+        let shared = self.shared.lock();
+        let is_sound =
+            !record.may_be_outdated && (shared.role == Role::Follower || shared.halt.is_none());
+        let database = shared.database.as_deref().filter(|_| is_sound);
+        MemberState {
+            peer: Peer {
+                node_id: record.node_id,
+                address: self.options.advertise_address.clone(),
+            },
+            standing: match (shared.role, database) {
+                (Role::Primary, Some(_)) => Standing::Primary,
+                (Role::Primary, None) => Standing::UnreadyPrimary,
+                (Role::Follower, _) => Standing::Follower,
+            },
+            term: record.term,
+            votes: record.votes.clone(),
+            jump_lsn: record.jump_lsn,
+            log: database.map(get_log_rank),
+            epoch_id: database.and_then(get_last_epoch_id),
+            applied_lsn: shared.get_applied_lsn(),
+            is_serving: matches!((&shared.phase, &shared.halt), (Phase::Serving, None)),
+            has_live_primary: match &shared.tracker {
+                Some(tracker) => tracker.has_quorum(now, timeout),
+                None => (shared.primary_contact_at).is_some_and(|time| now < time + timeout),
+            },
+        }
+    }
+
+    /// Durably enters the term of `ballot`, which must be above the node's, and votes for its
+    /// candidate if that is safe. The node must be a follower without a connection to an upstream.
+    pub(crate) fn cast_vote(&self, now: Duration, ballot: &Ballot) -> Result<(), StorageError> {
+        let own_rank = self.get_database().as_deref().map(get_log_rank);
+        let candidate_id = ballot.candidate.node_id;
+        let is_own = candidate_id == self.get_record().node_id;
+        let mut is_granted = false;
+        self.update_record(|record| {
+            assert!(ballot.term > record.term, "{ballot:?} is stale");
+            (record.term, record.role) = (ballot.term, Role::Follower);
+            record.primary = (!is_own).then(|| ballot.candidate.clone());
+            if let Some(own_rank) = own_rank.filter(|&rank| rank <= ballot.log)
+                && (ballot.jump_lsn).is_none_or(|lsn| lsn >= record.jump_lsn + JUMP_LENGTH)
+            {
+                (record.votes)
+                    .retain(|vote| vote.term > own_rank.term && vote.candidate_id != candidate_id);
+                record.votes.push(Vote {
+                    term: ballot.term,
+                    candidate_id,
+                });
+                record.jump_lsn = ballot.jump_lsn.unwrap_or(record.jump_lsn);
+                is_granted = true;
+            }
+        })?;
+        tracing::info!(
+            term = ballot.term,
+            candidate = ballot.candidate.address,
+            is_granted,
+            "cast a vote"
+        );
+        if is_granted {
+            self.update_shared(|shared| {
+                shared.primary_contact_at = Some(now);
+                shared.ancestors = vec![ballot.candidate.clone()];
+            });
+        }
+        Ok(())
+    }
+
+    /// Turns a primary into a follower, in memory. It acknowledges nothing from here on.
+    pub(crate) fn step_down(&self, now: Duration) {
+        let mark = self.get_newest_mark(now);
+        let mut is_outdated = self.get_record().may_be_outdated;
+        let new_node_id = self.update_shared(|shared| {
+            is_outdated |= shared.halt.take().is_some();
+            if let Some(tracker) = shared.tracker.take() {
+                tracker.close();
+            }
+            if let Some(database) = &shared.database {
+                database.abandon_epoch();
+            }
+            if let Some(mark) = mark {
+                let applied_lsn = shared.get_applied_lsn();
+                shared.lag.add_mark(mark, applied_lsn);
+            }
+            let was_readable = matches!(
+                shared.phase,
+                Phase::Serving | Phase::WaitingForQuorum { is_readable: true }
+            );
+            shared.phase = if was_readable && !is_outdated {
+                Phase::Serving
+            } else {
+                Phase::CatchingUp
+            };
+            shared.set_role(Role::Follower);
+            NodeId(shared.random.random())
+        });
+        // The next write of the node file stores this, and precedes any vote or frame.
+        self.stage_record(|record| {
+            (record.role, record.follows_primary) = (Role::Follower, true);
+            record.followers.clear();
+            // An outdated disk may have forgotten votes and frames, so it gives up its identity.
+            if is_outdated {
+                (record.node_id, record.may_be_outdated) = (new_node_id, false);
+            }
+        });
+    }
+}

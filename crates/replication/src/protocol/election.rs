@@ -1,0 +1,84 @@
+//! The messages with which nodes find a primary and elect one. Each request has a connection of its
+//! own, and each answer is the whole state of the answering node.
+
+use serde::{Deserialize, Serialize};
+use waybill_engine::{NodeId, Peer};
+use waybill_wal::Lsn;
+
+/// What a node is asked to do before it answers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Nothing.
+    Describe,
+    /// A primary holds back new writes for a while, and finishes those in flight.
+    PauseWrites,
+    /// Enter the term of the ballot, and vote for its candidate if that is safe.
+    Vote(Ballot),
+}
+
+/// A candidate's request for votes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The term that the candidate would lead.
+    pub term: u64,
+    /// The candidate.
+    pub candidate: Peer,
+    /// The candidate's durable log.
+    pub log: LogRank,
+    /// The LSN of the candidate's epoch frame, if the promotion may discard commits.
+    pub jump_lsn: Option<Lsn>,
+}
+
+/// How advanced a log is. The order of the fields is the order of comparison.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogRank {
+    /// The term of the last frame.
+    pub term: u64,
+    /// The LSN of the last frame.
+    pub lsn: Lsn,
+}
+
+/// A vote that a node has cast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    /// The term of the election.
+    pub term: u64,
+    /// The node that got the vote.
+    pub candidate_id: NodeId,
+}
+
+/// The role of a node, as far as others can rely on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// A primary that accepts followers, or is about to.
+    Primary,
+    /// A primary that is recovering, or whose disk may be outdated.
+    UnreadyPrimary,
+    /// A follower or a candidate.
+    Follower,
+}
+
+/// What a node tells its peers about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberState {
+    /// The node.
+    pub peer: Peer,
+    /// Its role.
+    pub standing: Standing,
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// Its last vote for each candidate that may be a primary which its log does not name.
+    pub votes: Vec<Vote>,
+    /// The highest [`Ballot::jump_lsn`] that it has voted for.
+    pub jump_lsn: Lsn,
+    /// Its log, or `None` if it cannot vote at present.
+    pub log: Option<LogRank>,
+    /// The epoch of the last frame in `log`.
+    pub epoch_id: Option<u64>,
+    /// The last frame that it has replayed.
+    pub applied_lsn: Lsn,
+    /// Whether it serves reads.
+    pub is_serving: bool,
+    /// Whether it is, or has recently heard from, a primary that can commit.
+    pub has_live_primary: bool,
+}

@@ -1,0 +1,267 @@
+//! Runs the duty of a recovered node's role, and changes that role.
+//!
+//! One thread polls the supervisor, so a vote cannot interleave with the frames that the node
+//! receives or the syncs that it reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+
+use crate::failover::{
+    AdminReply, Campaign, CampaignProgress, FailureDetector, Leader, Mail, Survey,
+};
+use crate::follower::Follower;
+use crate::protocol::{Action, Channel, MemberState, Message};
+use crate::{
+    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Role, SeedJob, SeedJobResult,
+};
+
+/// What the caller of [`Supervisor::poll`] must do before it polls again.
+pub enum SupervisorStep {
+    /// Start opening a connection to this upstream, and call [`Supervisor::finish_connect`] when
+    /// that has ended.
+    Connect(String),
+    /// Send the output of this channel if possible, and close or stop opening the connection.
+    Disconnect(Channel),
+    /// Run this job beside the connection, then call [`Supervisor::finish_job`].
+    StartJob(SeedJob),
+    /// Drive this call with a timeout, then call [`Supervisor::finish_call`].
+    StartCall(Call),
+    /// Wait for an event.
+    Wait(Wait),
+}
+
+/// Poll again when bytes were sent or received, a job, call or connection attempt has finished,
+/// another thread has left work, or one of these conditions holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    /// The latest time of the next poll.
+    pub deadline: Duration,
+    /// Whether bytes may be received. `false` applies back-pressure to the upstream.
+    pub can_receive: bool,
+    /// Whether to poll when the database has capacity for frames.
+    pub wakes_on_capacity: bool,
+    /// Whether to poll when the durable LSN exceeds this one.
+    pub wakes_after_lsn: Option<u64>,
+}
+
+/// The state machine of a recovered node.
+pub struct Supervisor {
+    node: Arc<NodeState>,
+    /// Suspended while the node is the primary.
+    follower: Follower,
+    survey: Survey,
+    duty: Duty,
+}
+
+enum Duty {
+    Follow(FailureDetector),
+    Campaign(Campaign),
+    Lead(Leader),
+}
+
+impl Supervisor {
+    /// Creates the supervisor of `node`, which has recovered at `now`.
+    pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
+        let mut follower = Follower::new(node.clone());
+        let duty = match node.get_role() {
+            Role::Primary => Duty::Lead(Leader::new(node.clone(), now)),
+            Role::Follower => {
+                follower.follow_preferred_upstream(now);
+                Duty::Follow(FailureDetector::new(
+                    node.clone(),
+                    now + node.options.timings.election_timeout,
+                ))
+            }
+        };
+        Self {
+            survey: Survey::new(node.clone()),
+            node,
+            follower,
+            duty,
+        }
+    }
+
+    /// Returns the bytes to and from the upstream, while a connection is open.
+    pub fn get_channel(&mut self) -> Option<&mut Channel> {
+        self.follower.get_channel()
+    }
+
+    /// Handles all input and returns the next step. May access the disk. After an error the node
+    /// must exit.
+    pub fn poll(&mut self, now: Duration) -> Result<SupervisorStep, NodeError> {
+        while let Some(mail) = self.take_mail() {
+            match mail {
+                Mail::Command(command, reply) => self.handle_command(now, command, reply),
+                Mail::Request(action, reply) => self.handle_request(now, action, reply),
+                Mail::Term(term) => self.handle_term(now, term),
+            }
+        }
+        let deadline = self.poll_duty(now);
+        if let Some(call) = self.survey.take_call() {
+            return Ok(SupervisorStep::StartCall(call));
+        }
+        Ok(match self.follower.poll(now)? {
+            SupervisorStep::Wait(wait) => SupervisorStep::Wait(Wait {
+                deadline: deadline.min(wait.deadline),
+                ..wait
+            }),
+            step => step,
+        })
+    }
+
+    /// Takes the result of [`SupervisorStep::Connect`].
+    pub fn finish_connect(&mut self, now: Duration, result: Result<(), String>) {
+        self.follower.finish_connect(now, result);
+    }
+
+    /// Reports that the connection failed. Poll first if bytes were received since the last poll.
+    pub fn handle_connection_error(&mut self, now: Duration, reason: String) {
+        self.follower.handle_connection_error(now, reason);
+    }
+
+    /// Takes the result of [`SupervisorStep::StartJob`].
+    pub fn finish_job(&mut self, now: Duration, result: SeedJobResult) {
+        self.follower.finish_job(now, result);
+    }
+
+    /// Takes the answer to a [`SupervisorStep::StartCall`], or `None` if the call failed.
+    pub fn finish_call(&mut self, now: Duration, id: CallId, answer: Option<Message>) {
+        match id {
+            CallId::Probe => {
+                let can_resume = matches!(
+                    answer,
+                    Some(Message::Accept {
+                        requires_seed: false,
+                        ..
+                    })
+                );
+                self.follower.finish_probe(now, can_resume);
+            }
+            CallId::Survey { round, started_at } => {
+                if let Some(Message::Response(state)) = &answer {
+                    self.handle_term(now, state.term);
+                    if !matches!(self.duty, Duty::Lead(_)) {
+                        self.node.learn_commits(state);
+                    }
+                }
+                self.survey.record_answer(now, round, started_at, answer);
+            }
+        }
+    }
+
+    fn take_mail(&self) -> Option<Mail> {
+        self.node.mailbox.lock().pop_front()
+    }
+
+    /// Returns the latest time of the next poll.
+    fn poll_duty(&mut self, now: Duration) -> Duration {
+        let (follower, survey) = (&mut self.follower, &mut self.survey);
+        match &mut self.duty {
+            Duty::Lead(leader) => return leader.poll(now, survey),
+            Duty::Follow(detector) => {
+                let Some(supporters) = detector.poll(now, follower, survey) else {
+                    return detector.get_deadline();
+                };
+                if let Some(campaign) =
+                    Campaign::start_election(self.node.clone(), now, &supporters, follower)
+                {
+                    self.duty = Duty::Campaign(campaign);
+                }
+            }
+            Duty::Campaign(campaign) => match campaign.poll(now, follower, survey) {
+                CampaignProgress::Wait(deadline) => return deadline,
+                CampaignProgress::Ended => self.resume_following(now),
+                CampaignProgress::Won(epoch, reply) => {
+                    tracing::info!(
+                        term = epoch.term,
+                        jump_lsn = epoch.jump_lsn,
+                        "won the election"
+                    );
+                    let mut leader = Leader::new(self.node.clone(), now);
+                    leader.start_epoch(now, &epoch, reply);
+                    self.duty = Duty::Lead(leader);
+                }
+            },
+        }
+        now
+    }
+
+    fn resume_following(&mut self, now: Duration) {
+        self.duty = Duty::Follow(FailureDetector::new(self.node.clone(), now));
+        self.follower.follow_preferred_upstream(now);
+    }
+
+    /// Deposes a primary whose term is below `term`.
+    fn handle_term(&mut self, now: Duration, term: u64) {
+        if matches!(self.duty, Duty::Lead(_)) && term > self.node.get_record().term {
+            tracing::warn!(
+                term,
+                "a later term exists; this node is no longer the primary"
+            );
+            self.node.step_down(now);
+            self.node.try_update_record(|record| record.term = term);
+            self.resume_following(now);
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Duration,
+        action: Action,
+        reply: oneshot::Sender<MemberState>,
+    ) {
+        match (action, &mut self.duty) {
+            (Action::PauseWrites, Duty::Lead(leader)) => return leader.pause_writes(now, reply),
+            (Action::PauseWrites, _) => return,
+            (Action::Vote(ballot), duty) if ballot.term > self.node.get_record().term => {
+                if matches!(duty, Duty::Lead(_)) {
+                    tracing::info!(candidate = ballot.candidate.address, "stepping down");
+                    self.node.step_down(now);
+                }
+                self.follower.suspend();
+                if let Err(error) = self.node.cast_vote(now, &ballot) {
+                    tracing::warn!(%error, "cannot store a vote");
+                }
+                // A campaign notices the new term itself, and lets the follower continue.
+                if !matches!(duty, Duty::Campaign(_)) {
+                    self.resume_following(now);
+                }
+            }
+            (Action::Vote(_) | Action::Describe, _) => {}
+        }
+        let _ = reply.send(self.node.describe_member(now));
+    }
+
+    fn handle_command(&mut self, now: Duration, command: AdminCommand, reply: AdminReply) {
+        let refuse = |reason: &str| Err(AdminError::Refused(reason.to_owned()));
+        let result = match (command, &mut self.duty) {
+            (AdminCommand::Promote(_), Duty::Campaign(_)) => {
+                refuse("this node is already a candidate")
+            }
+            (AdminCommand::Promote(options), duty) => {
+                if matches!(duty, Duty::Lead(_)) {
+                    // Only this lets a primary go on after it has lost most of its voters for good.
+                    if !options.ignores_majority {
+                        let _ = reply.send(refuse("this node is already the primary"));
+                        return;
+                    }
+                    self.node.step_down(now);
+                }
+                self.duty = Duty::Campaign(Campaign::start_promotion(
+                    self.node.clone(),
+                    now,
+                    options,
+                    reply,
+                ));
+                return;
+            }
+            (command, Duty::Lead(leader)) => return leader.change_membership(now, &command, reply),
+            _ => Err(AdminError::NotPrimary(
+                self.node.get_status(now).primary_address,
+            )),
+        };
+        let _ = reply.send(result);
+    }
+}

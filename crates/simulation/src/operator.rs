@@ -1,0 +1,141 @@
+//! Promotions, membership changes and lost disks in a cluster with failover.
+//!
+//! The operator never accepts data loss, and loses a disk only while every node is an intact
+//! voter. So the model's history must keep growing, whatever else fails meanwhile.
+
+use std::time::Duration;
+
+use rand::Rng;
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
+
+use crate::network::format_address;
+use crate::{Cluster, NodeIndex, Result};
+
+impl Cluster {
+    /// Asks a node to become the primary, without waiting for the result.
+    pub(crate) fn request_promotion(&mut self, index: NodeIndex) {
+        self.submit_command(index, AdminCommand::Promote(PromoteOptions::default()));
+    }
+
+    /// Asks the primary for a random change that involves the node at `index`.
+    pub(crate) fn request_membership_change(&mut self, index: NodeIndex) {
+        let address = format_address(index);
+        let command = match self.world.random.random_range(0..4) {
+            0 if self.find_intact_primary().is_some() => AdminCommand::RemoveVoter(address),
+            1 if self.find_intact_primary().is_some() => AdminCommand::SetSyncFollowerCount(
+                self.world.random.random_range(0..self.machines.len() - 1),
+            ),
+            _ => {
+                return (0..self.machines.len()).for_each(|index| {
+                    self.submit_to_primary(AdminCommand::AddVoter(format_address(index)))
+                });
+            }
+        };
+        self.submit_to_primary(command);
+    }
+
+    /// Promotes a random node if the cluster has no primary and will not elect one by itself.
+    pub(crate) fn replace_missing_primary(&mut self) {
+        let statuses: Vec<_> = self
+            .machines
+            .iter()
+            .filter_map(|machine| machine.get_status())
+            .collect();
+        let has_primary = statuses.iter().any(|status| status.role == Role::Primary);
+        let is_asynchronous = (self
+            .machines
+            .iter()
+            .filter_map(|machine| machine.get_database()))
+        .any(|database| {
+            database
+                .get_memberships()
+                .iter()
+                .any(|logged| !logged.membership.is_synchronous())
+        });
+        if !has_primary && is_asynchronous {
+            let index = self.world.random.random_range(0..self.machines.len());
+            self.request_promotion(index);
+        }
+    }
+
+    /// Gives a node `disk`, which is empty or a copy, if the cluster is certain to survive that.
+    pub(crate) fn lose_disk(
+        &mut self,
+        index: NodeIndex,
+        disk: FaultFileSystem,
+        is_copy: bool,
+    ) -> Result {
+        let Some((primary_index, is_synchronous)) = self.find_intact_primary() else {
+            return Ok(());
+        };
+        let name = match (index == primary_index, is_copy) {
+            (true, _) if !is_synchronous => return Ok(()),
+            (true, false) => "primaries destroyed",
+            (true, true) => "old disks on the primary",
+            (false, false) => "empty disks on a follower",
+            (false, true) => "old disks on a follower",
+        };
+        let upstream = &mut self.world.settings.upstreams[index];
+        if is_copy && upstream.is_none() {
+            // Followers that are ahead of a copy of the primary halt until they elect another.
+            self.world.outdated_primary_time = Some(Duration::MAX);
+        } else {
+            *upstream = Some(if index == primary_index {
+                (index + 1) % self.machines.len()
+            } else {
+                primary_index
+            });
+        }
+        self.replace_disk(index, disk, name)?;
+        self.machines[index].suspended_until = self.world.choose_deadline(1000);
+        Ok(())
+    }
+
+    /// Returns the primary, and whether it is synchronous, if all nodes serve in its term and know
+    /// that they all are voters.
+    fn find_intact_primary(&self) -> Option<(NodeIndex, bool)> {
+        let statuses: Vec<_> = self
+            .machines
+            .iter()
+            .map(|machine| machine.get_status())
+            .collect::<Option<_>>()?;
+        let primary_index = statuses
+            .iter()
+            .position(|status| status.role == Role::Primary)?;
+        let memberships = self.get_database(primary_index)?.get_memberships();
+        let [logged] = &memberships[..] else {
+            return None;
+        };
+        let is_intact = statuses.iter().enumerate().all(|(index, status)| {
+            (status.state, status.term) == (State::Serving, statuses[primary_index].term)
+                && logged.membership.find_voter(status.node_id).is_some()
+                && self
+                    .get_database(index)
+                    .is_some_and(|database| database.get_memberships() == memberships)
+        });
+        (is_intact && logged.membership.voters.len() == statuses.len())
+            .then_some((primary_index, logged.membership.is_synchronous()))
+    }
+
+    fn submit_to_primary(&mut self, command: AdminCommand) {
+        let is_primary = |index: &NodeIndex| {
+            self.machines[*index]
+                .get_node()
+                .is_some_and(|node| node.get_role() == Role::Primary)
+        };
+        if let Some(index) = (0..self.machines.len()).find(is_primary) {
+            self.submit_command(index, command);
+        }
+    }
+
+    fn submit_command(&mut self, index: NodeIndex, command: AdminCommand) {
+        if let Some(node) = self.machines[index].get_node() {
+            self.world.record_event(
+                "operator commands",
+                format_args!("node {index}, {command:?}"),
+            );
+            drop(node.submit_command(command));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! `waybill member`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use waybill_client::{Command, Connector, Info};
+
+use super::promote::execute_once;
+use crate::discovery::{AddressOptions, fetch_info};
+use crate::table::print_table;
+
+#[derive(Args)]
+pub struct Options {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Show the voters.
+    List(AddressOptions),
+    /// Make a follower of the primary a voter.
+    Add(NodeOptions),
+    /// Remove a voter. If it is running, it stays a follower.
+    Remove(NodeOptions),
+    /// Set the number of followers that must sync a commit. 0 is asynchronous replication.
+    SyncFollowers {
+        count: u8,
+        #[command(flatten)]
+        nodes: AddressOptions,
+    },
+}
+
+#[derive(Args)]
+struct NodeOptions {
+    /// The advertised address or the node id.
+    node: String,
+    #[command(flatten)]
+    nodes: AddressOptions,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let (nodes, change) = match options.action {
+        Action::List(nodes) => (nodes, None),
+        Action::Add(options) => (options.nodes, Some(("CLUSTER.ADD", options.node))),
+        Action::Remove(options) => (options.nodes, Some(("CLUSTER.REMOVE", options.node))),
+        Action::SyncFollowers { count, nodes } => {
+            (nodes, Some(("CLUSTER.SYNC", count.to_string())))
+        }
+    };
+    let connector = nodes.load_connector()?;
+    let (address, mut info) = find_newest_node(&nodes, &connector).await?;
+    if let Some((name, argument)) = change {
+        execute_once(&address, &connector, Command::new(name).add(argument)).await?;
+        info = fetch_info(&address, &connector).await?;
+    }
+    print_voters(&info)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the primary of the highest term, or else a follower in that term.
+async fn find_newest_node(nodes: &AddressOptions, connector: &Connector) -> Result<(String, Info)> {
+    let answers = nodes.discover_nodes(connector).await.into_iter();
+    let answers = answers.filter_map(|node| Some((node.address, node.info.ok()?)));
+    let newest = answers.max_by_key(|(_, info)| (info.get_u64("term"), info.is_primary()));
+    newest.context("no node answers")
+}
+
+fn print_voters(info: &Info) -> Result<()> {
+    let rows = info.list_peers("voter").map(|(address, node_id)| {
+        let state = if !info.is_primary() {
+            "unknown"
+        } else if info.get("node_id") == Some(node_id) {
+            "primary"
+        } else if info
+            .list_peers("follower")
+            .any(|follower| follower.1 == node_id)
+        {
+            "connected"
+        } else {
+            "absent"
+        };
+        [address, node_id, state].map(str::to_owned)
+    });
+    print_table(["ADDRESS", "NODE_ID", "STATE"], &rows.collect::<Vec<_>>())?;
+    let get_field = |name| info.get(name).unwrap_or("-");
+    writeln!(
+        io::stdout(),
+        "term {}, sync followers {}",
+        get_field("term"),
+        get_field("sync_followers")
+    )?;
+    Ok(())
+}

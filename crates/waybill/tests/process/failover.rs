@@ -1,0 +1,421 @@
+//! Synchronous followers, promotion, automatic failover, rejoin and membership changes.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use rustix::process::Signal;
+use waybill_client::{Client, Transaction};
+
+use crate::harness::{
+    Disk, Node, Output, assert_contains, build_command, check_repeatedly, dump_frames, run_command,
+    run_in_directory, wait_until,
+};
+
+/// Keeps a slow machine from causing an election in a test that expects none.
+const NO_ELECTION: &str = "--election-timeout 1h";
+
+/// Returns a primary with the table `t`, and its followers, once all of them are voters.
+fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) -> [Node; N] {
+    let primary = Node::create_primary(arguments);
+    let follower = |_| Node::create_follower_on(Disk::create_plain(), &primary.address, arguments);
+    let mut nodes: Vec<_> = (1..N).map(follower).collect();
+    primary.wait_for_info("voter_count", &N.to_string());
+    change_members(&primary, &format!("sync-followers {sync_follower_count}")).expect_status(0);
+    nodes
+        .iter()
+        .for_each(|node| node.assert_same_data(&primary));
+    nodes.insert(0, primary);
+    nodes.try_into().ok().expect("there are N nodes")
+}
+
+fn promote(node: &Node, flags: &str) -> Output {
+    run_command(&mut build_command(&format!(
+        "promote --address {} {flags}",
+        node.address
+    )))
+}
+
+fn change_members(node: &Node, arguments: &str) -> Output {
+    run_command(&mut build_command(&format!(
+        "member {arguments} --address {}",
+        node.address
+    )))
+}
+
+fn is_serving_primary(node: &Node) -> bool {
+    let info = node.connect().execute("INFO");
+    info.contains("role:primary") && info.contains("state:serving")
+}
+
+fn wait_for_primary<'a>(nodes: impl IntoIterator<Item = &'a Node> + Clone) -> &'a Node {
+    let mut primary = None;
+    wait_until("a primary serves", || {
+        primary = nodes
+            .clone()
+            .into_iter()
+            .find(|node| is_serving_primary(node));
+        primary.is_some()
+    });
+    primary.unwrap()
+}
+
+/// Runs `disturb` while clients increment a counter, and returns the number of increments. Each
+/// must succeed. The argument of `disturb` waits for further increments.
+fn run_with_load(addresses: Vec<String>, disturb: impl FnOnce(&dyn Fn())) -> usize {
+    struct StopOnDrop<'a>(&'a AtomicBool);
+    impl Drop for StopOnDrop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let (lsns, is_stopped) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    let increment = async |client: &Client| {
+        while !is_stopped.load(Relaxed) {
+            let lsn = client
+                .commit(Transaction::new().increment("t", "count", "n", 1))
+                .await
+                .unwrap();
+            lsns.lock().unwrap().push(lsn);
+        }
+    };
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&is_stopped);
+        let load = scope.spawn(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .unwrap();
+            runtime.block_on(async {
+                let client = Client::connect(&addresses).await.unwrap();
+                futures_util::future::join_all((0..8).map(|_| increment(&client))).await;
+            });
+        });
+        let wait_for_commits = || {
+            let expected_count = lsns.lock().unwrap().len() + 100;
+            wait_until("commits are acknowledged", || {
+                assert!(!load.is_finished(), "the load has failed");
+                lsns.lock().unwrap().len() >= expected_count
+            });
+        };
+        wait_for_commits();
+        disturb(&wait_for_commits);
+        wait_for_commits();
+    });
+    let mut lsns = lsns.into_inner().unwrap();
+    lsns.sort_unstable();
+    assert!(lsns.is_sorted_by(|a, b| a < b), "two commits share an LSN");
+    lsns.len()
+}
+
+fn list_addresses(nodes: &[Node]) -> Vec<String> {
+    nodes.iter().map(|node| node.address.clone()).collect()
+}
+
+#[track_caller]
+fn assert_all_count(nodes: &[Node], expected_count: usize) {
+    let primary = wait_for_primary(nodes);
+    assert_contains(
+        &primary.connect().execute("READ GET t count"),
+        &format!("[n {expected_count}]"),
+    );
+    for node in nodes {
+        node.assert_same_data(primary);
+        assert_eq!(node.connect().get_info_number("reseed_count"), 0);
+    }
+}
+
+#[test]
+fn commit_is_invisible_until_enough_followers_sync_it_also_across_restarts() {
+    let [mut primary, mut follower, mut last_follower] = start_cluster(2, NO_ELECTION);
+    last_follower.kill();
+    let mut writer = primary.connect();
+    writer.send(&["COMMIT waiting PUT t a 1 n 1"]);
+    let applied_lsn = primary.connect().get_info_number("applied_lsn");
+    wait_until("one follower has synced the commit", || {
+        follower.connect().get_info_number("durable_lsn") > applied_lsn
+    });
+    check_repeatedly(|| {
+        assert!(!writer.has_reply());
+        for node in [&primary, &follower] {
+            assert_contains(&node.connect().execute("READ GET t a"), "[null]");
+        }
+    });
+
+    follower.arguments += " --allow-stale-reads";
+    for node in [&mut primary, &mut follower] {
+        node.connect().execute_for_number("DB.CHECKPOINT");
+        node.kill();
+        node.spawn();
+    }
+    primary.wait_for_info("progress", "waiting for 2 followers");
+    follower.wait_for_info("upstream_address", &primary.address);
+    check_repeatedly(|| {
+        assert_contains(&primary.connect().execute("READ GET t a"), "LOADING");
+        assert_contains(&follower.connect().execute("READ GET t a"), "[null]");
+    });
+    last_follower.start();
+    primary.wait_for_info("state", "serving");
+    assert_eq!(
+        primary
+            .connect()
+            .execute_for_number("COMMIT.RESOLVE waiting"),
+        applied_lsn + 1
+    );
+    follower.assert_same_data(&primary);
+}
+
+#[test]
+fn new_synchronous_primary_serves_once_it_has_its_followers() {
+    let mut primary = Node::new(Disk::create_plain(), "--sync-followers 2");
+    run_in_directory("init", &primary.disk.get_data_directory()).expect_status(0);
+    primary.spawn();
+    let followers = ["", "--no-vote", ""].map(|flag| {
+        assert_contains(
+            &primary.connect().execute("TABLE.CREATE t n INT"),
+            "LOADING",
+        );
+        let mut follower = Node::new(
+            Disk::create_plain(),
+            &format!("--follow {} {flag}", primary.address),
+        );
+        follower.spawn();
+        follower.wait_for_info("sync_followers", "2");
+        follower
+    });
+    primary.wait_for_info("state", "serving");
+    primary.connect().execute_for_number("TABLE.CREATE t n INT");
+    followers
+        .iter()
+        .for_each(|follower| follower.assert_same_data(&primary));
+    assert_eq!(primary.connect().get_info_number("voter_count"), 3);
+}
+
+#[test]
+fn destroyed_primaries_are_replaced_and_each_commit_applies_once() {
+    let mut nodes: [_; 5] = start_cluster(2, "");
+    let count = run_with_load(list_addresses(&nodes), |wait_for_commits| {
+        for _ in 0..3 {
+            let address = wait_for_primary(&nodes).address.clone();
+            let index = nodes
+                .iter()
+                .position(|node| node.address == address)
+                .unwrap();
+            let follow = format!("--follow {}", nodes[(index + 1) % nodes.len()].address);
+            nodes[index] = Node::new(Disk::create_plain(), &follow);
+            wait_for_commits();
+            nodes[index].address = address;
+            nodes[index].start();
+            let node_id = nodes[index].connect().get_info("node_id");
+            wait_until("the new disk replaces the lost voter", || {
+                change_members(&nodes[index], "list")
+                    .stdout
+                    .contains(&node_id)
+            });
+        }
+    });
+    assert_all_count(&nodes, count);
+}
+
+#[test]
+fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
+    let [primary, mut first, mut second] = start_cluster(1, "");
+    [&mut first, &mut second].into_iter().for_each(Node::kill);
+    let mut writer = primary.connect();
+    let applied_lsn = writer.get_info_number("applied_lsn");
+    writer.send(&["COMMIT lost PUT t lost 1 n 1"]);
+    wait_until("the commit is durable", || {
+        primary.connect().get_info_number("durable_lsn") > applied_lsn
+    });
+    primary.send_signal(Signal::STOP);
+    [&mut first, &mut second].into_iter().for_each(Node::spawn);
+    let successor = wait_for_primary([&first, &second]);
+    successor
+        .connect()
+        .execute_for_number("COMMIT kept PUT t kept 1 n 1");
+
+    primary.send_signal(Signal::CONT);
+    assert_contains(&writer.receive(), "UNKNOWN");
+    primary.wait_for_info("diverged_directory", "diverged");
+    primary.assert_same_data(successor);
+    assert_eq!(successor.connect().execute("COMMIT.RESOLVE lost"), "null");
+    let saved = dump_frames(primary.connect().get_info("diverged_directory").as_ref());
+    assert_eq!(
+        saved
+            .iter()
+            .map(|frame| (frame.lsn, &*frame.kind))
+            .collect::<Vec<_>>(),
+        [(applied_lsn + 1, "commit")]
+    );
+}
+
+#[test]
+fn rolling_restart_with_switchovers_loses_no_request_in_either_mode() {
+    for sync_follower_count in [0, 1] {
+        let mut nodes: [_; 3] = start_cluster(sync_follower_count, "--election-timeout 5s");
+        let count = run_with_load(list_addresses(&nodes), |wait_for_commits| {
+            for (old_index, new_index) in [(0, 1), (1, 2), (2, 0)] {
+                let output = promote(&nodes[new_index], "").expect_status(0);
+                assert_contains(&output.stdout, "no acknowledged commit is lost");
+                wait_for_commits();
+                // Each node restarts with the command line of its first role.
+                for index in [old_index, new_index] {
+                    nodes[index].kill();
+                    nodes[index].start();
+                }
+                assert!(is_serving_primary(&nodes[new_index]));
+            }
+        });
+        assert_all_count(&nodes, count);
+        assert_eq!(nodes[0].connect().get_info_number("term"), 4);
+    }
+}
+
+#[test]
+fn asynchronous_promotion_needs_consent_adopts_the_longest_log_and_reports_discarded_lsns() {
+    for is_checkpointed in [false, true] {
+        let [mut primary, mut short, mut long] = start_cluster(0, "");
+        short.kill();
+        let kept_lsn = primary.connect().put_rows("kept/", 3);
+        long.assert_same_data(&primary);
+        long.kill();
+        let lost_lsn = primary.connect().put_rows("lost/", 3);
+        if is_checkpointed {
+            primary.connect().execute_for_number("DB.CHECKPOINT");
+        }
+        primary.kill();
+        for node in [&mut short, &mut long] {
+            node.spawn();
+            node.wait_for_info("state", "catching_up");
+        }
+
+        assert_contains(&promote(&short, "").expect_status(1).stderr, "cannot prove");
+        assert_eq!(short.connect().get_info_number("term"), 1);
+        assert_contains(
+            &promote(&short, "--accept-data-loss")
+                .expect_status(0)
+                .stdout,
+            "may be lost",
+        );
+        assert!(short.connect().put_rows("new/", 1) > 1 << 40);
+        primary.spawn();
+        for node in [&short, &long, &primary] {
+            node.assert_same_data(&short);
+            let mut reader = node.connect();
+            assert_contains(
+                &reader.execute(&format!("READ MINLSN {kept_lsn} GET t kept/00000")),
+                "kept/00000",
+            );
+            assert_contains(
+                &reader.execute(&format!("READ MINLSN {lost_lsn} GET t a")),
+                "DIVERGED",
+            );
+            assert_eq!(reader.count_rows("lost/"), 0);
+        }
+        assert_eq!(long.connect().get_info_number("reseed_count"), 0);
+        assert_eq!(
+            primary.connect().get_info_number("reseed_count"),
+            u64::from(is_checkpointed)
+        );
+        assert_eq!(
+            dump_frames(primary.connect().get_info("diverged_directory").as_ref())[0].lsn,
+            lost_lsn
+        );
+    }
+}
+
+#[test]
+fn concurrent_promotions_leave_one_primary() {
+    let [mut primary, followers @ ..]: [_; 4] = start_cluster(0, "");
+    primary.kill();
+    let outputs = thread::scope(|scope| {
+        let threads = followers
+            .each_ref()
+            .map(|node| scope.spawn(|| promote(node, "--accept-data-loss")));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    assert!(outputs.iter().any(|output| output.status == Some(0)));
+    let successor = wait_for_primary(&followers);
+    successor.connect().put_rows("a", 1);
+    followers
+        .iter()
+        .for_each(|node| node.assert_same_data(successor));
+    assert_eq!(
+        followers
+            .iter()
+            .filter(|node| is_serving_primary(node))
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn last_survivor_is_promoted_only_without_majority_and_stays_synchronous() {
+    let [_, _, survivor] = start_cluster(1, NO_ELECTION);
+    assert_contains(
+        &promote(&survivor, "--accept-data-loss")
+            .expect_status(1)
+            .stderr,
+        "--without-majority",
+    );
+    assert_contains(
+        &promote(&survivor, "--accept-data-loss --without-majority")
+            .expect_status(1)
+            .stderr,
+        "too few voters",
+    );
+    assert_contains(
+        &survivor.connect().execute("COMMIT - PUT t a 1 n 1"),
+        "LOADING",
+    );
+    let follower = Node::create_follower(&survivor.address);
+    survivor.connect().put_rows("a", 1);
+    follower.assert_same_data(&survivor);
+}
+
+#[test]
+fn voters_are_replaced_one_at_a_time_under_load() {
+    let nodes: [_; 3] = start_cluster(2, NO_ELECTION);
+    let addresses = list_addresses(&nodes);
+    let [primary, first, second] = nodes;
+    assert_contains(
+        &change_members(&primary, &format!("remove {}", first.address))
+            .expect_status(1)
+            .stderr,
+        "would wait for 2 followers",
+    );
+    let mut replacements = Vec::new();
+    let count = run_with_load(addresses, |wait_for_commits| {
+        for old in [first, second] {
+            let new = Node::create_follower(&primary.address);
+            primary.wait_for_info("voter_count", "4");
+            let output = change_members(&new, &format!("remove {}", old.address)).expect_status(0);
+            assert!(output.stdout.contains(&new.address) && !output.stdout.contains(&old.address));
+            drop(old);
+            wait_for_commits();
+            replacements.push(new);
+        }
+    });
+    replacements.push(primary);
+    assert_all_count(&replacements, count);
+}
+
+#[test]
+fn follower_restarted_without_primary_catches_up_from_a_serving_follower() {
+    let [mut primary, serving, mut restarted] = start_cluster(0, "");
+    restarted.kill();
+    primary.connect().put_rows("a", 10);
+    serving.assert_same_data(&primary);
+    primary.kill();
+    for _ in 0..2 {
+        restarted.start();
+        assert_eq!(
+            restarted.connect().get_digest(),
+            serving.connect().get_digest()
+        );
+        restarted.kill();
+    }
+    restarted.start();
+    primary.start();
+    restarted.wait_for_info("upstream_address", &primary.address);
+}
