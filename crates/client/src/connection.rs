@@ -211,3 +211,31 @@ async fn send_some(
     }
     Ok(!output.is_empty())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::{BufWriter, duplex};
+
+    use super::*;
+
+    /// Like TLS, `BufWriter` accepts bytes that it has not sent.
+    #[tokio::test]
+    async fn flushes_requests_while_waiting_for_replies() {
+        let (stream, mut node) = duplex(2);
+        let (requests, mut queue) = mpsc::channel(1);
+        requests
+            .try_send((b"request".to_vec(), oneshot::channel().0))
+            .unwrap();
+        tokio::spawn(async move {
+            run_io_loop(BufWriter::new(stream), &mut queue, &mut VecDeque::new()).await
+        });
+
+        let mut received = [0; 7];
+        let read = tokio::time::timeout(Duration::from_secs(60), node.read_exact(&mut received));
+        read.await.unwrap().unwrap();
+
+        assert_eq!(&received, b"request");
+    }
+}

@@ -190,3 +190,35 @@ impl Transport {
 fn is_stall_too_long(start_time: Instant, budget: &MemoryBudget) -> bool {
     budget.is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use tokio::io::{BufWriter, duplex};
+
+    use super::*;
+
+    /// Like TLS, `BufWriter` accepts bytes that it has not sent.
+    #[tokio::test]
+    async fn flushes_replies_while_waiting_for_input() {
+        let (stream, mut client) = duplex(2);
+        let budget = Arc::new(MemoryBudget::new(1 << 20));
+        let mut transport = Transport::new(Box::new(BufWriter::new(stream)), budget);
+        transport.replies.get_writer().write_status("OK");
+        let (mut input, mut reply) = (BytesMut::with_capacity(1), Vec::new());
+        let mut receive = pin!(transport.receive(&mut input));
+
+        let mut context = Context::from_waker(Waker::noop());
+        for _ in 0..3 {
+            assert!(receive.as_mut().poll(&mut context).is_pending());
+            assert!(
+                pin!(client.read_buf(&mut reply))
+                    .poll(&mut context)
+                    .is_ready()
+            );
+        }
+
+        assert_eq!(reply, b"+OK\r\n");
+    }
+}
