@@ -8,13 +8,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 PEERS_SCRIPT = Path(__file__).with_name("peers.sh")
-FOLLOWER_COUNT = 4
+SCRIPT_TIMEOUT_S = 300
 
 
 @dataclass
 class Settings:
     work_directory: Path
     base_port: int
+    follower_count: int
     # One taskset list per node, primary first; empty for no affinity.
     node_cpu_lists: list[str]
     waybill_binary: Path
@@ -37,12 +38,11 @@ class Cluster:
         self.system = system
         self.settings = settings
         self.data_directory = settings.work_directory / "data" / system
-        self.addresses = [
-            f"127.0.0.1:{settings.base_port + index}" for index in range(FOLLOWER_COUNT + 1)
-        ]
+        node_count = settings.follower_count + 1
+        self.addresses = [f"127.0.0.1:{settings.base_port + index}" for index in range(node_count)]
 
     def destroy(self):
-        self.stop_nodes()
+        self.kill_nodes()
         shutil.rmtree(self.data_directory, ignore_errors=True)
 
     def signal_node(self, index, signal_number):
@@ -74,8 +74,8 @@ class PeerCluster(Cluster):
     def start_nodes(self):
         self.run_script("start")
 
-    def stop_nodes(self):
-        self.run_script("stop")
+    def kill_nodes(self):
+        self.run_script("kill")
 
     def kill_primary(self):
         self.run_script("kill-primary")
@@ -90,11 +90,17 @@ class PeerCluster(Cluster):
         prefix = self.settings.work_directory / "peers"
         environment = os.environ | {
             "BASE_PORT": str(self.settings.base_port),
-            "REPLICA_COUNT": str(FOLLOWER_COUNT),
+            "REPLICA_COUNT": str(self.settings.follower_count),
             "CPU_LISTS": " ".join(self.settings.node_cpu_lists),
         }
         arguments = [PEERS_SCRIPT, command, self.system, prefix, self.data_directory.parent]
-        subprocess.run(arguments, env=environment, stdout=subprocess.DEVNULL, check=True)
+        subprocess.run(
+            arguments,
+            env=environment,
+            stdout=subprocess.DEVNULL,
+            check=True,
+            timeout=SCRIPT_TIMEOUT_S,
+        )
 
 
 class WaybillCluster(Cluster):
@@ -110,7 +116,7 @@ class WaybillCluster(Cluster):
         if not primary_directory.exists():
             command = [binary, "init", "--data-dir", primary_directory]
             subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
-        for index in range(FOLLOWER_COUNT + 1):
+        for index in range(len(self.addresses)):
             if index not in self.processes:
                 self.start_node(index)
 
@@ -127,9 +133,9 @@ class WaybillCluster(Cluster):
         if not process.stdout.readline():
             raise RuntimeError(f"node {index} exited: {Path(log.name).read_text()[-500:]}")
 
-    def stop_nodes(self):
+    def kill_nodes(self):
         for process in self.processes.values():
-            process.terminate()
+            process.kill()
         while self.processes:
             self.processes.popitem()[1].communicate()
 

@@ -1,0 +1,297 @@
+"""The figures of the comparison. Each measurement yields rows with the fields of `COLUMNS`."""
+
+import json
+import mmap
+import os
+import shutil
+import signal
+import statistics
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+from clusters import pin_command
+
+LEDGERBENCH = Path(__file__).resolve().parent / "ledgerbench/target/release/ledgerbench"
+
+# README.md defines the columns.
+COLUMNS = [
+    *("variant", "value", "commit_rate", "p50_ms", "p99_ms", "max_ms", "read_p99_ms", "lag_ms"),
+    *("primary_cpu_us", "follower_cpu_us", "written_bytes"),
+]
+BASE_COMMIT_RATE = 40_000
+READ_RATE = 150_000
+WARM_UP_S = 1
+# A cluster is recreated before a run that starts with less free disk space.
+MIN_FREE_BYTES = 10 << 30
+
+
+class Session:
+    """The measurements of one system in one round."""
+
+    def __init__(self, cluster, options):
+        self.cluster = cluster
+        self.options = options
+        self.is_waybill = cluster.system == "waybill"
+        # A hot counter stays locked through PostgreSQL's fsync, so it gets uniform keys.
+        self.mix = "uniform" if cluster.system == "postgres" else "skewed"
+        self.follower_indexes = range(1, len(cluster.addresses))
+
+    def recreate_cluster(self):
+        self.cluster.destroy()
+        self.cluster.start_nodes()
+        # A Waybill primary listens before it serves, and a repeated preload is harmless there.
+        self.run_ledgerbench(["preload"], followers=[], is_retried=self.is_waybill)
+        self.wait_for_followers()
+        self.cluster.truncate_log()
+
+    def prepare_run(self):
+        if shutil.disk_usage(self.options.work_directory).free < MIN_FREE_BYTES:
+            self.recreate_cluster()
+        self.wait_for_followers()
+
+    def wait_for_followers(self, followers=None):
+        self.run_ledgerbench(["wait-for-replicas"], followers, is_retried=True)
+
+    def build_ledgerbench_command(self, arguments, followers=None):
+        primary, *all_followers = self.cluster.addresses
+        followers = all_followers if followers is None else followers
+        command = [LEDGERBENCH, "--backend", self.cluster.system, "--primary", primary]
+        command += ["--replicas", ",".join(followers)] if followers else []
+        command += ["--shipments", self.options.shipments, *arguments]
+        return pin_command(list(map(str, command)), self.options.generator_cpus)
+
+    def build_waybill_command(self, arguments):
+        command = [self.options.generator, "bench", "--json"]
+        command += ["--address", self.cluster.addresses[0], "--warm-up", WARM_UP_S]
+        command += ["--shipments", self.options.shipments, *arguments]
+        return pin_command(list(map(str, command)), self.options.generator_cpus)
+
+    def run_generator(self, command, duration_s=0):
+        """Returns the JSON lines that `command` prints."""
+        timeout_s = duration_s + self.options.timeout
+        result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
+        # `waybill bench` exits with status 4 if it missed a limit.
+        if result.returncode not in (0, 4):
+            raise RuntimeError(result.stderr.strip() or result.stdout.strip())
+        return [json.loads(line) for line in result.stdout.splitlines()]
+
+    def run_ledgerbench(self, arguments, followers=None, is_retried=False, duration_s=0):
+        deadline = time.monotonic() + self.options.timeout
+        command = self.build_ledgerbench_command(arguments, followers)
+        while True:
+            try:
+                return self.run_generator(command, duration_s)[-1]
+            except RuntimeError:
+                if not is_retried or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.005)
+
+    def run_waybill_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
+        arguments = ["--commit-rate", commit_rate, "--commit-connections", connections]
+        arguments += ["--commit-depth", depth, "--read-rate", read_rate, "--duration", duration_s]
+        arguments += ["--import-rows", self.options.import_rows]
+        arguments += ["--import-interval", 60 if has_import else 0]
+        *records, report = self.run_generator(self.build_waybill_command(arguments), duration_s)
+        windows = [record for record in records if record["type"] == "window"]
+        for kind in ("commits", "reads"):
+            latency = report[kind]["latency_ms"]
+            latency["p99"] = max(window[kind]["latency_ms"]["p99"] for window in windows)
+        read_count = report["reads"]["rate"] * (duration_s + WARM_UP_S)
+        return report | {
+            "request_count": report["acknowledged_commit_count"] if commit_rate else read_count,
+            "import_duration_s": report["max_import_duration_s"],
+            "has_passed": report["verdict"] == "pass",
+        }
+
+    def run_peer_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
+        arguments = ["run", "--mix", self.mix, "--duration", duration_s, "--warm-up", WARM_UP_S]
+        arguments += ["--writers", connections if commit_rate else 0, "--write-depth", depth]
+        arguments += ["--readers", 64 if read_rate else 0]
+        for option, rate in (("--write-rate", commit_rate), ("--read-rate", read_rate)):
+            arguments += [option, rate] if rate not in (0, "max") else []
+        arguments += ["--import-rows", self.options.import_rows] if has_import else []
+        report = self.run_ledgerbench(arguments, duration_s=duration_s)
+        if read_rate and report["reads"]["inconsistent_count"]:
+            raise RuntimeError(f"{report['reads']['inconsistent_count']} inconsistent reads")
+        loads = [load for load in (report["commits"], report["reads"]) if load]
+        has_passed = (
+            all(load["latency_ms"]["p99"] <= 10 and load["error_count"] == 0 for load in loads)
+            and loads[0]["latency_ms"]["max"] <= 100
+            and report["lag_ms"]["max"] < 1000
+        )
+        return report | {"request_count": loads[0]["success_count"], "has_passed": has_passed}
+
+    def run_load(
+        self, commit_rate, connections=300, depth=16, read_rate=0, has_import=False, duration_s=None
+    ):
+        """Returns the generator's report and a row without a value. A rate is a number or "max"."""
+        self.prepare_run()
+        groups = ([0], self.follower_indexes)
+        initial = [self.cluster.get_usage(group) for group in groups]
+        run = self.run_waybill_load if self.is_waybill else self.run_peer_load
+        duration_s = duration_s or self.options.duration
+        report = run(commit_rate, connections, depth, read_rate, has_import, duration_s)
+        # The followers' cost is complete only once they have applied every commit.
+        self.wait_for_followers()
+        final = [self.cluster.get_usage(group) for group in groups]
+        request_count = max(report["request_count"], 1)
+        cpu_us, written_bytes = (
+            [(final[i][field] - initial[i][field]) * scale / request_count for i in (0, 1)]
+            for field, scale in ((0, 1e6), (1, 1))
+        )
+        # Every follower applies a commit, but only one answers a read.
+        follower_count = max(len(self.follower_indexes), 1) if commit_rate else 1
+        row = {"primary_cpu_us": cpu_us[0], "follower_cpu_us": cpu_us[1] / follower_count}
+        if commit_rate:
+            latency = report["commits"]["latency_ms"]
+            row |= {f"{name}_ms": latency[name] for name in ("p50", "p99", "max")}
+            row |= {"commit_rate": report["commits"]["rate"], "lag_ms": report["lag_ms"]["max"]}
+            row |= {"written_bytes": sum(written_bytes)}
+        if read_rate:
+            row["read_p99_ms"] = report["reads"]["latency_ms"]["p99"]
+        return report, row
+
+    @contextmanager
+    def run_background_commits(self, *arguments):
+        arguments = ["run", "--mix", self.mix, "--write-depth", 16, "--duration", 3600, *arguments]
+        command = self.build_ledgerbench_command(arguments, followers=[])
+        load = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        try:
+            yield
+        finally:
+            load.kill()
+            load.wait()
+
+    def create_backlog(self, commit_count):
+        """Freezes the last follower until the primary has about `commit_count` more commits."""
+        self.prepare_run()
+        initial_sum = self.run_ledgerbench(["sum-counters"])["counter_sum"]
+        self.cluster.signal_node(self.follower_indexes[-1], signal.SIGSTOP)
+        deadline = time.monotonic() + self.options.timeout
+        backlog = 0
+        try:
+            with self.run_background_commits():
+                while backlog < commit_count and time.monotonic() < deadline:
+                    time.sleep(0.1)
+                    backlog = self.run_ledgerbench(["sum-counters"])["counter_sum"] - initial_sum
+            self.wait_for_followers(self.cluster.addresses[1:-1])
+            return self.run_ledgerbench(["sum-counters"])["counter_sum"] - initial_sum
+        finally:
+            self.cluster.signal_node(self.follower_indexes[-1], signal.SIGCONT)
+
+    def measure_idle_latency(self):
+        _, row = self.run_load(100, connections=1, depth=1, duration_s=2)
+        yield {"value": row["p50_ms"], "p99_ms": row["p99_ms"]}
+        if self.is_waybill:
+            yield {"variant": "limit", "value": time_durable_writes(self.options.work_directory)}
+
+    def measure_import(self):
+        report, row = self.run_load(BASE_COMMIT_RATE, has_import=True)
+        yield row | {"value": report["import_duration_s"]}
+
+    def measure_ledger_load(self):
+        """The value is 1 if the rate passes. Only Waybill also runs an import."""
+        for rate in self.options.rates[self.cluster.system]:
+            report, row = self.run_load(
+                rate,
+                depth=16 if self.is_waybill else 1,
+                read_rate=READ_RATE,
+                has_import=self.is_waybill,
+                duration_s=self.options.ledger_duration,
+            )
+            yield row | {"variant": rate, "value": int(report["has_passed"])}
+
+    def measure_peak_depth_16(self):
+        _, row = self.run_load("max")
+        yield row | {"value": row["commit_rate"], "commit_rate": None}
+
+    def measure_peak_depth_1(self):
+        _, row = self.run_load("max", depth=1)
+        yield row | {"value": row["commit_rate"], "commit_rate": None}
+
+    def measure_peak_reads(self):
+        report, row = self.run_load(0, read_rate="max")
+        event_count = report.get("mean_events_per_read") or report["reads"]["mean_event_count"]
+        yield row | {"variant": event_count, "value": report["reads"]["rate"]}
+
+    def measure_replay(self):
+        commit_count = self.create_backlog(self.options.duration * BASE_COMMIT_RATE)
+        start = time.monotonic()
+        self.wait_for_followers(self.cluster.addresses[-1:])
+        yield {"variant": commit_count, "value": commit_count / (time.monotonic() - start)}
+
+    def measure_restart(self):
+        """Kills the primary at peak load and times the first commit after it."""
+        self.prepare_run()
+        with self.run_background_commits():
+            time.sleep(self.options.duration)
+            start = time.monotonic()
+            self.cluster.kill_primary()
+        self.cluster.start_nodes()
+        self.wait_for_followers([])
+        yield {"value": time.monotonic() - start}
+
+    def measure_backlog(self):
+        """Times the catch-up from 60 s of missed commits while commits keep arriving."""
+        commit_count = self.create_backlog(60 * BASE_COMMIT_RATE)
+        start = time.monotonic()
+        with self.run_background_commits("--write-rate", BASE_COMMIT_RATE):
+            # A wait ends at a commit of its own start, so the last one must be short.
+            while True:
+                wait_start = time.monotonic()
+                self.wait_for_followers(self.cluster.addresses[-1:])
+                if time.monotonic() - wait_start < 0.2:
+                    break
+                if time.monotonic() - start > self.options.timeout:
+                    raise RuntimeError(f"not caught up after {self.options.timeout} s")
+        yield {"variant": commit_count, "value": time.monotonic() - start}
+
+    def measure_wal_verify(self):
+        """Times `waybill wal verify` and a plain read of the same files, both from the disk."""
+        if not self.is_waybill:
+            return
+        self.cluster.kill_nodes()
+        directory = self.cluster.data_directory / "node0"
+        paths = [path for path in (directory / "wal").iterdir() if path.is_file()]
+        command = [self.options.waybill, "wal", "verify", "--data-dir", directory]
+        duration_s, output = time_uncached_command(command, paths, subprocess.PIPE)
+        frame_megabytes = float(output.partition("(")[2].partition(" MB")[0])
+        yield {"value": frame_megabytes / duration_s}
+        duration_s, _ = time_uncached_command(["cat", *paths], paths, subprocess.DEVNULL)
+        file_megabytes = sum(path.stat().st_size for path in paths) / 1e6
+        yield {"variant": "limit", "value": file_megabytes / duration_s}
+        self.cluster.start_nodes()
+
+
+# In order of definition: reads follow the commits that create events.
+FIGURES = [name.removeprefix("measure_") for name in vars(Session) if name.startswith("measure_")]
+
+
+def time_uncached_command(command, paths, stdout):
+    """Evicts `paths` from the page cache. Returns the seconds and the output of `command`."""
+    for path in paths:
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    start = time.monotonic()
+    result = subprocess.run(command, stdout=stdout, text=True, check=True, timeout=120)
+    return time.monotonic() - start, result.stdout
+
+
+def time_durable_writes(directory):
+    """Returns the median milliseconds of two consecutive durable 4 KiB overwrites, at 100/s."""
+    path = directory / "durable-writes"
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_DIRECT)
+    block = mmap.mmap(-1, 4096)  # O_DIRECT needs an aligned buffer.
+    durations_ms = []
+    for _ in range(100):
+        time.sleep(0.01)
+        start = time.monotonic()
+        for offset in (0, len(block)):
+            os.pwrite(descriptor, block, offset)
+            os.fdatasync(descriptor)
+        durations_ms.append((time.monotonic() - start) * 1e3)
+    os.close(descriptor)
+    path.unlink()
+    return statistics.median(durations_ms)
