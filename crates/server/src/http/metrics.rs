@@ -11,13 +11,16 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The name, the `INFO` field and the description of each metric that repeats such a field.
 #[rustfmt::skip]
-const INFO_METRICS: [(&str, &str, &str); 20] = [
+const INFO_METRICS: [(&str, &str, &str); 23] = [
     ("term", "term", "The highest term that the node has seen."),
     ("applied_lsn", "applied_lsn", "The last frame that reads reflect."),
     ("durable_lsn", "durable_lsn", "The last frame that is synced and witnessed."),
+    ("quorum_lsn", "quorum_lsn", "The last durable frame that is known to be committed."),
     ("checkpoint_lsn", "checkpoint_lsn", "The LSN of the newest durable checkpoint."),
     ("first_retained_lsn", "first_retained_lsn", "The oldest frame in the log."),
     ("followers", "follower_count", "Followers that are connected to this node."),
+    ("voters", "voter_count", "Nodes that take part in elections."),
+    ("sync_followers", "sync_followers", "Followers that must sync a commit before its reply."),
     ("reseeds_total", "reseed_count", "Re-seeds after the upstream truncated its log."),
     ("transit_errors_total", "transit_error_count", "Replication messages that failed a checksum."),
     ("open_imports", "open_import_count", "Imports that are neither committed nor aborted."),

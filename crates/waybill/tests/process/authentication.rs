@@ -32,10 +32,11 @@ fn each_role_runs_only_its_commands() {
     let secrets = Secrets::generate();
     let primary = start_primary(&secrets, "");
     let read_commands = "PING;ECHO a;INFO;HELLO 3;CLIENT SETNAME a;COMMAND DOCS;TABLE.LIST;\
-                         READ GET t a;SNAPSHOT.OPEN;SNAPSHOT.CLOSE 1";
+                         READ GET t a;FEED.READ 0;SNAPSHOT.OPEN;SNAPSHOT.CLOSE 1";
     let write_commands = "COMMIT - PUT t a 0;COMMIT.RESOLVE a;TABLE.CREATE u n INT;\
                           TABLE.ADDCOLUMN u m INT;IMPORT.BEGIN;IMPORT.PART 1 0 PUT t a 0;IMPORT.ABORT 1";
-    let admin_commands = "DB.DIGEST;DB.CHECKPOINT;TABLE.DROP - u;REPLICATE";
+    let admin_commands = "DB.DIGEST;DB.CHECKPOINT;TABLE.DROP - u;REPLICATE;\
+                          CLUSTER.PROMOTE;CLUSTER.ADD a;CLUSTER.REMOVE a;CLUSTER.SYNC 0";
     let levels = [read_commands, write_commands, admin_commands];
     let initial_digest = connect_as(&primary, "admin").get_digest();
 

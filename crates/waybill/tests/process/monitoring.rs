@@ -27,7 +27,7 @@ fn wait_for_page(node: &Node, path: &str, status: u16, expected: &str) {
 #[test]
 fn metrics_count_every_request_of_every_thread() {
     let primary = Node::create_primary(HTTP_OPTION);
-    let follower = start_follower(&primary.address, &format!("--advertise {MARKUP}"));
+    let follower = start_follower(&primary.address, &format!("--no-vote --advertise {MARKUP}"));
     let initial_count = primary.fetch_metric("commits_total");
     for mut client in [(); 4].map(|()| primary.connect()) {
         let mut requests = vec!["COMMIT - INCR t a n 1"; 25];
@@ -234,7 +234,7 @@ fn status_page_follows_the_cluster_and_shows_markup_as_text() {
     browser.wait_for_text("header", &format!("{} primary serving", primary.address));
     browser.wait_for_text("#errors", "None");
 
-    let follower = start_follower(&primary.address, &format!("--advertise {MARKUP}"));
+    let follower = start_follower(&primary.address, &format!("--no-vote --advertise {MARKUP}"));
     let mut client = primary.connect();
     client.execute("COMMIT - UPDATE t missing 0");
     let lsn = client.execute_for_number("IMPORT.BEGIN");

@@ -113,6 +113,34 @@ fn follower_refuses_unverified_or_plain_upstream() {
     }
 }
 
+#[tokio::test]
+async fn secured_cluster_elects_a_new_primary() {
+    let secrets = Secrets::generate();
+    let mut primary = secrets.start_node("");
+    let followers = [(); 2].map(|()| secrets.start_node(&format!("--follow {}", primary.address)));
+    wait_until("all nodes are voters", || {
+        let output = run_client(&secrets, "read", &primary, "status --json --no-discovery");
+        output.parse_json_lines()[0]["voter_count"] == 3
+    });
+    run_client(&secrets, "admin", &primary, "member sync-followers 1").expect_status(0);
+    run_client(&secrets, "admin", &primary, "verify").expect_status(0);
+    let addresses = followers.iter().map(|follower| &follower.address);
+    let client = Client::connect_with(addresses, &secrets.get_connector("write"))
+        .await
+        .unwrap();
+    let old_lsn = client.create_table("t", &[], None).await.unwrap();
+
+    primary.kill();
+
+    assert!(
+        client
+            .commit(Transaction::new().put("t", "a", &[]))
+            .await
+            .unwrap()
+            > old_lsn
+    );
+}
+
 #[test]
 fn unfinished_handshake_times_out() {
     let mut node = Node::create_primary("");
