@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
-use crate::prefetch::prefetch_bytes;
+use crate::prefetch::prefetch;
 
 const ENTRY_COUNT_OFFSET: usize = extent::HEADER_BYTES;
 const PREFIX_LENGTH_OFFSET: usize = ENTRY_COUNT_OFFSET + 2;
@@ -135,13 +135,13 @@ impl<'a> Block<'a> {
         } else {
             offset..self.bytes.len().min(offset + SCAN_PREFETCH_BYTES)
         };
-        prefetch_bytes(&self.bytes[range]);
+        prefetch(&self.bytes[range]);
     }
 
     /// Returns the number of keys below `key`, counting `key` itself if `is_inclusive`.
     pub fn count_keys_below(self, key: &[u8], is_inclusive: bool) -> usize {
         let entries_offset = self.get_entries_offset();
-        prefetch_bytes(&self.bytes[..entries_offset + ENTRY_HEADER_BYTES]);
+        prefetch(&self.bytes[..entries_offset + ENTRY_HEADER_BYTES]);
 
         let prefix_length = read_u16(self.bytes, PREFIX_LENGTH_OFFSET).into();
         let prefix = &self.bytes[entries_offset + ENTRY_HEADER_BYTES..][..prefix_length];

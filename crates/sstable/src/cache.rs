@@ -8,22 +8,16 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use quick_cache::{OptionsBuilder, UnitWeighter};
 use waybill_vfs::File;
 
-use crate::extent::PAGE_BYTES;
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_bytes};
+use crate::extent_cache::ExtentCache;
 
 const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
-const MAX_SHARD_COUNT: u64 = 256;
-const MIN_SHARD_BYTES: u64 = 1 << 20;
 const MIN_SHARD_DESCRIPTORS: u64 = 256;
-/// The cache entry, the hash table slot and the reference count of an extent.
-const EXTENT_OVERHEAD_BYTES: u64 = 128;
 /// A reservation may take this fraction of what is left. Large old files thus always leave room
 /// for the small new ones, which every lookup probes first.
 const RESERVATION_DIVISOR: u64 = 8;
@@ -31,31 +25,12 @@ const RESERVATION_DIVISOR: u64 = 8;
 /// Identifies an open file. Never reused.
 pub(crate) type FileId = u64;
 
-/// A verified extent in the evicting cache.
-pub(crate) struct CachedExtent(pub Bytes);
-
-impl Clone for CachedExtent {
-    /// A cache hit clones. Overlaps the CPU cache misses on the header and the reference count.
-    fn clone(&self) -> Self {
-        prefetch_bytes(&self.0[..4 * CACHE_LINE_BYTES]);
-        Self(self.0.clone())
-    }
-}
-
-#[derive(Clone)]
-pub(crate) struct ExtentWeighter;
-
-impl<K> Weighter<K, CachedExtent> for ExtentWeighter {
-    fn weight(&self, _key: &K, extent: &CachedExtent) -> u64 {
-        extent.0.len() as u64 + EXTENT_OVERHEAD_BYTES
-    }
-}
+type DescriptorCache = Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>;
 
 /// Bounds the memory and the descriptors of the files that are opened with it.
 pub struct BlockCache {
-    /// Verified extents by file and first page.
-    pub(crate) extents: Cache<(FileId, u32), CachedExtent, ExtentWeighter, FixedState>,
-    pub(crate) descriptors: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
+    pub(crate) extents: ExtentCache,
+    pub(crate) descriptors: DescriptorCache,
     /// The number of files that hold their own descriptor, outside `descriptors`.
     pinned_descriptor_count: AtomicU64,
     pinned_descriptor_limit: u64,
@@ -74,17 +49,10 @@ impl BlockCache {
 
     /// Creates a cache that holds `capacity_bytes` and keeps at most `descriptor_limit` files open.
     pub fn with_descriptor_limit(capacity_bytes: u64, descriptor_limit: u64) -> Arc<Self> {
-        let page_count = capacity_bytes / PAGE_BYTES as u64;
         let pinned_descriptor_limit = descriptor_limit / 2;
-        let cached_descriptor_limit = descriptor_limit - pinned_descriptor_limit;
         Arc::new(Self {
-            extents: create_cache(capacity_bytes, page_count, MIN_SHARD_BYTES, ExtentWeighter),
-            descriptors: create_cache(
-                cached_descriptor_limit,
-                cached_descriptor_limit,
-                MIN_SHARD_DESCRIPTORS,
-                UnitWeighter,
-            ),
+            extents: ExtentCache::new(capacity_bytes),
+            descriptors: create_descriptor_cache(descriptor_limit - pinned_descriptor_limit),
             pinned_descriptor_count: AtomicU64::new(0),
             pinned_descriptor_limit,
             capacity_bytes,
@@ -96,7 +64,7 @@ impl BlockCache {
 
     /// Returns the memory of cached extents, plus what is reserved for pinned ones.
     pub fn get_used_bytes(&self) -> u64 {
-        self.extents.weight() + self.get_pinned_bytes()
+        self.extents.get_used_bytes() + self.get_pinned_bytes()
     }
 
     /// Returns the memory that is reserved for pinned indexes and filters.
@@ -162,21 +130,16 @@ impl fmt::Debug for BlockCache {
 }
 
 /// The hasher and the shard count are fixed so that evictions, and hence reads, are reproducible.
-fn create_cache<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
-    weight_capacity: u64,
-    item_count: u64,
-    min_shard_weight: u64,
-    weighter: W,
-) -> Cache<K, V, W, FixedState> {
+fn create_descriptor_cache(descriptor_count: u64) -> DescriptorCache {
     let options = OptionsBuilder::new()
-        .weight_capacity(weight_capacity)
-        .estimated_items_capacity(item_count as usize)
-        .shards((weight_capacity / min_shard_weight).clamp(1, MAX_SHARD_COUNT) as usize)
+        .weight_capacity(descriptor_count)
+        .estimated_items_capacity(descriptor_count as usize)
+        .shards((descriptor_count / MIN_SHARD_DESCRIPTORS).max(1) as usize)
         .build()
         .expect("all required cache options are set");
     Cache::with_options(
         options,
-        weighter,
+        UnitWeighter,
         FixedState::default(),
         DefaultLifecycle::default(),
     )

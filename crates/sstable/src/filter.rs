@@ -7,7 +7,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::extent::{self, PAGE_BYTES, read_array};
-use crate::prefetch::prefetch_line;
+use crate::prefetch::prefetch;
 
 /// Gives about 0.3% false positives.
 const BITS_PER_HASH: usize = 13;
@@ -123,7 +123,7 @@ impl FilterBuilder {
         for chunk in self.full_chunks.into_iter().chain([self.last_chunk]) {
             for (index, &hash) in chunk.iter().enumerate() {
                 if let Some(later) = chunk.get(index + PREFETCH_DISTANCE).copied().map(get_probe) {
-                    prefetch_line(&pages[later.page_index as usize][later.line_offset]);
+                    prefetch(&pages[later.page_index as usize][later.line_offset]);
                 }
                 let probe = get_probe(hash);
                 probe.set_bits(&mut pages[probe.page_index as usize]);

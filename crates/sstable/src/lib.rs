@@ -20,6 +20,7 @@ mod cache;
 mod cursor;
 mod descriptor;
 mod extent;
+mod extent_cache;
 mod filter;
 mod footer;
 mod key_prefix;

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use waybill_vfs::StorageError;
 
-use crate::cache::CachedExtent;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
@@ -35,19 +34,20 @@ impl ExtentReader {
     /// An extent is admitted on its second request. Most extents of a short-lived file are
     /// requested at most once, and the page cache holds them anyway.
     pub fn read_cached_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
+        let Descriptor { cache, file_id, .. } = &self.descriptor;
+        let key = (*file_id, extent.first_page);
+        cache.extents.prefetch(key);
         let word = &self.requested_pages[extent.first_page as usize / 64];
         let mask = 1 << (extent.first_page % 64);
         if word.load(Relaxed) & mask == 0 {
             word.fetch_or(mask, Relaxed);
             return self.read_extent(extent, mode);
         }
-        let Descriptor { cache, file_id, .. } = &self.descriptor;
-        let key = (*file_id, extent.first_page);
-        if let Some(CachedExtent(bytes)) = cache.extents.get(&key) {
+        if let Some(bytes) = cache.extents.get(key) {
             return Ok(bytes);
         }
         let bytes = self.read_extent(extent, mode)?;
-        cache.extents.insert(key, CachedExtent(bytes.clone()));
+        cache.extents.insert(key, bytes.clone());
         Ok(bytes)
     }
 
@@ -104,7 +104,7 @@ impl Drop for ExtentReader {
             while bits != 0 {
                 cache
                     .extents
-                    .remove(&(*file_id, first_page + bits.trailing_zeros()));
+                    .remove((*file_id, first_page + bits.trailing_zeros()));
                 bits &= bits - 1;
             }
         }

@@ -12,7 +12,7 @@ use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::extend_digest;
-use crate::prefetch::prefetch_line;
+use crate::prefetch::prefetch;
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
@@ -78,7 +78,7 @@ impl Sstable {
     pub fn prefetch_filter(&self, key: &HashedKey) {
         let probe = key.get_probe(self.filter.get_page_count());
         if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
-            prefetch_line(&page[probe.line_offset]);
+            prefetch(&page[probe.line_offset]);
         }
     }
 
