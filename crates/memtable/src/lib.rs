@@ -30,6 +30,7 @@ mod node;
 mod permutation;
 mod record;
 mod scan;
+mod search;
 mod writer;
 
 use std::fmt;
@@ -40,6 +41,7 @@ pub use crate::chunk::prepare_spare_page;
 use crate::filter::{Filter, KeyHash};
 use crate::node::Tree;
 pub use crate::scan::Scan;
+pub use crate::search::Search;
 pub use crate::writer::MemtableWriter;
 
 /// One write of one key.
@@ -74,12 +76,22 @@ struct Statistics {
 impl Memtable {
     /// Returns the newest entry for `key` with `commit_lsn <= at_lsn`, which may be a tombstone.
     pub fn get(&self, key: &[u8], at_lsn: u64) -> Option<Entry<'_>> {
+        self.begin_search(key)?.finish(at_lsn)
+    }
+
+    /// Starts the first memory access of a later lookup of `key`.
+    #[inline]
+    pub fn prefetch_filter(&self, key: &[u8]) {
+        self.filter.prefetch(KeyHash::new(key));
+    }
+
+    /// Begins [`Memtable::get`] in steps. Returns `None` if the key is certain to be absent.
+    #[inline]
+    pub fn begin_search<'k>(&self, key: &'k [u8]) -> Option<Search<'_, 'k>> {
         if !self.filter.may_contain(KeyHash::new(key)) {
             return None;
         }
-        let leaf = self.tree.find_leaf(key)?.load();
-        let rank = leaf.search(key).ok()?;
-        leaf.get_record(rank).find_entry(at_lsn)
+        Some(Search::new(self.tree.load_root()?, key))
     }
 
     /// Iterates from `start` in ascending key order, or in descending order if `reverse`. Yields

@@ -15,7 +15,7 @@
 use std::ops::Range;
 
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
-use crate::prefetch::prefetch;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 const ENTRY_COUNT_OFFSET: usize = extent::HEADER_BYTES;
 const PREFIX_LENGTH_OFFSET: usize = ENTRY_COUNT_OFFSET + 2;
@@ -138,24 +138,43 @@ impl<'a> Block<'a> {
         prefetch(&self.bytes[range]);
     }
 
+    /// Starts loading the header and a key of typical length of the entry at `index`.
+    #[inline]
+    pub fn prefetch_entry(self, index: usize) {
+        let entry = &self.bytes[self.get_entry_offset(index)..];
+        prefetch(&entry[..entry.len().min(2 * CACHE_LINE_BYTES)]);
+    }
+
     /// Returns the number of keys below `key`, counting `key` itself if `is_inclusive`.
     pub fn count_keys_below(self, key: &[u8], is_inclusive: bool) -> usize {
+        self.count_in_ties(self.find_ties(key), key, is_inclusive)
+    }
+
+    /// Returns the indexes of the keys that their heads do not order relative to `key`. All earlier
+    /// keys are below it, and all later ones above.
+    pub fn find_ties(self, key: &[u8]) -> Range<usize> {
         let entries_offset = self.get_entries_offset();
         prefetch(&self.bytes[..entries_offset + ENTRY_HEADER_BYTES]);
 
         let prefix_length = read_u16(self.bytes, PREFIX_LENGTH_OFFSET).into();
         let prefix = &self.bytes[entries_offset + ENTRY_HEADER_BYTES..][..prefix_length];
         if get_common_length(key, prefix) < prefix_length {
-            return if key < prefix { 0 } else { self.entry_count };
+            let index = if key < prefix { 0 } else { self.entry_count };
+            return index..index;
         }
 
         let head = get_head(&key[prefix_length..]);
         let heads = &self.bytes[HEADS_OFFSET..].as_chunks().0[..self.entry_count];
-        let mut low = heads.partition_point(|other| u32::from_le_bytes(*other) < head);
+        let low = heads.partition_point(|other| u32::from_le_bytes(*other) < head);
         let ties = heads[low..]
             .iter()
             .take_while(|other| **other == head.to_le_bytes());
-        let mut high = low + ties.count();
+        low..low + ties.count()
+    }
+
+    /// Completes [`Self::count_keys_below`], given the result of [`Self::find_ties`].
+    pub fn count_in_ties(self, ties: Range<usize>, key: &[u8], is_inclusive: bool) -> usize {
+        let (mut low, mut high) = (ties.start, ties.end);
         while low < high {
             let middle = low.midpoint(high);
             let ordering = read_key(self.bytes, self.get_entry_offset(middle)).cmp(key);

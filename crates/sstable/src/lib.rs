@@ -23,6 +23,7 @@ mod extent;
 mod extent_cache;
 mod filter;
 mod footer;
+pub mod interleave;
 mod key_prefix;
 mod prefetch;
 mod reader;
@@ -39,6 +40,7 @@ pub use cache::BlockCache;
 pub use cursor::Cursor;
 pub use filter::HashedKey;
 pub use key_prefix::KeyPrefix;
+pub use prefetch::prefetch;
 pub use sstable::{Sstable, StoredValue};
 
 /// The maximum length of a key.

@@ -8,6 +8,7 @@ use waybill_vfs::StorageError;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
+use crate::prefetch::prefetch;
 use crate::{IoMode, ReadError};
 
 #[derive(Debug)]
@@ -27,6 +28,14 @@ impl ExtentReader {
             descriptor,
             requested_pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         }
+    }
+
+    /// Starts the memory accesses of a later `read_cached_extent`.
+    #[inline]
+    pub fn prefetch_cache_entry(&self, extent: Extent) {
+        let Descriptor { cache, file_id, .. } = &self.descriptor;
+        cache.extents.prefetch((*file_id, extent.first_page));
+        prefetch(&self.requested_pages[extent.first_page as usize / 64]);
     }
 
     /// As `read_extent`, through the evicting cache.

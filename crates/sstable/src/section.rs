@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::cache::Reservation;
 use crate::extent::{self, Extent, PAGE_BYTES};
+use crate::prefetch::prefetch;
 use crate::reader::ExtentReader;
 use crate::{IoMode, ReadError};
 
@@ -40,6 +41,14 @@ impl Section {
     #[inline]
     pub fn get_pinned_extent(&self, page_index: u32) -> Option<&Bytes> {
         self.pinned.get()?.0[page_index as usize].get()
+    }
+
+    /// Starts loading the address of the extent at `page_index`, if the section is pinned.
+    #[inline]
+    pub fn prefetch_address(&self, page_index: u32) {
+        if let Some((slots, _)) = self.pinned.get() {
+            prefetch(&slots[page_index as usize]);
+        }
     }
 
     /// Returns `extent`, pinning it or else passing it through the evicting cache.

@@ -12,11 +12,15 @@ use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::extend_digest;
+use crate::interleave::{run_alone, yield_to_others};
 use crate::prefetch::prefetch;
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
 use crate::{BlockCache, HashedKey, IoMode, ReadError, SstableInfo};
+
+/// The heads and offsets of an index block with short separators.
+const INDEX_PREFETCH_BYTES: usize = 1152;
 
 /// An open file. Dropping it releases its share of the [`BlockCache`].
 ///
@@ -72,6 +76,13 @@ impl Sstable {
         &self.reader.descriptor.info
     }
 
+    /// Starts the memory access that a later [`Self::prefetch_filter`] depends on.
+    #[inline]
+    pub fn prefetch_filter_address(&self, key: &HashedKey) {
+        let probe = key.get_probe(self.filter.get_page_count());
+        self.filter.prefetch_address(probe.page_index);
+    }
+
     /// Starts the memory access of a later filter probe for `key`, so that the probes of several
     /// files overlap. Does nothing unless the filter is pinned.
     #[inline]
@@ -110,7 +121,7 @@ impl Sstable {
         if !self.may_contain(key, mode)? {
             return Ok(None);
         }
-        self.find_entry(key.get_bytes(), mode)
+        run_alone(self.find_entry(key.get_bytes(), mode))
     }
 
     /// Returns a cursor at the first entry from `start` on, which is an upper bound if `reverse`.
@@ -163,38 +174,48 @@ impl Sstable {
             .map_err(ReadError::into_storage_error)
     }
 
-    fn find_entry(&self, key: &[u8], mode: IoMode) -> Result<Option<StoredValue>, ReadError> {
-        let Some(extent) = self.find_data_block(key, true, mode)? else {
+    /// Returns the entry of `key` without probing the filter. See [`crate::interleave`].
+    pub async fn find_entry(
+        &self,
+        key: &[u8],
+        mode: IoMode,
+    ) -> Result<Option<StoredValue>, ReadError> {
+        let Some(extent) = self.find_data_block(key, true, mode).await? else {
             return Ok(None);
         };
+        self.reader.prefetch_cache_entry(extent);
+        yield_to_others().await;
         let bytes = self.reader.read_cached_extent(extent, mode)?;
-        let block = Block::new(&bytes);
-        let header = block.get_entry_header(block.count_keys_below(key, true).saturating_sub(1));
-        let is_found = header.get_entry(&bytes).0 == key;
-        Ok(is_found.then_some(StoredValue {
+        let header = find_last_entry_below(&bytes, key, true).await;
+        let header = header.filter(|header| header.get_entry(&bytes).0 == key);
+        Ok(header.map(|header| StoredValue {
             block: bytes,
             header,
         }))
     }
 
     /// Returns the last data block whose lower bound is below `key`, or equal if `is_inclusive`.
-    fn find_data_block(
+    async fn find_data_block(
         &self,
         key: &[u8],
         is_inclusive: bool,
         mode: IoMode,
     ) -> Result<Option<Extent>, ReadError> {
-        let mut extent = self.reader.footer.root;
+        let footer = &self.reader.footer;
+        let mut extent = footer.root;
         if extent.page_count == 0 {
             return Ok(None);
         }
-        while extent.first_page >= self.reader.footer.data_page_count {
+        while extent.first_page >= footer.data_page_count {
             let bytes = self.index.read_extent(&self.reader, extent, mode)?;
-            let block = Block::new(&bytes);
-            let Some(index) = block.count_keys_below(key, is_inclusive).checked_sub(1) else {
+            if extent != footer.root {
+                prefetch(&bytes[..INDEX_PREFETCH_BYTES]);
+                yield_to_others().await;
+            }
+            let Some(header) = find_last_entry_below(&bytes, key, is_inclusive).await else {
                 return Ok(None);
             };
-            extent = Extent::decode(block.get_entry_header(index).version);
+            extent = Extent::decode(header.version);
         }
         Ok(Some(extent))
     }
@@ -217,11 +238,28 @@ impl Sstable {
         if !reverse && (info.entry_count == 0 || key > &info.last_key[..]) {
             return Ok(cursor);
         }
-        match self.find_data_block(key, includes_key || !reverse, mode)? {
+        match run_alone(self.find_data_block(key, includes_key || !reverse, mode))? {
             Some(extent) => cursor.seek(extent, key, includes_key)?,
             None if reverse => {}
             None => cursor.seek(Extent::from_page(0), key, includes_key)?,
         }
         Ok(cursor)
     }
+}
+
+/// Returns the last entry of a block whose key is below `key`, or equal if `is_inclusive`.
+#[inline]
+async fn find_last_entry_below(
+    bytes: &[u8],
+    key: &[u8],
+    is_inclusive: bool,
+) -> Option<EntryHeader> {
+    let block = Block::new(bytes);
+    let ties = block.find_ties(key);
+    block.prefetch_entry(ties.end.checked_sub(1)?);
+    yield_to_others().await;
+    let index = block
+        .count_in_ties(ties, key, is_inclusive)
+        .checked_sub(1)?;
+    Some(block.get_entry_header(index))
 }

@@ -1,13 +1,12 @@
-//! The layers of a table, and point lookups through them.
+//! The layers of a table, and their entries.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use waybill_memtable::Memtable;
-use waybill_sstable::{IoMode, KeyPrefix, ReadError, StoredValue};
+use waybill_sstable::{KeyPrefix, StoredValue};
 
 use crate::TableId;
-use crate::key::LookupKey;
 use crate::range_tombstones::RangeTombstones;
 use crate::run::Run;
 
@@ -73,28 +72,6 @@ impl Layer {
             Self::Memory(_, range_tombstones) => range_tombstones,
             Self::Run(run) => &run.range_tombstones,
         }
-    }
-
-    /// Returns what this layer holds for `key` at `sequence`, or `None` if older layers decide. A
-    /// range tombstone is reported as a point tombstone with version 0.
-    pub fn get(
-        &self,
-        key: &LookupKey,
-        sequence: u64,
-        mode: IoMode,
-    ) -> Result<Option<LayerEntry<'_>>, ReadError> {
-        let bytes = key.hashed.get_bytes();
-        let fragment = self.get_range_tombstones().find_covering(bytes);
-        let entry = match self {
-            Self::Memory(memtable, _) => memtable
-                .get(bytes, sequence)
-                .filter(|entry| {
-                    fragment.is_none_or(|fragment| fragment.sequence <= entry.commit_lsn)
-                })
-                .map(|entry| LayerEntry::Memory(entry.version, entry.value)),
-            Self::Run(run) => run.get(key, mode)?.map(LayerEntry::Stored),
-        };
-        Ok(entry.or(fragment.map(|_| LayerEntry::Memory(0, None))))
     }
 }
 

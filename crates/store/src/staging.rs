@@ -10,6 +10,8 @@ use crate::TableId;
 use crate::flush::OpenMemtable;
 use crate::key::LookupKey;
 use crate::layer::LayerSlot;
+use crate::lookup::find_entry;
+use waybill_sstable::interleave::run_alone;
 
 /// The memtable of each table that a staging currently fills. The writer also refers to these, in
 /// order to spill the largest one of all stagings.
@@ -51,7 +53,8 @@ impl StagedView {
         let slots = self.get_slots();
         for slot in slots.iter().rev().filter(|slot| slot.table == table) {
             let key = LookupKey::new(slot.key_prefix, key);
-            if let Some(entry) = slot.get_layer().get(&key, u64::MAX, mode)? {
+            let layers = [slot.get_layer()];
+            if let Some(entry) = run_alone(find_entry(&layers, key, u64::MAX, mode))? {
                 let value = entry.get_value().map(<[u8]>::to_vec);
                 return Ok(Some((entry.get_version(), value)));
             }

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
+use waybill_sstable::interleave::{run_alone, run_interleaved};
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 use waybill_vfs::StorageError;
 
@@ -10,8 +11,12 @@ use crate::TableId;
 use crate::gaps::{GapQueue, GapReport};
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
+use crate::lookup::find_entry;
 use crate::merge::Merge;
 use crate::merge_plan::{Access, MergePlan};
+
+/// The number of lookups whose cache misses one core can overlap.
+pub const LOOKUP_BATCH_LENGTH: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct TableView {
@@ -54,23 +59,35 @@ impl<S> View<S> {
         key: &[u8],
         mode: IoMode,
     ) -> Result<Option<Row<'_>>, ReadError> {
+        run_alone(self.find_row(table, key, mode))
+    }
+
+    /// Returns what [`Self::get`] returns for each of `keys`. Up to [`LOOKUP_BATCH_LENGTH`] keys are
+    /// faster together than one by one, because their CPU cache misses overlap.
+    pub fn get_many<'k>(
+        &self,
+        keys: impl IntoIterator<Item = (TableId, &'k [u8])>,
+        mode: IoMode,
+    ) -> Vec<Result<Option<Row<'_>>, ReadError>> {
+        let lookups = keys
+            .into_iter()
+            .map(|(table, key)| self.find_row(table, key, mode));
+        run_interleaved(lookups).collect()
+    }
+
+    async fn find_row(
+        &self,
+        table: TableId,
+        key: &[u8],
+        mode: IoMode,
+    ) -> Result<Option<Row<'_>>, ReadError> {
         let Some(table) = self.find_table(table) else {
             return Ok(None);
         };
         let key = LookupKey::new(table.key_prefix, key);
-        for (index, layer) in table.layers.iter().enumerate() {
-            // Most hot keys are in the newest layer. For the others, the filters' cache misses overlap.
-            if index == 1 {
-                let runs = table.layers[1..].iter().filter_map(Layer::as_run);
-                let files = runs.filter_map(|run| run.find_candidate_file(&key));
-                files.for_each(|file| file.sstable.prefetch_filter(&key.hashed));
-            }
-            let result = layer.get(&key, self.sequence, mode);
-            if let Some(entry) = result.inspect_err(|error| self.record_error(error))? {
-                return Ok(Row::from_entry(entry));
-            }
-        }
-        Ok(None)
+        let result = find_entry(&table.layers, key, self.sequence, mode).await;
+        let entry = result.inspect_err(|error| self.record_error(error))?;
+        Ok(entry.and_then(Row::from_entry))
     }
 
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use waybill_protocol::{Error, ErrorCode};
-use waybill_store::{IoMode, ReadError};
+use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row};
 
 use super::Span;
 use super::batch::{CommitBatch, CommitBody, RowDemand, RowSlot};
@@ -18,6 +19,14 @@ const MAX_CACHE_ONLY_ROW_COUNT: usize = 1024;
 /// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
 
+/// A row that the sequencer needs.
+#[derive(Clone, Copy)]
+struct Lookup {
+    commit_index: usize,
+    /// The index in the batch's rows, or `None` for the row of the commit's id.
+    row_index: Option<usize>,
+}
+
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
     /// its commit. After [`WouldBlock`], the call can be repeated.
@@ -27,26 +36,57 @@ impl CommitBatch {
         view: &View,
         io_mode: IoMode,
     ) -> Result<(), WouldBlock> {
-        let mut demanded_rows = self
-            .rows
-            .iter()
-            .filter(|row| row.demand != RowDemand::Nothing);
-        if io_mode == IoMode::CacheOnly && demanded_rows.nth(MAX_CACHE_ONLY_ROW_COUNT).is_some() {
+        let lookups = self.list_lookups(view);
+        if io_mode == IoMode::CacheOnly && lookups.len() > MAX_CACHE_ONLY_ROW_COUNT {
             return Err(WouldBlock);
         }
         let initial_length = self.arena.len();
-        for index in 0..self.commits.len() {
-            let commit_length = self.arena.len();
-            match self.prefetch_commit(index, initial_length, view, io_mode) {
-                Ok(()) => {}
-                Err(Some(error)) => {
-                    self.arena.truncate(commit_length);
-                    self.commits[index].id = None;
-                    self.commits[index].body = Err(error);
+        // The commit of the last stored row, and the length of the arena before its first row.
+        let mut commit_start = (None, initial_length);
+        for group in lookups.chunks(LOOKUP_BATCH_LENGTH) {
+            let group: SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]> = group
+                .iter()
+                .copied()
+                .filter(|&lookup| self.get_slot(lookup).is_some())
+                .collect();
+            let slots = group.iter().filter_map(|&lookup| self.get_slot(lookup));
+            let results = view.get_many(
+                slots.map(|slot| (slot.table, slot.key.get_bytes(&self.arena))),
+                io_mode,
+            );
+            for (lookup, result) in group.into_iter().zip(results) {
+                if self.get_slot(lookup).is_none() {
+                    continue;
                 }
-                Err(None) => {
-                    self.arena.truncate(initial_length);
-                    return Err(WouldBlock);
+                // The row of an id stays when the rest of its commit fails.
+                if lookup.row_index.is_none() || commit_start.0 != Some(lookup.commit_index) {
+                    commit_start = (
+                        lookup.row_index.and(Some(lookup.commit_index)),
+                        self.arena.len(),
+                    );
+                }
+                let result = match result {
+                    Ok(row) => {
+                        self.store_row(lookup, row);
+                        lookup.row_index.map_or(Ok(()), |_| {
+                            check_read_bytes(
+                                self.arena.len() - commit_start.1,
+                                self.arena.len() - initial_length,
+                            )
+                        })
+                    }
+                    Err(ReadError::Storage(error)) => Err(convert_storage_error(&error)),
+                    Err(ReadError::WouldBlock) => {
+                        self.arena.truncate(initial_length);
+                        return Err(WouldBlock);
+                    }
+                };
+                if let Err(error) = result {
+                    self.arena.truncate(commit_start.1);
+                    let commit = &mut self.commits[lookup.commit_index];
+                    commit.body = Err(error);
+                    // Without the id's row, the error must precede deduplication.
+                    commit.id.take_if(|_| lookup.row_index.is_none());
                 }
             }
         }
@@ -54,76 +94,60 @@ impl CommitBatch {
         Ok(())
     }
 
-    /// Fails with `None` if a read would block, or with an error that precedes deduplication.
-    fn prefetch_commit(
-        &mut self,
-        index: usize,
-        initial_length: usize,
-        view: &View,
-        io_mode: IoMode,
-    ) -> Result<(), Option<Error>> {
-        let Self {
-            arena,
-            commits,
-            rows,
-            ..
-        } = self;
-        let commit = &mut commits[index];
-        if let Some(id) = &mut commit.id {
-            prefetch_row(&mut id.row, arena, view, io_mode)?;
-        }
-        let Ok(CommitBody::Transaction(transaction)) = &commit.body else {
-            return Ok(());
-        };
-        let commit_length = arena.len();
-        let result = rows[transaction.rows.clone()]
-            .iter_mut()
-            .try_for_each(|row| {
+    fn list_lookups(&self, view: &View) -> Vec<Lookup> {
+        let mut lookups = Vec::with_capacity(self.commits.len() + self.rows.len());
+        for (commit_index, commit) in self.commits.iter().enumerate() {
+            let create_lookup = |row_index| Lookup {
+                commit_index,
+                row_index,
+            };
+            lookups.extend(commit.id.is_some().then_some(None).map(create_lookup));
+            if let Ok(CommitBody::Transaction(transaction)) = &commit.body {
                 // The sequencer rejects a commit whose table was dropped after it was bound.
-                if row.demand != RowDemand::Nothing
-                    && view.get_schema().get_table(row.table).is_some()
-                {
-                    prefetch_row(row, arena, view, io_mode)?;
-                }
-                if arena.len() - commit_length > MAX_COMMIT_READ_BYTES {
-                    return Err(Some(Error::invalid(format_args!(
-                        "the rows that the commit reads exceed {MAX_COMMIT_READ_BYTES} bytes"
-                    ))));
-                }
-                if arena.len() - initial_length > 2 * MAX_COMMIT_READ_BYTES {
-                    let message = "the pipelined commits read too many large rows at once";
-                    return Err(Some(Error::new(ErrorCode::TryAgain, message)));
-                }
-                Ok(())
-            });
-        if let Err(error) = result {
-            commit.body = Err(error.ok_or(None)?);
-            arena.truncate(commit_length);
+                let row_indexes = transaction.rows.clone().filter(|&index| {
+                    let row = &self.rows[index];
+                    row.demand != RowDemand::Nothing
+                        && view.get_schema().get_table(row.table).is_some()
+                });
+                lookups.extend(row_indexes.map(Some).map(create_lookup));
+            }
         }
-        Ok(())
+        lookups
+    }
+
+    /// Returns `None` if the row is no longer needed, because its commit has failed.
+    fn get_slot(&self, lookup: Lookup) -> Option<&RowSlot> {
+        let commit = &self.commits[lookup.commit_index];
+        match lookup.row_index {
+            Some(index) => commit.body.is_ok().then(|| &self.rows[index]),
+            None => Some(&commit.id.as_ref()?.row),
+        }
+    }
+
+    fn store_row(&mut self, lookup: Lookup, row: Option<Row<'_>>) {
+        let slot = match (lookup.row_index, &mut self.commits[lookup.commit_index].id) {
+            (Some(index), _) => &mut self.rows[index],
+            (None, id) => &mut id.as_mut().expect("the lookup is that of an id").row,
+        };
+        slot.prefetched = row.map(|row| {
+            let value = match slot.demand {
+                RowDemand::Value => row.get_value(),
+                _ => &[],
+            };
+            (row.get_version(), Span::append(&mut self.arena, value))
+        });
     }
 }
 
-#[inline]
-fn prefetch_row(
-    row: &mut RowSlot,
-    arena: &mut Vec<u8>,
-    view: &View,
-    io_mode: IoMode,
-) -> Result<(), Option<Error>> {
-    let stored = view
-        .get(row.table, row.key.get_bytes(arena), io_mode)
-        .map_err(|error| match error {
-            ReadError::WouldBlock => None,
-            ReadError::Storage(error) => Some(convert_storage_error(&error)),
-        })?;
-    row.prefetched = stored.map(|stored| {
-        let value = if row.demand == RowDemand::Value {
-            stored.get_value()
-        } else {
-            &[]
-        };
-        (stored.get_version(), Span::append(arena, value))
-    });
+fn check_read_bytes(commit_bytes: usize, batch_bytes: usize) -> Result<(), Error> {
+    if commit_bytes > MAX_COMMIT_READ_BYTES {
+        return Err(Error::invalid(format_args!(
+            "the rows that the commit reads exceed {MAX_COMMIT_READ_BYTES} bytes"
+        )));
+    }
+    if batch_bytes > 2 * MAX_COMMIT_READ_BYTES {
+        let message = "the pipelined commits read too many large rows at once";
+        return Err(Error::new(ErrorCode::TryAgain, message));
+    }
     Ok(())
 }

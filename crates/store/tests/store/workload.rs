@@ -66,9 +66,13 @@ pub fn check_random_reads(view: &View<Model>, random: &mut SmallRng) {
     let next_table = model.keys().last().map_or(0, |table| table + 1);
     for table in model.keys().copied().chain([0, next_table]) {
         let context = format!("table={table} lsn={}", view.get_lsn());
-        for _ in 0..8 {
-            let key = generate_key(random);
-            let row = read_with_fallback(|mode| view.get(table, &key, mode));
+        let keys: Vec<_> = (0..8).map(|_| generate_key(random)).collect();
+        let results = view.get_many(keys.iter().map(|key| (table, &key[..])), IoMode::CacheOnly);
+        for (key, result) in keys.into_iter().zip(results) {
+            let row = match result {
+                Err(ReadError::WouldBlock) => view.get(table, &key, IoMode::Blocking).unwrap(),
+                result => result.unwrap(),
+            };
             let row = row.map(|row| (row.get_version(), row.get_value().to_vec()));
             let expected = model.get(&table).and_then(|rows| rows.get(&key));
             assert_eq!(
