@@ -33,6 +33,18 @@ pub struct CheckpointPin {
     pub position: LogPosition,
 }
 
+impl CheckpointPin {
+    /// Reads from `checkpoint` which log it needs. `store_directory` names it in errors.
+    pub fn new(checkpoint: Arc<Checkpoint>, store_directory: &Path) -> Result<Self, StorageError> {
+        let metadata = CheckpointMetadata::decode(&checkpoint, store_directory)?;
+        Ok(Self {
+            checkpoint,
+            replay_after: metadata.replay_after,
+            position: metadata.state.position,
+        })
+    }
+}
+
 /// The log and the state of one node.
 ///
 /// It takes frames from upstream through [`Database::append_frames`], or, between
@@ -232,14 +244,10 @@ impl Database {
     }
 
     pub(crate) fn read_checkpoint_pin(&self) -> Result<CheckpointPin, StorageError> {
-        let checkpoint = self.store.get_checkpoint();
-        let metadata =
-            CheckpointMetadata::decode(&checkpoint, &self.directory.join(STORE_DIRECTORY_NAME))?;
-        Ok(CheckpointPin {
-            checkpoint,
-            replay_after: metadata.replay_after,
-            position: metadata.state.position,
-        })
+        CheckpointPin::new(
+            self.store.get_checkpoint(),
+            &self.directory.join(STORE_DIRECTORY_NAME),
+        )
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use connector::{Connector, Refusal, request_status};
 pub use password::{MAX_PASSWORD_BYTES, Password};
-pub use tls::TlsAcceptor;
+pub use tls::{TlsAcceptor, install_default_tls_provider};
 
 /// An open connection, with or without TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

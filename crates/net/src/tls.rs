@@ -82,6 +82,12 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, LoadEr
     }
 }
 
+/// Makes libraries that use the process's default TLS provider use the one of this crate, unless
+/// another is installed already.
+pub fn install_default_tls_provider() {
+    let _ = Arc::unwrap_or_clone(get_provider()).install_default();
+}
+
 /// The provider is explicit, because an application may enable or install another one.
 #[allow(
     deprecated,

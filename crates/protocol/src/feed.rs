@@ -6,6 +6,8 @@ use std::time::Duration;
 use crate::{Arguments, Error, Quoted};
 
 const DEFAULT_CHANGE_LIMIT: u32 = 1000;
+/// A waiting request keeps its connection open, also if the client is gone.
+const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A point in the change feed. It means the same on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +97,7 @@ impl Arguments<'_> {
                 }
             } else if self.take_if_keyword("WAIT") {
                 let wait_ms: u32 = self.take_number("WAIT")?;
-                request.wait_timeout = Duration::from_millis(wait_ms.into());
+                request.wait_timeout = Duration::from_millis(wait_ms.into()).min(MAX_WAIT_TIMEOUT);
             } else {
                 return Ok(request);
             }

@@ -15,7 +15,8 @@ use waybill_wal::{DatabaseId, LogPosition};
 use crate::failover::{Mail, QuorumTracker};
 use crate::node_state::Phase;
 use crate::protocol::{
-    CloseReason, Decision, Hello, History, Mark, Purpose, UpstreamHistory, decide_handshake,
+    CloseReason, CopyRequest, Decision, Hello, History, Mark, Purpose, UpstreamHistory,
+    decide_handshake,
 };
 use crate::startup_check::StartupCheck;
 use crate::{NodeState, Peer, Role, Unavailable};
@@ -33,6 +34,8 @@ pub(crate) struct Source {
     /// Present if the node is the primary.
     pub tracker: Option<Arc<QuorumTracker>>,
     pub is_fetch: bool,
+    /// Whether the peer is a backup or a repair, which is not listed among the followers.
+    pub is_copy: bool,
     role_change_count: u64,
 }
 
@@ -78,6 +81,9 @@ impl NodeState {
 
     /// Judges the follower that sent `hello`. May read the log and write the node file.
     pub(crate) fn admit_follower(&self, hello: &Hello) -> Result<Admission, StorageError> {
+        if let Purpose::Copy(request) = hello.purpose {
+            return self.admit_copy(request);
+        }
         let record = self.get_record();
         let follower = &hello.follower;
         let reject = |reason: &str| Ok(Admission::Rejected(CloseReason::Transient(reason.into())));
@@ -121,6 +127,7 @@ impl NodeState {
                 tracker: shared.tracker.clone(),
                 role_change_count: shared.role_change_count,
                 is_fetch,
+                is_copy: false,
             };
             (shared.role, source)
         };
@@ -178,6 +185,53 @@ impl NodeState {
         if role == Role::Primary && hello.purpose != Purpose::Probe {
             self.update_record(|record| record.remember_follower(follower, history.is_none()))?;
         }
+        Ok(Admission::Accepted {
+            source,
+            resume_after,
+        })
+    }
+
+    /// Accepts a backup or a repair in any state in which the node has a log. A repair verifies what
+    /// it gets against its own witness, and a backup checks in each heartbeat that the node serves.
+    fn admit_copy(&self, request: CopyRequest) -> Result<Admission, StorageError> {
+        let record = self.get_record();
+        let (database, role_change_count) = {
+            let shared = self.shared.lock();
+            (shared.database.clone(), shared.role_change_count)
+        };
+        let (Some(database), Some(database_id)) = (database, record.get_database_id()) else {
+            return Ok(Admission::Postponed(
+                "the node has no open database".to_owned(),
+            ));
+        };
+        if let Some(follower_id) = request.database_id.filter(|&id| id != database_id) {
+            return Ok(Admission::Rejected(CloseReason::Foreign {
+                follower_id,
+                upstream_id: database_id,
+            }));
+        }
+        let mut resume_after = None;
+        if let Some(LogPosition { lsn, .. }) = request.after {
+            let durable_lsn = database.get_log().get_durable_position().lsn;
+            if lsn > durable_lsn {
+                return Ok(Admission::Postponed(format!(
+                    "the node's log ends at LSN {durable_lsn}, before LSN {lsn}"
+                )));
+            }
+            resume_after = database.get_log().find_position(lsn)?;
+            if resume_after.is_some() && resume_after != request.after {
+                return Ok(Admission::Rejected(CloseReason::Forked { lsn }));
+            }
+        }
+        let source = Source {
+            database,
+            database_id,
+            term: record.term,
+            tracker: None,
+            is_fetch: true,
+            is_copy: true,
+            role_change_count,
+        };
         Ok(Admission::Accepted {
             source,
             resume_after,

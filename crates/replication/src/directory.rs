@@ -6,17 +6,19 @@
 
 use std::any::Any;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use waybill_engine::{DatabaseOptions, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
 use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
 use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord};
-use crate::{NodeError, NodeId, NodeOptions, Role};
+use crate::{NewPrimary, NodeError, NodeId, NodeOptions, Role};
 
 pub(crate) const SEED_STORE_DIRECTORY: &str = "store.seed";
 pub(crate) const SEED_LOG_DIRECTORY: &str = "wal.seed";
+/// If it exists, a switch keeps the old files in it, and then gives it a permanent name.
+pub(crate) const SEED_DAMAGED_DIRECTORY: &str = "damaged.seed";
 pub(crate) const SPOOL_DIRECTORY: &str = "spool";
 
 /// Each directory of the database, and the directory of a seed that replaces it. They are
@@ -47,26 +49,9 @@ pub fn initialize_node_with_ids(
     database_id: DatabaseId,
     node_id: NodeId,
 ) -> Result<(), NodeError> {
-    create_directory_durably(&**file_system, directory)?;
-    let _lock = lock_directory(&**file_system, directory)?;
-    let is_unused = match NodeRecord::read(&**file_system, directory)? {
-        Some((record, _)) => record.contents == Contents::Empty && record.role == Role::Primary,
-        None => !has_database_directory(&**file_system, directory)?,
-    };
-    if !is_unused {
-        return Err(NodeError::AlreadyInitialized(directory.to_owned()));
-    }
-    let mut record = NodeRecord::new(node_id, Role::Primary);
-    record.write(&**file_system, directory)?;
-    for (name, _) in DATABASE_DIRECTORIES {
-        remove_subdirectory(&**file_system, directory, name)?;
-    }
+    let primary = NewPrimary::begin(file_system, directory, node_id)?;
     create_database(file_system, directory, database_id, options)?;
-    file_system
-        .sync_directory(directory)
-        .context("sync", directory)?;
-    record.contents = Contents::Database(database_id);
-    Ok(record.write(&**file_system, directory)?)
+    Ok(primary.finish(database_id, 1)?)
 }
 
 /// Returns the identifier of the database in `directory`. Changes no file and takes no lock.
@@ -148,21 +133,44 @@ pub(crate) fn rename_seed_directories(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> Result<(), StorageError> {
+    let exists = |path: &Path| file_system.exists(path).context("access", path);
+    let sync = |path: &Path| file_system.sync_directory(path).context("sync", path);
+    let rename = |from: &Path, to: &Path| file_system.rename(from, to).context("rename", from);
+    let kept_directory = directory.join(SEED_DAMAGED_DIRECTORY);
+    let keeps_old_files = exists(&kept_directory)?;
     for (name, seed_name) in DATABASE_DIRECTORIES {
-        let seed_path = directory.join(seed_name);
-        if file_system
-            .exists(&seed_path)
-            .context("access", &seed_path)?
-        {
+        let (path, seed_path) = (directory.join(name), directory.join(seed_name));
+        if exists(&seed_path)? {
+            if keeps_old_files && exists(&path)? {
+                rename(&path, &kept_directory.join(name))?;
+                sync(&kept_directory)?;
+                sync(directory)?;
+            }
             remove_subdirectory(file_system, directory, name)?;
-            file_system
-                .rename(&seed_path, &directory.join(name))
-                .context("rename", &seed_path)?;
+            rename(&seed_path, &path)?;
         }
     }
-    file_system
-        .sync_directory(directory)
-        .context("sync", directory)
+    if keeps_old_files {
+        sync(directory)?;
+        rename(
+            &kept_directory,
+            &find_damaged_directory(file_system, directory)?,
+        )?;
+    }
+    sync(directory)
+}
+
+/// Returns the first unused name for the files that a repair has replaced.
+pub(crate) fn find_damaged_directory(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<PathBuf, StorageError> {
+    let names = file_system
+        .list_directory(directory)
+        .context("list", directory)?;
+    let mut candidates = (1..).map(|number| format!("damaged-{number}"));
+    let name = candidates.find(|name| !names.contains(name));
+    Ok(directory.join(name.expect("the directory has finitely many entries")))
 }
 
 /// Removes all files of a seed that was not switched to.
@@ -170,9 +178,14 @@ pub(crate) fn remove_seed_directories(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> Result<(), StorageError> {
-    [SEED_STORE_DIRECTORY, SEED_LOG_DIRECTORY, SPOOL_DIRECTORY]
-        .into_iter()
-        .try_for_each(|name| remove_subdirectory(file_system, directory, name))
+    [
+        SEED_STORE_DIRECTORY,
+        SEED_LOG_DIRECTORY,
+        SEED_DAMAGED_DIRECTORY,
+        SPOOL_DIRECTORY,
+    ]
+    .into_iter()
+    .try_for_each(|name| remove_subdirectory(file_system, directory, name))
 }
 
 /// Durably removes `directory/name` if it exists.
@@ -194,7 +207,7 @@ pub(crate) fn remove_subdirectory(
 }
 
 /// As [`NodeRecord::read`], but a database without a node file is corrupt rather than absent.
-fn read_record(
+pub(crate) fn read_record(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> Result<Option<(NodeRecord, bool)>, StorageError> {
@@ -206,7 +219,7 @@ fn read_record(
     Ok(stored)
 }
 
-fn has_database_directory(
+pub(crate) fn has_database_directory(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> Result<bool, StorageError> {
@@ -219,7 +232,10 @@ fn has_database_directory(
     Ok(false)
 }
 
-fn lock_directory(file_system: &dyn FileSystem, path: &Path) -> Result<DirectoryLock, NodeError> {
+pub(crate) fn lock_directory(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<DirectoryLock, NodeError> {
     match file_system.lock_directory(path) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
             Err(NodeError::Locked(path.to_owned()))
@@ -230,7 +246,10 @@ fn lock_directory(file_system: &dyn FileSystem, path: &Path) -> Result<Directory
 
 /// Creates `path` with its missing ancestors, and makes the entry of each durable. That includes
 /// the existing ones, which an interrupted earlier call may have created.
-fn create_directory_durably(file_system: &dyn FileSystem, path: &Path) -> Result<(), StorageError> {
+pub(crate) fn create_directory_durably(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<(), StorageError> {
     use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     file_system.create_directory(path).context("create", path)?;
     for ancestor in path.ancestors().skip(1) {

@@ -13,6 +13,7 @@
 //! `docs/replication.md` and `docs/failover.md` describe the behavior and the protocol.
 
 mod admission;
+mod copy;
 mod directory;
 mod error;
 mod failover;
@@ -29,14 +30,16 @@ mod seed;
 mod sender;
 mod startup_check;
 mod status;
+mod stopped_node;
 mod supervisor;
 mod transport;
 mod upstream_selector;
 
+pub use copy::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 pub use directory::{initialize_node, initialize_node_with_ids, read_database_id};
 pub use error::{NodeError, Unavailable};
 pub use failover::{
-    AdminCommand, AdminError, AdminResult, Call, CallId, LoggedChange, PromoteOptions,
+    AdminCommand, AdminError, AdminResult, Call, CallId, JUMP_LENGTH, LoggedChange, PromoteOptions,
 };
 pub use lag::UNKNOWN_LAG;
 pub use node::Node;
@@ -46,6 +49,7 @@ pub use options::{NodeOptions, ReplicationTimings};
 pub use seed::{SeedJob, SeedJobResult};
 pub use sender::{Sender, SenderStep};
 pub use status::{FollowerStatus, NodeStatus, SeedProgress, State, StreamState};
+pub use stopped_node::{NewPrimary, StoppedNode};
 pub use supervisor::{Supervisor, SupervisorStep, Wait};
 pub use transport::PeerStream;
 pub use waybill_engine::{NodeId, Peer};

@@ -142,6 +142,14 @@ impl<'a> Frame<'a> {
         FRAME_HEADER_BYTES + self.payload.len()
     }
 
+    /// A quick test for a search: returns `false` if `bytes` cannot start the frame after `previous`.
+    #[inline]
+    pub(crate) fn may_follow(previous: LogPosition, bytes: &[u8]) -> bool {
+        (bytes.first_chunk().map(Header::decode)).is_some_and(|header| {
+            header.lsn == previous.lsn + 1 || header.code == FrameKind::Epoch as u8
+        })
+    }
+
     /// Verifies that `bytes` starts with the frame that follows `previous`.
     #[inline]
     pub(crate) fn verify(previous: LogPosition, bytes: &'a [u8]) -> Result<Self, FrameError> {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures_util::future::join_all;
 use tokio::time::timeout;
+use waybill_backup::Sources;
 use waybill_bench::Topology;
 use waybill_client::{Client, Connection, Connector, Info, Password};
 
@@ -98,6 +99,20 @@ impl AddressOptions {
             (!is_primary, node.address.clone())
         });
         nodes
+    }
+
+    /// Returns the listed nodes in their order, and then those that they name.
+    pub async fn discover_sources(&self) -> Result<Sources> {
+        let connector = self.load_connector()?;
+        let mut addresses = self.addresses.clone();
+        let discovered = self.discover_nodes(&connector).await.into_iter();
+        addresses.extend(
+            (discovered.map(|node| node.address)).filter(|it| !self.addresses.contains(it)),
+        );
+        Ok(Sources {
+            addresses,
+            connector,
+        })
     }
 
     /// Returns a client that writes to the primary and reads from the followers.

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use waybill_client::ErrorCode;
-use waybill_replication::NodeError;
+use waybill_replication::{CopyError, NodeError};
 use waybill_server::ServerError;
 use waybill_vfs::StorageError;
 
@@ -33,6 +33,7 @@ fn is_corruption(error: &(dyn std::error::Error + 'static)) -> bool {
     client_error.is_some_and(|error| error.get_code() == Some(ErrorCode::Corrupt))
         || (error.downcast_ref()).is_some_and(StorageError::is_corruption)
         || (error.downcast_ref()).is_some_and(NodeError::is_corruption)
+        || (error.downcast_ref()).is_some_and(CopyError::is_corruption)
         || (error.downcast_ref()).is_some_and(ServerError::is_corruption)
         || (error.downcast_ref()).is_some_and(EarlyExit::is_corruption)
 }

@@ -32,3 +32,4 @@ pub(crate) use rejoin::Rejoin;
 pub(crate) use survey::Survey;
 pub use survey::{Call, CallId};
 pub(crate) use tracker::QuorumTracker;
+pub use voter::JUMP_LENGTH;

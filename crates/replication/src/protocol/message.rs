@@ -123,6 +123,19 @@ pub enum Purpose {
     Fetch,
     /// Only the answer: `Accept` if the follower could resume here without a seed.
     Probe,
+    /// As `Stream`, for a backup or a repair, which is no follower and sends no history.
+    Copy(CopyRequest),
+}
+
+/// What a backup or a repair asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyRequest {
+    /// The expected database, or `None` for any.
+    pub database_id: Option<DatabaseId>,
+    /// The frames after this one. If the log does not hold it, a checkpoint and its frames.
+    pub after: Option<LogPosition>,
+    /// Whether to offer a checkpoint in any case.
+    pub includes_checkpoint: bool,
 }
 
 /// The frames in the spool of a seed.
@@ -206,7 +219,8 @@ pub struct SeedOffer {
     pub replay_after: LogPosition,
     /// The new log must reach this position before the database is opened.
     pub checkpoint_position: LogPosition,
-    /// The stream continues after this position: `replay_after`, or the end of a reusable spool.
+    /// The stream continues after this position: `replay_after`, or the end of a reusable spool or
+    /// of a backup.
     pub stream_after: LogPosition,
     /// Whether the upstream's log no longer starts at LSN 1.
     pub is_log_truncated: bool,

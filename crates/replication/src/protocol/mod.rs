@@ -9,6 +9,6 @@ pub use channel::{Channel, DecodeError, Decoder, OutputQueue, PROTOCOL_VERSION};
 pub use election::{Action, Ballot, LogRank, MemberState, Standing, Vote};
 pub use handshake::{Decision, UpstreamHistory, decide_handshake};
 pub use message::{
-    CloseReason, EpochIdentity, Heartbeat, Hello, History, Mark, Message, Purpose, Report,
-    SeedOffer, SpoolRange, Timestamp,
+    CloseReason, CopyRequest, EpochIdentity, Heartbeat, Hello, History, Mark, Message, Purpose,
+    Report, SeedOffer, SpoolRange, Timestamp,
 };

@@ -46,6 +46,7 @@ impl SeedSource {
         database: &Database,
         database_id: DatabaseId,
         purpose: Purpose,
+        resume_after: Option<LogPosition>,
         output: &mut OutputQueue,
     ) -> Result<LogPosition, StorageError> {
         let (log, replay_after) = (database.get_log(), self.pin.replay_after);
@@ -56,7 +57,7 @@ impl SeedSource {
             {
                 spool.end
             }
-            _ => replay_after,
+            _ => resume_after.unwrap_or(replay_after),
         };
         let offer = SeedOffer {
             database_id,

@@ -278,6 +278,8 @@ impl Sender {
             Admission::Rejected(reason) => return Err(Failure::Close(reason)),
         };
         let (database, output) = (&source.database, &mut self.channel.output);
+        let requires_seed = resume_after.is_none()
+            || matches!(hello.purpose, Purpose::Copy(request) if request.includes_checkpoint);
         output.push_message(&Message::Accept {
             node_id: self.node.get_record().node_id,
             role: if source.tracker.is_some() {
@@ -286,17 +288,18 @@ impl Sender {
                 Role::Follower
             },
             term: source.term,
-            requires_seed: resume_after.is_none(),
+            requires_seed,
         });
         let (seed, stream_after) = match (hello.purpose, resume_after) {
             (Purpose::Probe, _) => {
                 self.stage = Stage::Closed;
                 return Ok(());
             }
-            (_, Some(position)) => (None, position),
-            (purpose, None) => {
+            (_, Some(position)) if !requires_seed => (None, position),
+            (purpose, _) => {
                 let seed = SeedSource::new(&self.node, database);
-                let stream_after = seed.offer(database, source.database_id, purpose, output)?;
+                let stream_after =
+                    seed.offer(database, source.database_id, purpose, resume_after, output)?;
                 (Some(seed), stream_after)
             }
         };

@@ -129,7 +129,11 @@ impl Stream {
         if !node.is_streaming_from(&self.source) {
             return fail("the upstream has stopped serving");
         }
-        self.status.idle_time = now.saturating_sub(self.last_progress_at.min(self.last_report_at));
+        // A copy stops reading while it uploads, and shows by its reports alone that it is alive.
+        self.status.idle_time = now.saturating_sub(match self.source.is_copy {
+            true => self.last_report_at,
+            false => self.last_progress_at.min(self.last_report_at),
+        });
         if self.status.idle_time >= timings.follower_timeout {
             return fail(format!(
                 "the follower made no progress for {:?}",
@@ -142,10 +146,12 @@ impl Stream {
             Some(_) => StreamState::Seeding,
             None => StreamState::Streaming,
         };
-        node.shared
-            .lock()
-            .followers
-            .insert(sender_id, self.status.clone());
+        if !self.source.is_copy {
+            node.shared
+                .lock()
+                .followers
+                .insert(sender_id, self.status.clone());
+        }
         self.awaits_follower = (self.source.tracker.as_ref())
             .is_some_and(|tracker| tracker.awaits_follower(self.status.peer.node_id));
         let lineage = node.get_lineage();
@@ -174,7 +180,10 @@ impl Stream {
             });
         }
         // Taken before the frames are read, so that they reach the mark unless there is a backlog.
-        let is_serving = matches!(node.shared.lock().phase, Phase::Serving);
+        let is_serving = {
+            let shared = node.shared.lock();
+            matches!((&shared.phase, &shared.halt), (Phase::Serving, None))
+        };
         let mark = node.get_newest_mark(now);
         let quorum_lsn = self.source.database.get_quorum_lsn();
         let durable_lsn = self.source.database.get_log().get_durable_position().lsn;

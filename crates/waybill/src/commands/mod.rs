@@ -1,5 +1,6 @@
 //! The subcommands. Each module has `Options` and a function `run` that returns the exit status.
 
+pub mod backup;
 pub mod bench;
 pub mod cluster;
 pub mod completions;
@@ -9,6 +10,8 @@ pub mod import;
 pub mod init;
 pub mod member;
 pub mod promote;
+pub mod repair;
+pub mod restore;
 pub mod serve;
 pub mod status;
 pub mod tail;
@@ -44,6 +47,12 @@ pub enum Command {
     Export(export::Options),
     /// Print committed changes as JSON Lines, as they happen.
     Tail(tail::Options),
+    /// Copy a checkpoint and the log of a running node to a directory or an S3 bucket.
+    Backup(backup::Options),
+    /// Create a new primary from a backup, at any LSN or time.
+    Restore(restore::Options),
+    /// Replace the damaged files of a stopped node, with the help of the other nodes.
+    Repair(repair::Options),
     /// Compare the digests of all nodes at one LSN, also under load.
     Verify(verify::Options),
     /// Run the ledger load on a cluster, check every answer and report each 10 s window.
@@ -67,6 +76,9 @@ impl Command {
             Self::Import(options) => run_to_completion(import::run(options)),
             Self::Export(options) => run_to_completion(export::run(options)),
             Self::Tail(options) => run_to_completion(tail::run(options)),
+            Self::Backup(options) => run_to_completion(backup::run(options)),
+            Self::Restore(options) => run_to_completion(restore::run(options)),
+            Self::Repair(options) => run_to_completion(repair::run(options)),
             Self::Verify(options) => run_to_completion(verify::run(options)),
             Self::Bench(options) => run_to_completion(bench::run(options)),
             Self::Wal(options) => wal::run(options),

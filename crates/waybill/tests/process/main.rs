@@ -2,6 +2,7 @@
 //! `docs/promises.md` lists which promise each of them checks.
 
 mod authentication;
+mod backup;
 mod chains;
 mod change_feed;
 mod cluster_commands;
@@ -13,6 +14,7 @@ mod monitoring;
 mod outdated_disks;
 mod protocol;
 mod recovery;
+mod repair;
 mod rust_client;
 mod settings;
 mod stock_clients;

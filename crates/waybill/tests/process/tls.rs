@@ -98,6 +98,47 @@ async fn client_refuses_unverified_node_and_explains_mismatch() {
 }
 
 #[test]
+fn tail_needs_read_role_and_backup_and_repair_need_admin_role() {
+    let (secrets, directory) = (Secrets::generate(), tempdir().unwrap());
+    let mut primary = secrets.start_node("");
+    let follower = secrets.start_node(&format!("--follow {}", primary.address));
+    wait_until("the follower serves", || {
+        run_client(&secrets, "admin", &follower, "verify").status == Some(0)
+    });
+    run_client(&secrets, "read", &follower, "tail --after 0 --once").expect_status(0);
+    let backup = format!(
+        "backup --no-discovery --repository {}",
+        directory.path().display()
+    );
+    assert_contains(
+        &run_client(&secrets, "write", &follower, &backup)
+            .expect_status(1)
+            .stderr,
+        "NOPERM",
+    );
+    run_client(&secrets, "admin", &follower, &backup).expect_status(0);
+
+    primary.kill();
+    primary.dump_frames()[0].flip_bit();
+    let repair = format!(
+        "repair --data-dir {}",
+        primary.disk.get_data_directory().display()
+    );
+    assert_contains(
+        &run_client(&secrets, "write", &follower, &repair)
+            .expect_status(1)
+            .stderr,
+        "NOPERM",
+    );
+    assert_contains(
+        &run_client(&secrets, "admin", &follower, &repair)
+            .expect_status(0)
+            .stdout,
+        "fetched 1 frames",
+    );
+}
+
+#[test]
 fn follower_refuses_unverified_or_plain_upstream() {
     let (secrets, other_secrets) = (Secrets::generate(), Secrets::generate());
     for upstream in [other_secrets.start_node(""), Node::create_primary("")] {

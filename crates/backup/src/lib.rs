@@ -1,0 +1,50 @@
+//! Backup, point-in-time restore and repair. `docs/backup.md` describes their use.
+//!
+//! All three move the two things that a seed moves, unchanged: a checkpoint's files, and log frames.
+//!
+//! ```text
+//! node ─ CopyStream ─┬─ back up ─ Repository ─ restore ─ new data directory ─ recovery
+//!                    └─ repair ─ replacement of a damaged log or store ─ recovery
+//! ```
+//!
+//! None of them interprets a record. The running checksum proves that frames from different
+//! sources form one history, and ordinary recovery replays them.
+
+mod backup;
+mod checkpoint_upload;
+mod file_receiver;
+mod inventory;
+mod log_copy;
+mod log_upload;
+mod repair;
+mod repository;
+mod restore;
+
+pub use backup::{BackupOptions, BackupReport, run_backup};
+pub use inventory::RestorableRange;
+pub use repair::{RepairOptions, RepairReport, repair_node};
+pub use repository::Repository;
+pub use restore::{RestoreReport, RestoreTarget, restore_database};
+
+use std::time::{Duration, SystemTime};
+
+use waybill_net::Connector;
+
+/// The nodes from which frames and checkpoints may be copied.
+#[derive(Clone, Debug)]
+pub struct Sources {
+    /// In order of preference. A backup needs at least one.
+    pub addresses: Vec<String>,
+    /// The trusted certificates and the admin password.
+    pub connector: Connector,
+}
+
+/// Returns `time` in microseconds since the Unix epoch, as commit frames hold it.
+fn convert_to_unix_us(time: SystemTime) -> u64 {
+    let elapsed = time.duration_since(SystemTime::UNIX_EPOCH);
+    elapsed.unwrap_or_default().as_micros() as u64
+}
+
+fn format_unix_us(unix_time_us: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(unix_time_us))
+}

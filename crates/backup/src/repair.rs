@@ -1,0 +1,363 @@
+//! Replaces the damaged log or checkpoint of a stopped node, with the help of other nodes.
+//!
+//! Invariants:
+//! - The new log passes the position in the node's own witness. Its running checksum proves that
+//!   every frame up to there, whoever supplied it, is the one that the node had.
+//! - The old files are only read, and are kept after the switch.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
+use waybill_replication::protocol::CopyRequest;
+use waybill_replication::{CopyEvent, CopyStream, Role, StoppedNode};
+use waybill_store::{install_checkpoint, read_checkpoint, verify_checkpoint_file};
+use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_wal::{FrameKind, LogPosition, LogSalvager, LogScanner, Lsn};
+
+use crate::Sources;
+use crate::file_receiver::{CheckpointDirectory, FileReceiver};
+use crate::log_copy::LogCopy;
+
+/// What the operator allows [`repair_node`] to do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RepairOptions {
+    /// Discard a follower's data instead of repairing it.
+    pub reseeds: bool,
+    /// Repair a primary whose witness is lost, although nothing proves where its log ended.
+    pub accepts_data_loss: bool,
+}
+
+/// The result of [`repair_node`].
+#[derive(Clone, Debug)]
+pub enum RepairReport {
+    /// Nothing was damaged, and nothing was changed.
+    Intact,
+    /// The node can start again.
+    Repaired {
+        /// The end of the new log.
+        last_lsn: Lsn,
+        /// The number of frames that came from other nodes.
+        fetched_frame_count: usize,
+        /// Whether the checkpoint came from another node.
+        has_new_checkpoint: bool,
+        /// Holds the old files.
+        damaged_directory: PathBuf,
+    },
+    /// The follower is empty. Its old files are in this directory.
+    Discarded(PathBuf),
+}
+
+impl fmt::Display for RepairReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let damaged_directory = match self {
+            Self::Intact => return write!(formatter, "found no damage; nothing was changed"),
+            Self::Repaired {
+                last_lsn,
+                fetched_frame_count,
+                has_new_checkpoint,
+                damaged_directory,
+            } => {
+                let checkpoint = if *has_new_checkpoint {
+                    "a checkpoint and "
+                } else {
+                    ""
+                };
+                write!(
+                    formatter,
+                    "repaired through LSN {last_lsn}: fetched {checkpoint}{fetched_frame_count} frames"
+                )?;
+                damaged_directory
+            }
+            Self::Discarded(damaged_directory) => {
+                write!(formatter, "the follower will seed itself at its next start")?;
+                damaged_directory
+            }
+        };
+        write!(
+            formatter,
+            "; the old files are in {}",
+            damaged_directory.display()
+        )
+    }
+}
+
+/// Verifies all files of the stopped node in `directory`, and replaces what is damaged.
+pub async fn repair_node(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    sources: &Sources,
+    options: RepairOptions,
+) -> Result<RepairReport> {
+    let node = StoppedNode::open(file_system, directory)?;
+    let is_primary = node.get_role() == Role::Primary;
+    if options.reseeds {
+        ensure!(
+            !is_primary,
+            "--reseed would discard the acknowledged commits of a primary"
+        );
+        return Ok(RepairReport::Discarded(node.discard_database()?));
+    }
+    let log_directory = directory.join(LOG_DIRECTORY_NAME);
+    let salvager = LogSalvager::open(file_system, &log_directory)?;
+    let own_checkpoint = report_damage(verify_store(
+        file_system,
+        &directory.join(STORE_DIRECTORY_NAME),
+    ))?;
+    if let Some(pin) = &own_checkpoint
+        && report_damage(verify_log(file_system, &log_directory, pin))?.is_some()
+    {
+        return Ok(RepairReport::Intact);
+    }
+    let has_witness = salvager.get_witnessed_position().is_some();
+    ensure!(
+        has_witness || !is_primary || options.accepts_data_loss,
+        "the witness is lost, so nothing proves where the primary's log ended; --accept-data-loss \
+         keeps all frames that this node and the others have"
+    );
+    let mut repair = Repair {
+        file_system,
+        sources,
+        node: &node,
+        salvager,
+        fetched_frame_count: 0,
+    };
+    let has_new_checkpoint = own_checkpoint.is_none();
+    let last_lsn = match repair.build_replacements(own_checkpoint).await {
+        Ok(last) => last.lsn,
+        Err(error) => {
+            node.remove_replacements()?;
+            let advice = match is_primary {
+                true => "restoring a backup, or promoting a follower, gives up the missing commits",
+                false => "--reseed discards this follower's data instead",
+            };
+            return Err(error.context(format!(
+                "the repair is refused and has changed nothing ({advice})"
+            )));
+        }
+    };
+    Ok(RepairReport::Repaired {
+        last_lsn,
+        fetched_frame_count: repair.fetched_frame_count,
+        has_new_checkpoint,
+        damaged_directory: node.switch_to_replacements(!has_witness)?,
+    })
+}
+
+/// Logs corruption and returns `None` for it. Any other error says nothing about the data.
+fn report_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!("{error}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+fn verify_store(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+) -> Result<CheckpointPin, StorageError> {
+    let checkpoint = read_checkpoint(file_system, directory)?;
+    for file in checkpoint.get_files() {
+        verify_checkpoint_file(file_system, directory, &checkpoint, &file.name)?;
+    }
+    CheckpointPin::new(Arc::new(checkpoint), directory)
+}
+
+/// Verifies all retained frames, and that they include those that the checkpoint needs.
+fn verify_log(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    pin: &CheckpointPin,
+) -> Result<(), StorageError> {
+    let scanner = LogScanner::open(file_system, directory, 0)?;
+    let start_lsn = scanner.get_report().last.lsn;
+    let witnessed_lsn = scanner.verify_to_end()?.witnessed.lsn;
+    if start_lsn > pin.replay_after.lsn || witnessed_lsn < pin.position.lsn {
+        let reason = format!(
+            "the log spans LSN {start_lsn} to {witnessed_lsn}, but the checkpoint needs {} to {}",
+            pin.replay_after.lsn, pin.position.lsn
+        );
+        return Err(StorageError::corrupt(directory, 0, reason));
+    }
+    Ok(())
+}
+
+struct Repair<'a> {
+    file_system: &'a SharedFileSystem,
+    sources: &'a Sources,
+    node: &'a StoppedNode,
+    salvager: LogSalvager,
+    fetched_frame_count: usize,
+}
+
+impl Repair<'_> {
+    /// Returns the end of the new log.
+    async fn build_replacements(
+        &mut self,
+        own_checkpoint: Option<CheckpointPin>,
+    ) -> Result<LogPosition> {
+        let pin = match own_checkpoint {
+            Some(pin) => pin,
+            None => (self
+                .try_sources(async |repair, address| repair.fetch_checkpoint(address).await)
+                .await)
+                .context("cannot replace the checkpoint")?,
+        };
+        // The log before the checkpoint only serves followers and the feed, so it may be given up.
+        let retained_start = self.salvager.get_start_position();
+        if let Some(start) = retained_start.filter(|start| start.lsn < pin.replay_after.lsn) {
+            match self.build_log(start, &pin).await {
+                Ok(last) => return Ok(last),
+                Err(error) => {
+                    tracing::warn!("{error:#}; trying without the log before the checkpoint")
+                }
+            }
+            self.file_system
+                .remove_directory(&self.node.get_replacement_log_directory())?;
+        }
+        self.build_log(pin.replay_after, &pin).await
+    }
+
+    /// Copies the node's own frames wherever they are intact, and fetches the others.
+    async fn build_log(&mut self, start: LogPosition, pin: &CheckpointPin) -> Result<LogPosition> {
+        let witnessed = self.salvager.get_witnessed_position();
+        let mut log = LogCopy::create(
+            self.file_system,
+            &self.node.get_replacement_log_directory(),
+            self.node.get_database_id(),
+            start,
+            [pin.replay_after, pin.position]
+                .into_iter()
+                .chain(witnessed)
+                .collect(),
+            self.salvager.get_quorum_lsn(),
+        )?;
+        self.fetched_frame_count = 0;
+        loop {
+            let lsn = log.get_position().lsn;
+            let batch = self.salvager.read_after(log.get_position())?;
+            if !batch.is_empty() {
+                log.append_batch(batch)?;
+                continue;
+            }
+            if witnessed.is_some_and(|witnessed| witnessed.lsn <= lsn) {
+                return Ok(log.finish()?);
+            }
+            let boundary_lsn = self.salvager.find_segment_boundary(lsn);
+            let end_lsn = (boundary_lsn.into_iter().chain(witnessed.map(|it| it.lsn))).min();
+            let fetch = async |repair: &mut Self, address: &str| {
+                repair.fetch_frames(address, &mut log, end_lsn).await
+            };
+            match self.try_sources(fetch).await {
+                Ok(()) => {}
+                Err(_) if end_lsn.is_none() => return Ok(log.finish()?),
+                Err(error) => {
+                    return Err(error.context(format!("no node has the frame after LSN {lsn}")));
+                }
+            }
+        }
+    }
+
+    /// Returns the first success of `operation` with a source, or all of its errors.
+    async fn try_sources<T>(
+        &mut self,
+        mut operation: impl AsyncFnMut(&mut Self, &str) -> Result<T>,
+    ) -> Result<T> {
+        let mut messages = Vec::new();
+        for address in &self.sources.addresses {
+            match operation(self, address).await {
+                Ok(value) => return Ok(value),
+                Err(error) => messages.push(format!("{address}: {error:#}")),
+            }
+        }
+        Err(anyhow!(messages.join("; ")))
+    }
+
+    /// Appends at least one frame, and none above `end_lsn`. If that is unknown, none of a later epoch,
+    /// which may be the work of another primary.
+    async fn fetch_frames(
+        &mut self,
+        address: &str,
+        log: &mut LogCopy,
+        end_lsn: Option<Lsn>,
+    ) -> Result<()> {
+        let start = log.get_position();
+        let request = self.create_request(Some(start));
+        let (mut stream, offered) =
+            CopyStream::open(&self.sources.connector, address, request).await?;
+        ensure!(offered.is_none(), "its log does not hold LSN {}", start.lsn);
+        // Frames directly follow a heartbeat, so two heartbeats in a row mark the end of the log.
+        let mut heartbeat_count = 0;
+        while heartbeat_count < 2 && end_lsn.is_none_or(|lsn| log.get_position().lsn < lsn) {
+            let batch = match stream.receive_event().await {
+                Ok(CopyEvent::Frames(batch)) => batch,
+                Ok(_) => {
+                    heartbeat_count += 1;
+                    continue;
+                }
+                // The node's own frames may continue behind the other node's damage.
+                Err(_) if log.get_position() != start => break,
+                Err(error) => return Err(error.into()),
+            };
+            heartbeat_count = 0;
+            let find_epoch = || batch.iter().find(|frame| frame.kind == FrameKind::Epoch);
+            let last_lsn = end_lsn.or_else(|| Some(find_epoch()?.lsn - 1));
+            let (batch, rest) = batch.split_after(last_lsn.unwrap_or(Lsn::MAX));
+            self.fetched_frame_count += batch.iter().count();
+            log.append_batch(batch)?;
+            if !rest.is_empty() {
+                break;
+            }
+        }
+        ensure!(log.get_position() != start, "its log has no such frame");
+        Ok(())
+    }
+
+    /// Copies a whole checkpoint: table files differ between nodes, so none can be replaced alone.
+    async fn fetch_checkpoint(&mut self, address: &str) -> Result<CheckpointPin> {
+        let request = self.create_request(None);
+        let (mut stream, offered) =
+            CopyStream::open(&self.sources.connector, address, request).await?;
+        let Some(offered) = offered else {
+            bail!("it offers no checkpoint");
+        };
+        let lsn = offered.offer.checkpoint_position.lsn;
+        let witnessed = self.salvager.get_witnessed_position();
+        ensure!(
+            witnessed.is_some_and(|witnessed| lsn <= witnessed.lsn),
+            "this node's witness does not reach its checkpoint at LSN {lsn}, and so cannot verify it"
+        );
+        self.node.remove_replacements()?;
+        let path = self.node.get_replacement_store_directory();
+        let directory =
+            CheckpointDirectory::create(self.file_system, &path, offered.checkpoint.clone())?;
+        let (mut receiver, file_offsets) = FileReceiver::new(directory, |_| true);
+        stream.request_files(file_offsets);
+        while !receiver.is_complete() {
+            if let CopyEvent::FileChunk {
+                file_index,
+                offset,
+                bytes,
+            } = stream.receive_event().await?
+                && let Some(file) = receiver.write_chunk(file_index, offset, &bytes)?
+            {
+                receiver.directory.verify_file(file).await?;
+            }
+        }
+        install_checkpoint(self.file_system, &path, &offered.checkpoint)?;
+        Ok(CheckpointPin::new(offered.checkpoint, &path)?)
+    }
+
+    fn create_request(&self, after: Option<LogPosition>) -> CopyRequest {
+        CopyRequest {
+            database_id: Some(self.node.get_database_id()),
+            after,
+            includes_checkpoint: after.is_none(),
+        }
+    }
+}

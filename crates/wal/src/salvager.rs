@@ -1,0 +1,122 @@
+//! Reads the intact frames of a damaged log, for a repair. Changes no file.
+//!
+//! A frame is found by searching its segment for bytes that continue the caller's running checksum.
+//! Reading can therefore resume behind damage, once the caller has the missing frames from elsewhere.
+
+use std::path::{Path, PathBuf};
+
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
+
+use crate::segment::{SegmentHeader, list_segments};
+use crate::witness::Witness;
+use crate::{Frame, FrameBatch, LogPosition, Lsn, Result};
+
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// The files of a stopped log, any of which may be damaged or missing.
+#[derive(Debug)]
+pub struct LogSalvager {
+    file_system: SharedFileSystem,
+    /// The LSN before each segment according to its name, and its path.
+    segments: Vec<(Lsn, PathBuf)>,
+    start: Option<LogPosition>,
+    witness: Option<Witness>,
+    /// The index of a segment, and its contents.
+    loaded: Option<(usize, Vec<u8>)>,
+    /// The last frame that was returned from the loaded segment, and its end offset.
+    last_read: Option<(LogPosition, usize)>,
+}
+
+impl LogSalvager {
+    /// Opens the log in `directory`, which need not exist.
+    pub fn open(file_system: &SharedFileSystem, directory: &Path) -> Result<Self> {
+        let paths = match file_system.exists(directory).context("access", directory)? {
+            true => list_segments(&**file_system, directory)?,
+            false => Vec::new(),
+        };
+        let mut start = None;
+        if let Some(path) = paths.first() {
+            let file = (file_system.open(path, OpenMode::ReadDirect)).context("open", path)?;
+            let header = ignore_corruption(SegmentHeader::read(&*file, path))?;
+            start = header.map(|header| header.previous);
+        }
+        let segments = paths.into_iter().filter_map(|path| {
+            let first_lsn: Lsn = path.file_stem()?.to_str()?.parse().ok()?;
+            Some((first_lsn.checked_sub(1)?, path))
+        });
+        let witness = ignore_corruption(Witness::read(&**file_system, directory))?;
+        Ok(Self {
+            file_system: file_system.clone(),
+            segments: segments.collect(),
+            start,
+            witness: witness.map(|(witness, _)| witness),
+            loaded: None,
+            last_read: None,
+        })
+    }
+
+    /// Returns the position before the first segment, unless its header is damaged.
+    pub fn get_start_position(&self) -> Option<LogPosition> {
+        self.start
+    }
+
+    /// Returns the position through which the log was durable, unless the witness is lost.
+    pub fn get_witnessed_position(&self) -> Option<LogPosition> {
+        self.witness.map(|witness| witness.position)
+    }
+
+    /// Returns an LSN through which the frames are known to be committed.
+    pub fn get_quorum_lsn(&self) -> Lsn {
+        self.witness.map_or(0, |witness| witness.quorum_lsn)
+    }
+
+    /// Returns the first LSN above `lsn` after which a segment continues the log.
+    pub fn find_segment_boundary(&self, lsn: Lsn) -> Option<Lsn> {
+        let mut boundaries = self.segments.iter().map(|segment| segment.0);
+        boundaries.find(|&boundary| boundary > lsn)
+    }
+
+    /// Returns the next frames after `previous`. The batch is empty if no intact frame follows it.
+    pub fn read_after(&mut self, previous: LogPosition) -> Result<FrameBatch> {
+        let count = (self.segments).partition_point(|segment| segment.0 <= previous.lsn);
+        let Some(index) = count.checked_sub(1) else {
+            return Ok(FrameBatch::empty(previous));
+        };
+        self.load_segment(index)?;
+        let end_lsn = self.find_segment_boundary(previous.lsn).unwrap_or(Lsn::MAX);
+        let (_, bytes) = self.loaded.as_ref().expect("the segment was just loaded");
+        let resumed = self.last_read.filter(|last| last.0 == previous);
+        let (mut last, mut offset) = resumed.unwrap_or((previous, 0));
+        let mut output = Vec::new();
+        while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES && offset < bytes.len() {
+            let rest = &bytes[offset..];
+            let frame = Frame::may_follow(last, rest).then(|| Frame::verify(last, rest));
+            let Some(Ok(frame)) = frame else {
+                offset += 1;
+                continue;
+            };
+            output.extend_from_slice(&rest[..frame.get_length()]);
+            (last, offset) = (frame.get_position(), offset + frame.get_length());
+        }
+        self.last_read = Some((last, offset));
+        Ok(FrameBatch::from_verified(previous, last, output.into()))
+    }
+
+    fn load_segment(&mut self, index: usize) -> Result<()> {
+        if self.loaded.as_ref().is_none_or(|loaded| loaded.0 != index) {
+            let path = &self.segments[index].1;
+            let file = (self.file_system.open(path, OpenMode::Read)).context("open", path)?;
+            let mut bytes = vec![0; file.get_length().context("access", path)? as usize];
+            file.read_exact_at(&mut bytes, 0).context("read", path)?;
+            (self.loaded, self.last_read) = (Some((index, bytes)), None);
+        }
+        Ok(())
+    }
+}
+
+fn ignore_corruption<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::Corrupt { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}

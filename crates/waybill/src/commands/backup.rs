@@ -1,0 +1,60 @@
+//! `waybill backup`
+
+use std::io::{self, Write};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use tokio::sync::watch;
+use waybill_backup::{BackupOptions, Repository, run_backup};
+
+use crate::discovery::AddressOptions;
+use crate::runtime::StopSignals;
+
+#[derive(Args)]
+pub struct Options {
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables.
+    #[arg(long, env = "WAYBILL_REPOSITORY", value_name = "LOCATION")]
+    repository: String,
+    /// Keep archiving the log and taking checkpoints until SIGINT or SIGTERM.
+    #[arg(long)]
+    continuous: bool,
+    /// The longest time for which a commit waits for its upload.
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    log_interval: Duration,
+    /// The time between two checkpoints of a continuous backup.
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    checkpoint_interval: Duration,
+    /// Remove all but the newest COUNT checkpoints, and the log before them. Default: keep everything.
+    #[arg(long, value_name = "COUNT")]
+    keep_checkpoints: Option<NonZeroUsize>,
+    /// Where table files are verified before their upload. Default: the temporary directory.
+    #[arg(long = "spool-dir", value_name = "DIR")]
+    spool_directory: Option<PathBuf>,
+    #[command(flatten)]
+    nodes: AddressOptions,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let sources = options.nodes.discover_sources().await?;
+    let repository = Repository::create(&options.repository)?;
+    let settings = BackupOptions {
+        is_continuous: options.continuous,
+        log_interval: options.log_interval,
+        checkpoint_interval: options.checkpoint_interval,
+        kept_checkpoint_count: options.keep_checkpoints,
+        spool_directory: options.spool_directory.unwrap_or_else(std::env::temp_dir),
+    };
+    let (stop_sender, is_stopped) = watch::channel(false);
+    let mut signals = StopSignals::install()?;
+    tokio::spawn(async move {
+        signals.wait_for_signal().await;
+        stop_sender.send_replace(true);
+    });
+    let report = run_backup(&repository, &sources, &settings, is_stopped).await?;
+    writeln!(io::stdout(), "{report}")?;
+    Ok(ExitCode::SUCCESS)
+}

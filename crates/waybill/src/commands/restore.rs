@@ -1,0 +1,57 @@
+//! `waybill restore`
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use clap::Args;
+use waybill_backup::{Repository, RestoreTarget, restore_database};
+use waybill_engine::DatabaseOptions;
+use waybill_vfs::{OsFileSystem, SharedFileSystem};
+
+/// Bounds the memory of the replay. More would only save a few checkpoints.
+const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
+
+#[derive(Args)]
+pub struct Options {
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables.
+    #[arg(long, env = "WAYBILL_REPOSITORY", value_name = "LOCATION")]
+    repository: String,
+    /// The directory of the new primary. It must not hold a database.
+    #[arg(long = "data-dir", env = "WAYBILL_DATA_DIR", value_name = "DIR")]
+    #[arg(required_unless_present = "list")]
+    data_directory: Option<PathBuf>,
+    /// Restore the last commit at or below this LSN. Default: the end of the backup.
+    #[arg(long, group = "target")]
+    lsn: Option<u64>,
+    /// Restore the state at this UTC time, such as 2027-01-08T06:00:00Z.
+    #[arg(long, group = "target", value_parser = humantime::parse_rfc3339)]
+    time: Option<SystemTime>,
+    /// Only print the ranges that can be restored.
+    #[arg(long, group = "target")]
+    list: bool,
+}
+
+pub async fn run(options: Options) -> Result<ExitCode> {
+    let repository = Repository::open(&options.repository)?;
+    let Some(directory) = options.data_directory.filter(|_| !options.list) else {
+        for range in repository.list_ranges().await? {
+            writeln!(io::stdout(), "{range}")?;
+        }
+        return Ok(ExitCode::SUCCESS);
+    };
+    let target = (options.lsn.map(RestoreTarget::Lsn))
+        .or(options.time.map(RestoreTarget::Time))
+        .unwrap_or(RestoreTarget::Latest);
+    let file_system: SharedFileSystem = Arc::new(OsFileSystem);
+    let settings = DatabaseOptions {
+        memory_limit_bytes: MEMORY_LIMIT_BYTES,
+        ..DatabaseOptions::default()
+    };
+    let report = restore_database(&repository, target, &file_system, &directory, settings).await?;
+    writeln!(io::stdout(), "{report}")?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,504 @@
+//! `waybill backup` and `waybill restore`.
+
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::SystemTime;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::harness::{
+    Disk, Load, Node, Output, assert_contains, build_command, check_repeatedly, flip_bit,
+    report_skip, run_command, send_signal, wait_until,
+};
+
+/// A process that ends with the test.
+struct Background(Child);
+
+impl Background {
+    fn stop(mut self) {
+        send_signal(self.0.id() as i32, Signal::TERM);
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+/// A repository in a directory, which a local S3 server may serve.
+struct Repository {
+    /// With its endpoint.
+    server: Option<(Background, String)>,
+    directory: TempDir,
+}
+
+impl Repository {
+    fn create() -> Self {
+        let directory = TempDir::new().unwrap();
+        Self {
+            server: None,
+            directory,
+        }
+    }
+
+    /// Returns `None`, and reports the test as skipped, if `rclone` is not installed.
+    fn serve_over_s3() -> Option<Self> {
+        let mut repository = Self::create();
+        fs::create_dir(repository.directory.path().join("bucket")).unwrap();
+        let address = TcpListener::bind("127.0.0.1:0")
+            .unwrap()
+            .local_addr()
+            .unwrap();
+        let server = Command::new("rclone")
+            .args([
+                "serve",
+                "s3",
+                "--config",
+                "",
+                "--auth-key",
+                "test-key,test-secret",
+                "--addr",
+            ])
+            .arg(address.to_string())
+            .arg(repository.directory.path())
+            .stderr(Stdio::null())
+            .spawn();
+        let server =
+            server.inspect_err(|error| report_skip(format_args!("cannot run rclone: {error}")));
+        repository.server = Some((Background(server.ok()?), format!("http://{address}")));
+        wait_until("the S3 server listens", || {
+            TcpStream::connect(address).is_ok()
+        });
+        Some(repository)
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(arguments);
+        command.env_clear().arg("--repository");
+        match &self.server {
+            Some((_, endpoint)) => command.arg("s3://bucket/ledger").envs([
+                ("AWS_ACCESS_KEY_ID", "test-key"),
+                ("AWS_SECRET_ACCESS_KEY", "test-secret"),
+                ("AWS_ENDPOINT", endpoint),
+                ("AWS_ALLOW_HTTP", "true"),
+            ]),
+            None => command.arg(self.directory.path()),
+        };
+        command
+    }
+
+    #[track_caller]
+    fn back_up(&self, node: &Node, arguments: &str) -> Output {
+        let arguments = format!(
+            "backup --no-discovery --address {} {arguments}",
+            node.address
+        );
+        run_command(&mut self.build_command(&arguments)).expect_status(0)
+    }
+
+    fn start_archiving(&self, node: &Node) -> Background {
+        let arguments = format!(
+            "backup --continuous --log-interval 10ms --checkpoint-interval 300ms --address {}",
+            node.address
+        );
+        let mut command = self.build_command(&arguments);
+        Background(
+            command
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    }
+
+    /// Returns the first and last LSN of each restorable range.
+    fn list_ranges(&self) -> Vec<(u64, u64)> {
+        let output = run_command(&mut self.build_command("restore --list"));
+        let parse_range = |line: &str| {
+            let words: Vec<_> = line.split([' ', ',']).collect();
+            (words[1].parse().unwrap(), words[3].parse().unwrap())
+        };
+        output.stdout.lines().map(parse_range).collect()
+    }
+
+    fn wait_for_lsn(&self, lsn: u64) {
+        wait_until("the LSN is archived", || {
+            (self.list_ranges().last()).is_some_and(|range| range.1 >= lsn)
+        });
+    }
+
+    fn run_restore(&self, arguments: &str) -> (Output, Node) {
+        let node = Node::new(Disk::create_plain(), "");
+        let mut command = self.build_command(&format!(
+            "restore {arguments} --data-dir {}",
+            node.disk.get_data_directory().display()
+        ));
+        (run_command(&mut command), node)
+    }
+
+    #[track_caller]
+    fn restore(&self, arguments: &str) -> Node {
+        let (output, mut node) = self.run_restore(arguments);
+        output.expect_status(0);
+        node.start();
+        node
+    }
+
+    #[track_caller]
+    fn assert_restores(&self, (lsn, digest): &(u64, String)) {
+        assert_eq!(
+            self.restore(&format!("--lsn {lsn}")).connect().get_digest(),
+            *digest
+        );
+    }
+
+    #[track_caller]
+    fn assert_refuses(&self, arguments: &str, status: i32, message: &str) {
+        let (output, mut node) = self.run_restore(arguments);
+        assert_contains(&output.expect_status(status).stderr, message);
+        assert!(
+            node.disk.list_files("wal", "").is_empty()
+                && node.disk.list_files("store", "").is_empty()
+        );
+        node.spawn();
+        assert_eq!(node.wait_for_exit(), Some(1));
+        assert_contains(&node.read_stderr(), "holds no database");
+    }
+
+    fn list_objects(&self, prefix: &str) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.directory.path().join(prefix)).unwrap();
+        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.sort();
+        paths
+    }
+}
+
+/// Returns the LSN and the `DB.DIGEST` reply of the current state.
+fn record_state(node: &Node) -> (u64, String) {
+    let digest = node.connect().get_digest();
+    (
+        digest[1..].split(' ').next().unwrap().parse().unwrap(),
+        digest,
+    )
+}
+
+fn check_restore_to_any_lsn(repository: &Repository) {
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let (load, mut connection) = (Load::start(&primary), primary.connect());
+    // More than one part of a multipart upload.
+    for prefix in ["a/", "b/"] {
+        connection.put_rows(prefix, 10_000);
+    }
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    connection.add_import_part(import_id, 0, 500);
+    load.wait_for_commits(5);
+    connection.execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "");
+
+    let mut states = vec![record_state(&primary)];
+    connection.add_import_part(import_id, 1, 500);
+    load.wait_for_commits(5);
+    states.push(record_state(&primary));
+    connection.execute_for_number(&format!("COMMIT manifest IMPORT {import_id} 2"));
+    states.push(record_state(&primary));
+    drop(load);
+    connection.execute_for_number("COMMIT - DELETERANGE t a/ a0");
+    follower.assert_same_data(&primary);
+    follower.connect().execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&follower, "");
+
+    states
+        .iter()
+        .for_each(|state| repository.assert_restores(state));
+    assert_eq!(
+        repository.restore("").connect().get_digest(),
+        connection.get_digest()
+    );
+    assert_eq!(repository.list_ranges().len(), 1);
+}
+
+#[test]
+fn restore_to_any_lsn_gives_digest_of_primary() {
+    check_restore_to_any_lsn(&Repository::create());
+}
+
+#[test]
+fn restore_from_s3_gives_digest_of_primary() {
+    if let Some(repository) = Repository::serve_over_s3() {
+        check_restore_to_any_lsn(&repository);
+    }
+}
+
+#[test]
+fn restored_history_is_not_mistaken_for_old_one() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut old_follower = Node::create_follower(&primary.address);
+    let kept_lsn = primary
+        .connect()
+        .execute_for_number("COMMIT kept INCR t k n 1");
+    let discarded_lsn = primary.connect().put_rows("discarded/", 1);
+    old_follower.assert_same_data(&primary);
+    repository.back_up(&primary, "");
+
+    let restored = repository.restore(&format!("--lsn {kept_lsn}"));
+    let mut connection = restored.connect();
+    assert_eq!(
+        connection.execute_for_number("COMMIT kept INCR t k n 1"),
+        kept_lsn
+    );
+    let new_lsn = connection.put_rows("new/", 1);
+    assert!((1 << 40..1 << 53).contains(&new_lsn));
+    for command in [
+        format!("READ MINLSN {discarded_lsn} GET t k"),
+        format!("FEED.READ {discarded_lsn}"),
+    ] {
+        assert_contains(&connection.execute(&command), "DIVERGED LSN");
+    }
+    assert_contains(
+        &connection.execute(&format!("FEED.READ {kept_lsn}")),
+        "[put t new/00000 ",
+    );
+    Node::create_follower(&restored.address).assert_same_data(&restored);
+
+    old_follower.kill();
+    old_follower.arguments = format!("--follow {}", restored.address);
+    old_follower.spawn();
+    old_follower.wait_for_info("last_error", "foreign database");
+    connection.put_rows("still-serving/", 1);
+    let arguments = format!("backup --no-discovery --address {}", restored.address);
+    let output = run_command(&mut repository.build_command(&arguments)).expect_status(1);
+    assert_contains(&output.stderr, "foreign database");
+
+    // A second restore of the same backup must not reuse the LSNs of the first.
+    let reply = repository
+        .restore("")
+        .connect()
+        .execute(&format!("READ MINLSN {new_lsn} GET t k"));
+    assert_contains(&reply, "DIVERGED LSN");
+}
+
+#[test]
+fn restore_to_time_stops_before_first_later_commit() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let format_now = || {
+        format!(
+            "--time {}",
+            humantime::format_rfc3339_micros(SystemTime::now())
+        )
+    };
+    let mut connection = primary.connect();
+    let before_backup = format_now();
+    connection.put_rows("a/", 1);
+    connection.execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "");
+    let mut states = Vec::new();
+    for prefix in ["b/", "c/"] {
+        states.push((format_now(), connection.get_digest()));
+        connection.put_rows(prefix, 200);
+    }
+    repository.back_up(&primary, "");
+    for (time, digest) in states {
+        assert_eq!(repository.restore(&time).connect().get_digest(), digest);
+    }
+    repository.assert_refuses(&before_backup, 1, "the log of that time is not archived");
+    repository.assert_refuses(&format_now(), 1, "no archived commit is later");
+}
+
+#[test]
+fn damaged_or_incomplete_backup_is_refused() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    connection.put_rows("a/", 100);
+    connection.execute_for_number("DB.CHECKPOINT");
+    for prefix in ["b/", "c/", "d/"] {
+        connection.put_rows(prefix, 100);
+        repository.back_up(&primary, "");
+    }
+    let head_path = repository.directory.path().join("head");
+    let objects = ["log", "checkpoints", "tables"].map(|prefix| repository.list_objects(prefix));
+    assert_eq!((objects[0].len(), objects[1].len()), (3, 1));
+    for path in objects.iter().flatten().chain([&head_path]) {
+        let (contents, name) = (fs::read(path).unwrap(), path.to_str().unwrap());
+        flip_bit(path, contents.len() as u64 / 2);
+        repository.assert_refuses("", 3, name);
+        for length in [0, contents.len() - 1] {
+            fs::write(path, &contents[..length]).unwrap();
+            repository.assert_refuses("", 3, name);
+        }
+        fs::remove_file(path).unwrap();
+        repository.assert_refuses("", if *path == head_path { 1 } else { 3 }, "is missing");
+        fs::write(path, contents).unwrap();
+    }
+    repository.assert_refuses(
+        "--lsn 1000000",
+        1,
+        "cannot restore LSN 1000000: the backup covers LSN",
+    );
+    let mut restored = repository.restore("");
+    assert_eq!(restored.connect().get_digest(), connection.get_digest());
+    restored.kill();
+    let mut command = repository.build_command("restore");
+    let output = run_command(
+        command
+            .arg("--data-dir")
+            .arg(restored.disk.get_data_directory()),
+    );
+    assert_contains(&output.expect_status(1).stderr, "already holds a database");
+}
+
+#[test]
+fn damaged_table_file_of_node_is_not_archived() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    primary.connect().put_rows("a/", 100);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    flip_bit(&primary.disk.list_files("store", ".sst")[0], 100);
+    let arguments = format!("backup --address {}", primary.address);
+    let output = run_command(&mut repository.build_command(&arguments)).expect_status(3);
+    assert_contains(&output.stderr, "cannot verify the node's checkpoint file");
+    repository.assert_refuses("", 1, "no complete backup");
+}
+
+#[test]
+fn backups_are_incremental_and_old_ones_are_removed() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    connection.put_rows("a/", 2000);
+    connection.execute_for_number("DB.CHECKPOINT");
+    let first_state = record_state(&primary);
+    repository.back_up(&primary, "");
+    assert_contains(
+        &repository.back_up(&primary, "").stdout,
+        "uploaded 0 bytes of table files and 0 bytes of log",
+    );
+    repository.assert_restores(&first_state);
+
+    let (first_tables, mut states) = (repository.list_objects("tables"), Vec::new());
+    for command in [
+        "TABLE.DROP - t",
+        "TABLE.CREATE u n INT",
+        "COMMIT - PUT u k 0",
+    ] {
+        connection.execute_for_number(command);
+        connection.execute_for_number("DB.CHECKPOINT");
+        states.push(record_state(&primary));
+        repository.back_up(&primary, "--keep-checkpoints 2");
+    }
+    assert_eq!(repository.list_ranges(), [(states[1].0, states[2].0)]);
+    assert_eq!(repository.list_objects("log").len(), 1);
+    assert!(first_tables.iter().any(|path| !path.exists()));
+    states[1..]
+        .iter()
+        .for_each(|state| repository.assert_restores(state));
+}
+
+#[test]
+fn continuous_backup_resumes_after_kills_of_itself_and_of_node() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let mut states = Vec::new();
+    for _ in 0..3 {
+        let (archiver, load) = (repository.start_archiving(&primary), Load::start(&primary));
+        load.wait_for_commits(20);
+        states.push(record_state(&primary));
+        primary.connect().execute_for_number("DB.CHECKPOINT");
+        repository.wait_for_lsn(states[states.len() - 1].0);
+        drop((archiver, load));
+    }
+    let archiver = repository.start_archiving(&primary);
+    repository.wait_for_lsn(primary.connect().put_rows("before/", 1));
+    check_repeatedly(|| assert!(!primary.connect().execute("INFO").contains("follower0")));
+    primary.kill();
+    primary.start();
+    repository.wait_for_lsn(primary.connect().put_rows("after/", 1));
+    archiver.stop();
+    assert_eq!(repository.list_ranges().len(), 1);
+    assert_eq!(
+        repository.restore("").connect().get_digest(),
+        primary.connect().get_digest()
+    );
+    // The first state can precede the first checkpoint.
+    states[1..]
+        .iter()
+        .for_each(|state| repository.assert_restores(state));
+}
+
+#[test]
+fn gap_in_log_is_reported_and_both_sides_restore() {
+    let (repository, primary) = (
+        Repository::create(),
+        Node::create_primary("--log-retention 0"),
+    );
+    let mut connection = primary.connect();
+    let before = record_state(&primary);
+    repository.back_up(&primary, "");
+    let lost_lsn = connection.put_rows("lost/", 1);
+    connection.truncate_log_past(lost_lsn + 1);
+    assert_contains(
+        &repository.back_up(&primary, "").stderr,
+        "the backup has a gap",
+    );
+    assert_eq!(repository.list_ranges().len(), 2);
+    repository.assert_restores(&before);
+    repository.assert_restores(&record_state(&primary));
+    repository.assert_refuses(&format!("--lsn {lost_lsn}"), 1, "the backup covers");
+}
+
+#[test]
+fn backup_continues_after_promotion_that_discards_archived_commits() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let mut follower = Node::create_follower(&primary.address);
+    follower.assert_same_data(&primary);
+    follower.kill();
+    primary.connect().put_rows("discarded/", 1);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    let discarded = record_state(&primary);
+    repository.back_up(&primary, "");
+    primary.kill();
+    follower.spawn();
+    follower.wait_for_info("state", "catching_up");
+    assert!(
+        !follower
+            .connect()
+            .execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY")
+            .starts_with("ERR")
+    );
+    follower.wait_for_info("state", "serving");
+    follower.connect().put_rows("new/", 1);
+    repository.back_up(&follower, "");
+    assert_eq!(
+        repository.restore("").connect().get_digest(),
+        follower.connect().get_digest()
+    );
+    repository.assert_restores(&discarded);
+
+    // The discarded history has the checkpoint with the highest LSN, but not the one to keep.
+    repository.back_up(&follower, "--keep-checkpoints 1");
+    repository.assert_restores(&record_state(&follower));
+}
+
+#[test]
+fn commit_without_quorum_is_not_archived_and_restore_needs_no_followers() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut follower = Node::create_follower(&primary.address);
+    let mut connection = primary.connect();
+    wait_until("replication is synchronous", || {
+        !connection.execute("CLUSTER.SYNC 1").starts_with(['E', 'T'])
+    });
+    let lsn = connection.put_rows("acknowledged/", 1);
+    let digest = connection.get_digest();
+    follower.kill();
+    connection.send(&["COMMIT - PUT t unacknowledged 0"]);
+    wait_until("the commit is durable", || {
+        primary.connect().get_info_number("durable_lsn") > lsn
+    });
+    repository.back_up(&primary, "");
+    let restored = repository.restore("");
+    assert_eq!(restored.connect().get_digest(), digest);
+    restored.connect().put_rows("new/", 1);
+}

@@ -1,0 +1,211 @@
+//! `waybill repair`.
+
+use std::fs;
+
+use crate::harness::{Node, Output, assert_contains, flip_bit, run_in_directory};
+
+fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
+    let arguments = format!(
+        "repair --no-discovery --address {} {arguments}",
+        source.address
+    );
+    run_in_directory(&arguments, &node.disk.get_data_directory())
+}
+
+/// Returns a primary with a checkpoint and several segments after it, and its follower.
+fn create_pair() -> (Node, Node) {
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let mut connection = primary.connect();
+    connection.put_rows("checkpointed/", 300);
+    follower.assert_same_data(&primary);
+    for node in [&primary, &follower] {
+        node.connect().execute_for_number("DB.CHECKPOINT");
+    }
+    for index in 0..30 {
+        connection.put_rows(&format!("{index}/"), 30);
+    }
+    follower.assert_same_data(&primary);
+    (primary, follower)
+}
+
+#[track_caller]
+fn assert_halts(node: &mut Node) {
+    node.spawn();
+    assert_eq!(node.wait_for_exit(), Some(3));
+}
+
+#[test]
+fn repairs_each_kind_of_damage_on_primary_and_keeps_old_files() {
+    fn get_segment(node: &Node, index_from_end: usize) -> std::path::PathBuf {
+        node.disk
+            .list_files("wal", ".wal")
+            .into_iter()
+            .nth_back(index_from_end)
+            .unwrap()
+    }
+    let damages: [fn(&Node); 7] = [
+        |node| node.dump_frames().last().unwrap().flip_bit(),
+        |node| (node.dump_frames().iter().rev().step_by(9)).for_each(|frame| frame.flip_bit()),
+        |node| fs::remove_file(get_segment(node, 1)).unwrap(),
+        |node| flip_bit(&get_segment(node, 1), 20),
+        |node| fs::write(get_segment(node, 0), []).unwrap(),
+        |node| fs::remove_file(&node.disk.list_files("store", ".sst")[0]).unwrap(),
+        |node| flip_bit(&node.disk.list_files("store", "manifest")[0], 30),
+    ];
+    let (mut primary, follower) = create_pair();
+    for (index, damage) in damages.into_iter().enumerate() {
+        primary.connect().put_rows(&format!("round-{index}/"), 1);
+        follower.assert_same_data(&primary);
+        let digest = primary.connect().get_digest();
+        primary.kill();
+        damage(&primary);
+        assert_halts(&mut primary);
+        let damaged_files = primary.disk.read_files();
+        let output = run_repair(&primary, &follower, "").expect_status(0);
+        assert_contains(&output.stdout, "repaired through LSN");
+
+        let directory = primary.disk.get_data_directory();
+        for (path, contents) in damaged_files
+            .iter()
+            .filter(|file| !file.0.ends_with("node"))
+        {
+            let relative_path = path.strip_prefix(&directory).unwrap();
+            let kept_path = directory
+                .join(format!("damaged-{}", index + 1))
+                .join(relative_path);
+            assert!(
+                fs::read(kept_path).or_else(|_| fs::read(path)).unwrap() == *contents,
+                "{path:?}"
+            );
+        }
+        assert_contains(
+            &run_repair(&primary, &follower, "").stdout,
+            "found no damage",
+        );
+        primary.start();
+        assert_eq!(primary.connect().get_digest(), digest, "damage {index}");
+    }
+    assert_contains(
+        &run_repair(&primary, &follower, "").expect_status(1).stderr,
+        "is locked",
+    );
+}
+
+#[test]
+fn primary_keeps_commits_that_follower_lacks_or_refuses() {
+    let (mut primary, mut follower) = create_pair();
+    let shared_lsn = primary.connect().put_rows("shared/", 1);
+    follower.assert_same_data(&primary);
+    follower.kill();
+    let last_lsn = primary.connect().put_rows("only-on-primary/", 1);
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    follower.spawn();
+    follower.wait_for_info("state", "catching_up");
+    let frames = primary.dump_frames();
+    let flip_frame = |lsn| {
+        frames
+            .iter()
+            .find(|frame| frame.lsn == lsn)
+            .unwrap()
+            .flip_bit()
+    };
+
+    flip_frame(last_lsn);
+    let files = primary.disk.read_files();
+    let output = run_repair(&primary, &follower, "").expect_status(1);
+    assert_contains(
+        &output.stderr,
+        &format!("no node has the frame after LSN {}", last_lsn - 1),
+    );
+    assert_contains(
+        &run_repair(&primary, &follower, "--reseed")
+            .expect_status(1)
+            .stderr,
+        "acknowledged commits",
+    );
+    assert!(primary.disk.read_files() == files);
+    assert_halts(&mut primary);
+
+    flip_frame(last_lsn);
+    flip_frame(shared_lsn);
+    run_repair(&primary, &follower, "").expect_status(0);
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
+    follower.assert_same_data(&primary);
+}
+
+#[test]
+fn frames_of_forked_or_foreign_history_are_refused() {
+    let mut primary = Node::create_primary("");
+    primary.kill();
+    let mut fork = Node::new(primary.disk.copy_to_plain_disk(), "");
+    for node in [&mut primary, &mut fork] {
+        node.start();
+        node.connect().put_rows("a/", 1);
+    }
+    primary.kill();
+    let frames = primary.dump_frames();
+    frames
+        .iter()
+        .rfind(|frame| frame.kind == "epoch")
+        .unwrap()
+        .flip_bit();
+    for (source, message) in [
+        (fork, "another history"),
+        (Node::create_primary(""), "foreign database"),
+    ] {
+        assert_contains(
+            &run_repair(&primary, &source, "").expect_status(1).stderr,
+            message,
+        );
+        assert_halts(&mut primary);
+    }
+}
+
+#[test]
+fn lost_witness_of_primary_needs_consent() {
+    let (mut primary, follower) = create_pair();
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    primary.dump_frames().last().unwrap().flip_bit();
+    fs::remove_file(&primary.disk.list_files("wal", "witness")[0]).unwrap();
+    assert_contains(
+        &run_repair(&primary, &follower, "").expect_status(1).stderr,
+        "the witness is lost",
+    );
+    run_repair(&primary, &follower, "--accept-data-loss").expect_status(0);
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
+}
+
+#[test]
+fn follower_is_repaired_from_running_primary_or_reseeded() {
+    let (primary, mut follower) = create_pair();
+    follower.kill();
+    follower.dump_frames().last().unwrap().flip_bit();
+    primary.connect().put_rows("later/", 1);
+    assert_halts(&mut follower);
+    assert_contains(
+        &run_repair(&follower, &primary, "").expect_status(0).stdout,
+        "fetched 1 frames",
+    );
+    follower.start();
+    follower.assert_same_data(&primary);
+
+    follower.kill();
+    let last_frame = follower.dump_frames().pop().unwrap();
+    last_frame.flip_bit();
+    fs::remove_file(&follower.disk.list_files("store", "manifest")[0]).unwrap();
+    primary.connect().put_rows("latest/", 1);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    assert_contains(
+        &run_repair(&follower, &primary, "").expect_status(1).stderr,
+        "--reseed discards",
+    );
+    run_repair(&follower, &primary, "--reseed").expect_status(0);
+    follower.start();
+    follower.assert_same_data(&primary);
+    assert!(!follower.disk.list_files("damaged-2/wal", ".wal").is_empty());
+}
