@@ -108,6 +108,8 @@ impl Repository {
             node.address
         );
         let mut command = self.build_command(&arguments);
+        // A killed backup leaves its spool behind.
+        command.arg("--spool-dir").arg(self.directory.path());
         Background(
             command
                 .stdout(Stdio::null())

@@ -134,7 +134,7 @@ fn tail_needs_read_role_and_backup_and_repair_need_admin_role() {
         &run_client(&secrets, "admin", &follower, &repair)
             .expect_status(0)
             .stdout,
-        "fetched 1 frames",
+        "repaired through LSN",
     );
 }
 
