@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{ClientOptions, Command, Connection, Error, ErrorCode, Result, Value};
 
@@ -18,6 +19,10 @@ const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// How long reads avoid a node after it has failed one.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
+/// While a write is unanswered, the nodes are asked this often whether the primary was replaced.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// Once a node has answered a search, the others get this much longer.
+const SEARCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 
 /// The kind of node that a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +83,8 @@ struct Topology {
     nodes: Vec<Arc<Node>>,
     /// The node that is presumed to be the primary.
     primary_index: usize,
+    /// When a search last ended, and the primary that it found, if it found one.
+    last_search: Option<(Instant, Option<String>)>,
 }
 
 #[derive(Debug)]
@@ -114,6 +121,7 @@ impl Router {
             topology: RwLock::new(Topology {
                 nodes: addresses.map(|address| Node::new(address)).collect(),
                 primary_index,
+                last_search: None,
             }),
             read_count: AtomicUsize::new(0),
             search_lock: tokio::sync::Mutex::default(),
@@ -127,7 +135,11 @@ impl Router {
         let mut is_ambiguous = false;
         loop {
             let node = self.choose_node(target);
-            let result = self.execute_on_node(&node, command).await;
+            let result = tokio::select! {
+                biased;
+                result = self.execute_on_node(&node, command) => result,
+                error = self.wait_for_successor(&node), if target == Target::Primary => Err(error),
+            };
             if let Err(error) = &result {
                 is_ambiguous |= error.is_ambiguous();
                 if error.is_transient() {
@@ -161,6 +173,41 @@ impl Router {
         let connection = node.get_connection(&self.options).await?;
         let reply = self.limit_wait(&connection, connection.execute_command(command));
         Ok((reply.await?, connection))
+    }
+
+    /// Returns once another node has become the primary, and fails the requests to `node`. A
+    /// primary that is frozen or cut off closes no connection and sends no error.
+    async fn wait_for_successor(&self, node: &Node) -> Error {
+        let start_time = Instant::now();
+        loop {
+            sleep(SEARCH_INTERVAL).await;
+            let _guard = self.search_lock.lock().await;
+            let is_recent = |(time, _): &(Instant, _)| time.elapsed() < SEARCH_INTERVAL;
+            if !self
+                .topology
+                .read()
+                .last_search
+                .as_ref()
+                .is_some_and(is_recent)
+            {
+                // Boxed to keep the future of each request small.
+                let _ = Box::pin(self.find_primary()).await;
+            }
+            if let Some((time, Some(address))) = &self.topology.read().last_search
+                && *time > start_time
+                && *address != node.address
+            {
+                let describe_cause =
+                    || io::Error::other(format!("{address} has become the primary"));
+                if let Ok(Some(connection)) = node.connection.try_lock().as_deref() {
+                    connection.close(describe_cause());
+                }
+                return Error::Disconnected {
+                    address: node.address.clone(),
+                    cause: Arc::new(describe_cause()),
+                };
+            }
+        }
     }
 
     fn choose_node(&self, target: Target) -> Arc<Node> {
@@ -201,14 +248,26 @@ impl Router {
     /// followers answer, it chooses one of them, whose `READONLY` reply then names the primary.
     async fn find_primary(&self) -> Result<()> {
         let nodes = self.topology.read().nodes.clone();
-        let ranks = join_all(nodes.iter().map(|node| self.get_rank(node))).await;
-        let answers = ranks.iter().zip(&nodes);
-        let answers = answers.filter_map(|(rank, node)| Some((rank.as_ref().ok()?, node)));
-        let Some((_, node)) = answers.max_by_key(|(rank, _)| **rank) else {
-            let first_error = ranks.into_iter().find_map(Result::err);
+        let ask = async |index: usize| (self.get_rank(&nodes[index]).await, index);
+        let mut answers: FuturesUnordered<_> = (0..nodes.len()).map(ask).collect();
+        let (mut best, mut first_error) = (None, None);
+        let mut deadline = Instant::now() + 3 * self.options.connect_timeout;
+        while let Ok(Some((answer, index))) = timeout_at(deadline, answers.next()).await {
+            match answer {
+                Ok(rank) => {
+                    best = best.max(Some((rank, index)));
+                    deadline = deadline.min(Instant::now() + SEARCH_GRACE_PERIOD);
+                }
+                Err(error) => drop(first_error.get_or_insert(error)),
+            }
+        }
+        let primary = best.filter(|((_, is_primary), _)| *is_primary);
+        let primary_address = primary.map(|(_, index)| nodes[index].address.clone());
+        self.topology.write().last_search = Some((Instant::now(), primary_address));
+        let Some((_, index)) = best else {
             return Err(first_error.unwrap_or(Error::InvalidArgument("addresses is empty")));
         };
-        self.set_primary(&node.address);
+        self.set_primary(&nodes[index].address);
         Ok(())
     }
 

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use rustix::process::Signal;
-use waybill_client::{Client, Transaction};
+use waybill_client::{Client, ClientOptions, Transaction};
 
 use crate::harness::{
-    Disk, Node, Output, assert_contains, build_command, check_repeatedly, dump_frames, run_command,
-    run_in_directory, wait_until,
+    Disk, Node, Output, TIMEOUT, assert_contains, build_command, check_repeatedly, dump_frames,
+    run_command, run_in_directory, wait_until,
 };
 
 /// Keeps a slow machine from causing an election in a test that expects none.
@@ -87,7 +87,14 @@ fn run_with_load(addresses: Vec<String>, disturb: impl FnOnce(&dyn Fn())) -> usi
                 .build()
                 .unwrap();
             runtime.block_on(async {
-                let client = Client::connect(&addresses).await.unwrap();
+                let options = ClientOptions {
+                    request_timeout: 2 * TIMEOUT,
+                    retry_timeout: TIMEOUT,
+                    ..ClientOptions::default()
+                };
+                let client = Client::connect_with_options(&addresses, options)
+                    .await
+                    .unwrap();
                 futures_util::future::join_all((0..8).map(|_| increment(&client))).await;
             });
         });
@@ -247,6 +254,19 @@ fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
             .collect::<Vec<_>>(),
         [(applied_lsn + 1, "commit")]
     );
+}
+
+#[test]
+fn client_leaves_a_frozen_primary_before_its_request_times_out() {
+    let nodes: [_; 3] = start_cluster(1, "");
+    let count = run_with_load(list_addresses(&nodes), |wait_for_commits| {
+        let primary = wait_for_primary(&nodes);
+        primary.send_signal(Signal::STOP);
+        wait_for_commits();
+        primary.send_signal(Signal::CONT);
+        primary.wait_for_info("role", "follower");
+    });
+    assert_all_count(&nodes, count);
 }
 
 #[test]
