@@ -66,6 +66,8 @@ struct Plan {
     jump_lsn: Option<Lsn>,
     /// The live primary, until it has paused its writes.
     primary: Option<Peer>,
+    /// The nodes whose votes are expected, including the candidate.
+    supporters: Vec<MemberState>,
 }
 
 /// The votes that make the candidate the primary.
@@ -75,6 +77,21 @@ enum Proof {
     Exclusive,
     /// The votes of exactly these nodes, which become the only voters.
     Unanimous(Vec<NodeId>),
+}
+
+impl Proof {
+    fn is_met_by(&self, database: &Database, supporters: &[&MemberState]) -> bool {
+        let support = Support {
+            memberships: &database.get_memberships(),
+            log_term: get_log_rank(database).term,
+            supporters,
+        };
+        match self {
+            Self::Lossless => support.is_lossless(),
+            Self::Exclusive => support.is_exclusive(),
+            Self::Unanimous(node_ids) => node_ids.iter().all(|&node_id| support.includes(node_id)),
+        }
+    }
 }
 
 pub(crate) enum CampaignProgress {
@@ -184,7 +201,7 @@ impl Campaign {
         let own_rank = get_log_rank(&database);
         self.stage = match &mut self.stage {
             Stage::Waiting { start_time } if now >= *start_time => {
-                survey.ask_members(now, Action::Describe);
+                survey.ask_nodes(now, Action::Describe, self.node.list_member_addresses());
                 Stage::Surveying
             }
             Stage::Surveying if survey.is_complete() => {
@@ -237,6 +254,15 @@ impl Campaign {
             }
             Stage::Settling(plan) if own.term >= plan.term => return Err(describe_rival(own.term)),
             Stage::Settling(plan)
+                if !plan
+                    .proof
+                    .is_met_by(&database, &plan.supporters.iter().collect::<Vec<_>>()) =>
+            {
+                return Err(Setback::Transient(
+                    "the fetched frames name other voters".into(),
+                ));
+            }
+            Stage::Settling(plan)
                 if database.get_log().get_durable_position().lsn == own_rank.lsn =>
             {
                 let ballot = Ballot {
@@ -248,7 +274,15 @@ impl Campaign {
                 self.node.shared.lock().is_campaigning = true;
                 (self.node.cast_vote(now, &ballot))
                     .map_err(|error| Setback::Final(error.to_string()))?;
-                survey.ask_members(now, Action::Vote(ballot));
+                let addresses = plan
+                    .supporters
+                    .iter()
+                    .map(|state| state.peer.address.clone());
+                survey.ask_nodes(
+                    now,
+                    Action::Vote(ballot),
+                    addresses.chain(self.node.list_member_addresses()).collect(),
+                );
                 Stage::Voting(plan.clone())
             }
             Stage::Voting(plan) => {
@@ -276,9 +310,16 @@ impl Campaign {
                 .iter()
                 .any(|logged| logged.membership.find_voter(state.peer.node_id).is_some())
         };
+        // A former candidate need not be a voter, but the proof by the primaries needs its vote.
+        let is_candidate = |state: &MemberState| {
+            state
+                .votes
+                .iter()
+                .any(|vote| vote.candidate_id == state.peer.node_id)
+        };
         let others = answers
             .iter()
-            .filter(|state| state.log.is_some() && is_voter(state));
+            .filter(|state| state.log.is_some() && (is_voter(state) || is_candidate(state)));
         let supporters: Vec<_> = others.chain([&own]).collect();
         let highest_term = answers
             .iter()
@@ -338,6 +379,7 @@ impl Campaign {
             proof,
             jump_lsn,
             primary: primary.map(|state| state.peer.clone()),
+            supporters: supporters.into_iter().cloned().collect(),
         };
         Ok(Stage::Fetching {
             plan,
@@ -362,18 +404,7 @@ impl Campaign {
         }
         let states = survey.get_answers().iter().chain([own]);
         let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
-        let memberships = database.get_memberships();
-        let support = Support {
-            memberships: &memberships,
-            log_term: get_log_rank(database).term,
-            supporters: &supporters,
-        };
-        let has_won = match &plan.proof {
-            Proof::Lossless => support.is_lossless(),
-            Proof::Exclusive => support.is_exclusive(),
-            Proof::Unanimous(node_ids) => node_ids.iter().all(|&node_id| support.includes(node_id)),
-        };
-        if !has_won {
+        if !plan.proof.is_met_by(database, &supporters) {
             return match survey.is_complete() {
                 true => Err(Setback::Transient(format!(
                     "term {} got only {} votes",

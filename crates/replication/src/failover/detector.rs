@@ -53,7 +53,7 @@ impl FailureDetector {
             if now >= self.next_poll_at {
                 self.next_poll_at = now + timings.heartbeat_interval;
                 if self.needs_survey(now, follower) {
-                    survey.ask_members(now, Action::Describe);
+                    survey.ask_nodes(now, Action::Describe, self.node.list_member_addresses());
                     self.is_surveying = true;
                     self.next_poll_at = survey.get_due_time();
                 } else {

@@ -76,22 +76,7 @@ impl Survey {
         }
     }
 
-    /// Sends `action` to all other voters, and to the last known primary.
-    pub fn ask_members(&mut self, now: Duration, action: Action) {
-        let (record, memberships) = (self.node.get_record(), self.node.get_memberships());
-        let voters = memberships
-            .iter()
-            .flat_map(|logged| &logged.membership.voters);
-        let peers = voters
-            .chain(&record.primary)
-            .filter(|peer| peer.node_id != record.node_id);
-        self.ask_nodes(
-            now,
-            action,
-            peers.map(|peer| peer.address.clone()).collect(),
-        );
-    }
-
+    /// Sends `action` to each of `addresses` but the node's own.
     pub fn ask_nodes(&mut self, now: Duration, action: Action, mut addresses: BTreeSet<String>) {
         addresses.remove(&self.node.options.advertise_address);
         self.round += 1;

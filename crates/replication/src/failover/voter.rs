@@ -1,5 +1,6 @@
 //! The changes of a node's term, vote and role, and how it describes itself to its peers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,6 +45,18 @@ impl NodeState {
     pub(crate) fn get_memberships(&self) -> Arc<Vec<LoggedMembership>> {
         self.get_database()
             .map_or_else(Arc::default, |database| database.get_memberships())
+    }
+
+    /// Returns the addresses of the other voters, and of the last known primary or candidate.
+    pub(crate) fn list_member_addresses(&self) -> BTreeSet<String> {
+        let (record, memberships) = (self.get_record(), self.get_memberships());
+        let voters = memberships
+            .iter()
+            .flat_map(|logged| &logged.membership.voters);
+        let peers = voters
+            .chain(&record.primary)
+            .filter(|peer| peer.node_id != record.node_id);
+        peers.map(|peer| peer.address.clone()).collect()
     }
 
     /// Returns whether this follower belongs directly under the primary, whichever node that is.

@@ -13,8 +13,9 @@ use waybill_engine::{Clock, Database, Outcome, Stage};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::protocol::Channel;
 use waybill_replication::{
-    Call, NodeError, NodeId, NodeOptions, NodeState, NodeStatus, SeedJob, Sender, SenderStep,
-    StageDriver, State, Supervisor, SupervisorStep, initialize_node_with_ids,
+    AdminCommand, AdminResult, Call, NodeError, NodeId, NodeOptions, NodeState, NodeStatus,
+    SeedJob, Sender, SenderStep, StageDriver, State, Supervisor, SupervisorStep,
+    initialize_node_with_ids,
 };
 use waybill_store::IoMode;
 use waybill_wal::DatabaseId;
@@ -209,6 +210,16 @@ impl Cluster {
 
     pub fn get_last_error(&self, index: usize) -> String {
         self.get_status(index).last_error.unwrap_or_default()
+    }
+
+    /// Runs the cluster until the node has answered `command`.
+    pub fn run_admin_command(&mut self, index: usize, command: AdminCommand) -> AdminResult {
+        let (mut receiver, mut result) = (self.get_node(index).submit_command(command), None);
+        self.wait_until(|_| {
+            result = receiver.try_recv().ok();
+            result.is_some()
+        });
+        result.unwrap()
     }
 
     /// Executes a write on the primary. No time passes, so nothing is sent.

@@ -3,6 +3,7 @@
 mod cascading;
 mod cluster;
 mod directories;
+mod failover;
 mod outdated_disks;
 mod seeding;
 mod streaming;

@@ -124,7 +124,10 @@ impl Process {
     ) -> Vec<Result<(), StepError>> {
         let task = TASKS[self.task_weights.sample(&mut world.random)].0;
         // Recovery can keep frames that the model has not read, which a nested step could truncate.
-        if world.choose_one_in(4) && !matches!(self.duty, Duty::Recovery) {
+        // Likewise, a nested step could acknowledge a frame that this one commits, and then crash.
+        let may_commit =
+            world.settings.failover.is_some() && matches!(task, Task::Supervisor | Task::Senders);
+        if world.choose_one_in(4) && !matches!(self.duty, Duty::Recovery) && !may_commit {
             self.preemptor.enable(&self.node, task, &mut world.random);
         }
         let result = match (task, &mut self.duty) {

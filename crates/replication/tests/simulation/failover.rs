@@ -1,0 +1,222 @@
+//! Failover under a virtual clock, and promotions that discard commits, which the model of
+//! `waybill-simulation` does not allow.
+
+use std::path::Path;
+use std::time::Duration;
+
+use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
+use waybill_wal::LogScanner;
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::support::{DATA_DIRECTORY, get_digest};
+
+const FORCE: AdminCommand = AdminCommand::Promote(PromoteOptions {
+    accepts_data_loss: true,
+    ignores_majority: false,
+});
+
+fn create_cluster(follower_count: usize, sync_follower_count: usize) -> Cluster {
+    let mut cluster = Cluster::new();
+    for _ in 0..follower_count {
+        cluster.add_follower(PRIMARY);
+    }
+    cluster
+        .run_admin_command(
+            PRIMARY,
+            AdminCommand::SetSyncFollowerCount(sync_follower_count),
+        )
+        .unwrap();
+    cluster.run_for(Duration::from_millis(200));
+    cluster
+}
+
+fn has_same_data(cluster: &Cluster, index: usize, other_index: usize) -> bool {
+    cluster.get_status(index).state == State::Serving
+        && cluster.get_database(index).get_applied_lsn()
+            == cluster.get_database(other_index).get_applied_lsn()
+        && get_digest(&cluster.get_database(index))
+            == get_digest(&cluster.get_database(other_index))
+}
+
+#[test]
+fn followers_serve_reads_until_one_accepts_writes_within_a_second() {
+    let mut cluster = create_cluster(4, 2);
+    cluster.crash_node(PRIMARY);
+    let elapsed = cluster.wait_until(|cluster| {
+        assert!((1..5).all(|index| cluster.get_node(index).get_readable().is_ok()));
+        (1..5).any(|index| cluster.get_node(index).get_writable().is_ok())
+    });
+    assert!(elapsed < Duration::from_secs(1), "{elapsed:?}");
+    assert!((1..5).all(|index| cluster.get_status(index).term == 2));
+}
+
+#[test]
+fn isolated_or_flapping_followers_raise_no_term() {
+    let mut cluster = create_cluster(4, 2);
+    for period_ms in [300, 800, 1600, 5000] {
+        for is_silent in [true, false, true, false] {
+            for index in [1, 2] {
+                cluster.machines[index].link.is_silent = is_silent;
+            }
+            cluster.run_for(Duration::from_millis(period_ms));
+            cluster.restart_node(1, None);
+        }
+    }
+    assert!((0..5).all(|index| cluster.get_status(index).term == 1));
+    assert!(cluster.get_node(PRIMARY).get_writable().is_ok());
+}
+
+#[test]
+fn empty_or_copied_disk_does_not_vote_in_place_of_the_original() {
+    for is_copy in [false, true] {
+        let mut cluster = create_cluster(2, 1);
+        let disk = match is_copy {
+            true => cluster.machines[1].disk.copy_disk(),
+            false => waybill_faultfs::FaultFileSystem::with_seed(0),
+        };
+        cluster.crash_node(PRIMARY);
+        cluster.machines[1].options.follow = Some("2".to_owned());
+        cluster.restart_node(1, Some(disk));
+        cluster.run_for(Duration::from_secs(5));
+        assert!(has_same_data(&cluster, 1, 2));
+        assert_eq!(cluster.get_status(2).term, 1);
+        let result = cluster.run_admin_command(2, AdminCommand::Promote(PromoteOptions::default()));
+        assert!(result.unwrap_err().to_string().contains("1 of 3 voters"));
+    }
+}
+
+#[test]
+fn power_loss_at_every_step_of_rejoin_keeps_each_diverged_frame() {
+    for is_checkpointed in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        cluster.machines[PRIMARY]
+            .options
+            .database
+            .log_retention_bytes = 1 << 30;
+        cluster.restart_node(PRIMARY, None);
+        cluster.wait_for_state(PRIMARY, State::Serving);
+        cluster.wait_for_convergence(1);
+        let fork_lsn = cluster.get_database(1).get_applied_lsn();
+        cluster.commit_rows("lost", 20, 4000);
+        if is_checkpointed {
+            cluster.take_checkpoint(PRIMARY);
+        }
+        let last = cluster.get_database(PRIMARY).get_appended_position();
+        cluster.crash_node(PRIMARY);
+        let old_disk = cluster.machines[PRIMARY].disk.clone_disk();
+        assert!(
+            cluster
+                .run_admin_command(1, FORCE)
+                .unwrap()
+                .may_lose_commits
+        );
+
+        for step_offset in 0.. {
+            cluster.restart_node(PRIMARY, Some(old_disk.clone_disk()));
+            let disk = cluster.machines[PRIMARY].disk.clone();
+            disk.fail_from_step(disk.get_step_count() + step_offset);
+            cluster.wait_until(|cluster| {
+                disk.get_injected_failure_count() > 0 || has_same_data(cluster, PRIMARY, 1)
+            });
+            let has_failed = disk.get_injected_failure_count() > 0;
+            cluster.restart_node(PRIMARY, None);
+            cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, 1));
+
+            let name = format!(
+                "diverged/{}-{}-{:016x}/wal",
+                fork_lsn + 1,
+                last.lsn,
+                last.checksum
+            );
+            let file_system = cluster.machines[PRIMARY].disk.to_shared();
+            let scanner =
+                LogScanner::open(&file_system, &Path::new(DATA_DIRECTORY).join(name), 0).unwrap();
+            let report = scanner.verify_to_end().unwrap();
+            assert_eq!(
+                (report.last, report.frame_count),
+                (last, 20),
+                "step_offset={step_offset}"
+            );
+            if !has_failed {
+                assert!(step_offset > 30, "the rejoin took only {step_offset} steps");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn node_whose_diverged_frames_are_truncated_halts_and_keeps_its_data() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.commit_rows("lost", 40, 4000);
+    cluster.take_checkpoint(PRIMARY);
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+    cluster.crash_node(PRIMARY);
+    cluster.run_admin_command(1, FORCE).unwrap();
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Halted);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(
+        cluster
+            .get_last_error(PRIMARY)
+            .contains("move the data directory away")
+    );
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+}
+
+#[test]
+fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
+    for step_offset in 0.. {
+        let mut cluster = create_cluster(2, 0);
+        cluster.crash_node(PRIMARY);
+        let disk = cluster.machines[1].disk.clone();
+        disk.fail_from_step(disk.get_step_count() + step_offset);
+        let _receiver = cluster.get_node(1).submit_command(FORCE);
+        cluster.wait_until(|cluster| {
+            disk.get_injected_failure_count() > 0 || cluster.get_node(1).get_writable().is_ok()
+        });
+        let has_failed = disk.get_injected_failure_count() > 0;
+        let promised_jump_count = u64::from(cluster.get_status(2).term > 1);
+        cluster.restart_node(1, None);
+        let primary_index = if cluster.get_status(1).role == Role::Primary {
+            1
+        } else {
+            2
+        };
+        if primary_index == 2 {
+            let change = cluster.run_admin_command(2, FORCE).unwrap();
+            assert!(
+                change.lsn >> 40 > promised_jump_count,
+                "{change:?} reuses a jump"
+            );
+        }
+        cluster.wait_until(|cluster| {
+            cluster.get_node(primary_index).get_writable().is_ok() && has_same_data(cluster, 1, 2)
+        });
+        assert!(cluster.get_database(primary_index).get_applied_lsn() > 1 << 40);
+        if !has_failed {
+            assert!(
+                step_offset > 10,
+                "the promotion took only {step_offset} steps"
+            );
+            break;
+        }
+    }
+}
+
+#[test]
+fn follower_of_a_relay_stays_with_it_and_can_be_promoted() {
+    let mut cluster = create_cluster(2, 1);
+    let leaf = cluster.add_follower(1);
+    for new_primary in [2, leaf] {
+        let change = cluster.run_admin_command(
+            new_primary,
+            AdminCommand::Promote(PromoteOptions::default()),
+        );
+        assert!(!change.unwrap().may_lose_commits);
+        cluster.run_for(Duration::from_secs(3));
+        assert!((0..4).all(|index| has_same_data(&cluster, index, new_primary)));
+        let expected = (new_primary != leaf).then(|| "1".to_owned());
+        assert_eq!(cluster.get_status(leaf).upstream_address, expected);
+    }
+}
