@@ -61,3 +61,11 @@
   the codes. A comment asked for the list to be updated; the two changes were written at the same time.
 - **Fix:** the list is derived from the enum.
 - **Test:** `metrics_count_every_request_of_every_thread`.
+
+## An unfinished first backup could mix with another database's
+
+- **Symptom:** found by reading. After an interrupted first backup, the repository accepted another database,
+  and a restore could then meet log objects of both with equal LSNs.
+- **Cause:** the database id was stored in `head`, which is written last.
+- **Fix:** the id is the first object written, and a restore to the end also checks the head's running checksum.
+- **Test:** `damaged_table_file_of_node_is_not_archived`.

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyError, CopyEvent, CopyStream};
 use waybill_vfs::StorageError;
-use waybill_wal::Lsn;
+use waybill_wal::{DatabaseId, Lsn};
 
 use crate::checkpoint_upload::CheckpointUpload;
 use crate::log_upload::LogUpload;
@@ -78,6 +78,7 @@ pub async fn run_backup(
         sources,
         options,
         is_stopped,
+        database_id: repository.read_database_id().await?,
         head: repository.read_head().await?,
         last_checkpoint_time: None,
         recent_failure_count: 0,
@@ -125,7 +126,8 @@ struct Backup<'a> {
     sources: &'a Sources,
     options: &'a BackupOptions,
     is_stopped: watch::Receiver<bool>,
-    /// As stored in the repository.
+    /// As stored in the repository, like `head`.
+    database_id: Option<DatabaseId>,
     head: Option<Head>,
     last_checkpoint_time: Option<Instant>,
     /// The failures since a node last continued the head.
@@ -166,12 +168,18 @@ impl Backup<'_> {
 
     async fn open_session(&mut self, address: &str) -> Result<Session> {
         let request = CopyRequest {
-            database_id: self.head.map(|head| head.database_id),
+            database_id: self.database_id,
             after: self.head.map(|head| head.position),
             includes_checkpoint: self.is_checkpoint_due(),
         };
         let (stream, mut offered) =
             CopyStream::open(&self.sources.connector, address, request).await?;
+        if let (None, Some(offered)) = (self.database_id, &offered) {
+            self.repository
+                .write_database_id(offered.offer.database_id)
+                .await?;
+            self.database_id = Some(offered.offer.database_id);
+        }
         let start = stream.get_position();
         let continued_head = self.head.filter(|head| head.position == start);
         tracing::info!(address, after_lsn = start.lsn, "archiving the log");
@@ -270,7 +278,6 @@ impl Backup<'_> {
         let lsn = checkpoint.finish().await?;
         let continued_head = self.head.filter(|_| session.continues_head);
         let mut head = Head {
-            database_id: offer.database_id,
             start_lsn: continued_head.map_or(offer.replay_after.lsn, |head| head.start_lsn),
             position: session.log.archived,
         };

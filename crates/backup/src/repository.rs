@@ -1,7 +1,8 @@
 //! The objects of a backup, in a directory or an S3 bucket.
 //!
 //! ```text
-//! head              the database id and the last frame that can be restored
+//! database          the id of the database
+//! head              the last frame that can be restored
 //! log/NAME          frames
 //! checkpoints/NAME  a manifest
 //! tables/NAME       a table file, named by its checksum and length
@@ -23,6 +24,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::prefix::PrefixStore;
 use object_store::{GetResult, ObjectStore, ObjectStoreExt, WriteMultipart};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use waybill_store::{Checkpoint, CheckpointFile};
 use waybill_vfs::{File, SealedFormat, StorageError};
@@ -31,13 +33,14 @@ use waybill_wal::{DatabaseId, FrameBatch, LogPosition, Lsn};
 use crate::RestorableRange;
 use crate::inventory::{CheckpointObject, Inventory, LogObject};
 
+const DATABASE: &str = "database";
 const HEAD: &str = "head";
 const LOG: &str = "log";
 const CHECKPOINTS: &str = "checkpoints";
 const TABLES: &str = "tables";
 
-/// Its version also covers the names and the layout of the other objects.
-const HEAD_FORMAT: SealedFormat = SealedFormat {
+/// The format of `database` and `head`. Its version also covers the names and the layout of the other objects.
+const RECORD_FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBBACKUP",
     version: 1,
 };
@@ -48,7 +51,6 @@ const MAX_CONCURRENT_PART_COUNT: usize = 2;
 /// The end of the backup. Without it, a lost last object would shorten the backup unnoticed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
-    pub database_id: DatabaseId,
     /// The archived log has no gap between this LSN and `position`.
     pub start_lsn: Lsn,
     pub position: LogPosition,
@@ -115,15 +117,18 @@ impl Repository {
         Ok(self.read_inventory().await?.list_ranges())
     }
 
+    pub(crate) async fn read_database_id(&self) -> Result<Option<DatabaseId>> {
+        self.read_record(DATABASE).await
+    }
+
+    /// Must precede all other objects, so that those of an unfinished first backup never mix with
+    /// the objects of another database.
+    pub(crate) async fn write_database_id(&self, database_id: DatabaseId) -> Result<()> {
+        self.write_record(DATABASE, &database_id).await
+    }
+
     pub(crate) async fn read_head(&self) -> Result<Option<Head>> {
-        let bytes = match self.store.get(&HEAD.into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            result => result?.bytes().await?,
-        };
-        let path = self.get_display_path(&HEAD.into());
-        Ok(Some(postcard::from_bytes(
-            HEAD_FORMAT.unseal(&bytes, &path)?,
-        )?))
+        self.read_record(HEAD).await
     }
 
     pub(crate) async fn require_head(&self) -> Result<Head> {
@@ -137,8 +142,7 @@ impl Repository {
     }
 
     pub(crate) async fn write_head(&self, head: &Head) -> Result<()> {
-        let bytes = HEAD_FORMAT.seal(&postcard::to_stdvec(head)?);
-        self.put_object(&HEAD.into(), bytes).await
+        self.write_record(HEAD, head).await
     }
 
     pub(crate) async fn read_inventory(&self) -> Result<Inventory> {
@@ -291,6 +295,20 @@ impl Repository {
     /// Describes damage that concerns the log as a whole.
     pub(crate) fn report_log_damage(&self, reason: impl ToString) -> anyhow::Error {
         self.report_damage(&LOG.into(), reason)
+    }
+
+    async fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let bytes = match self.store.get(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            result => result?.bytes().await?,
+        };
+        let contents = RECORD_FORMAT.unseal(&bytes, &self.get_display_path(&name.into()))?;
+        Ok(Some(postcard::from_bytes(contents)?))
+    }
+
+    async fn write_record(&self, name: &str, record: &impl Serialize) -> Result<()> {
+        let bytes = RECORD_FORMAT.seal(&postcard::to_stdvec(record)?);
+        self.put_object(&name.into(), bytes).await
     }
 
     async fn remove_objects(&self, prefix: &'static str, names: Vec<String>) -> Result<()> {

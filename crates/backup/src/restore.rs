@@ -18,7 +18,7 @@ use waybill_engine::{
 use waybill_replication::{JUMP_LENGTH, NewPrimary, NodeId};
 use waybill_store::install_checkpoint;
 use waybill_vfs::SharedFileSystem;
-use waybill_wal::{DatabaseId, Lsn};
+use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use crate::file_receiver::CheckpointDirectory;
 use crate::inventory::{CheckpointObject, Inventory, LogPath};
@@ -102,7 +102,7 @@ pub async fn restore_database(
     };
     let result = async {
         let pin = restore.download_checkpoint(&checkpoint).await?;
-        restore.download_log(&pin, &path).await?;
+        restore.download_log(&pin, &path, head.position).await?;
         restore.start_new_history(jump_lsn, options).await
     };
     match result.await {
@@ -222,9 +222,15 @@ impl Restore<'_> {
         Ok(CheckpointPin::new(checkpoint, &path)?)
     }
 
-    async fn download_log(&self, pin: &CheckpointPin, path: &LogPath) -> Result<()> {
+    async fn download_log(
+        &self,
+        pin: &CheckpointPin,
+        path: &LogPath,
+        head: LogPosition,
+    ) -> Result<()> {
         let (directory, start) = (self.directory.join(LOG_DIRECTORY_NAME), pin.replay_after);
-        let required = vec![pin.position];
+        let mut required = vec![pin.position];
+        required.extend((head.lsn == path.end_lsn).then_some(head));
         let mut log = LogCopy::create(
             self.file_system,
             &directory,

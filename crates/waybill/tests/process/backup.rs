@@ -365,6 +365,12 @@ fn damaged_table_file_of_node_is_not_archived() {
     let output = run_command(&mut repository.build_command(&arguments)).expect_status(3);
     assert_contains(&output.stderr, "cannot verify the node's checkpoint file");
     repository.assert_refuses("", 1, "no complete backup");
+
+    // The objects of the unfinished backup would mix with those of another database.
+    let other = Node::create_primary("");
+    let arguments = format!("backup --address {}", other.address);
+    let output = run_command(&mut repository.build_command(&arguments)).expect_status(1);
+    assert_contains(&output.stderr, "foreign database");
 }
 
 #[test]
