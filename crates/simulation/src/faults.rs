@@ -153,8 +153,18 @@ impl FaultInjector {
         else {
             return self.inject_promotion(cluster, index);
         };
-        match cluster.world.random.random_range(0..5) {
+        match cluster.world.random.random_range(0..7) {
             0 => self.inject_empty_disk(cluster, primary_index),
+            // The voters still stream from the primary when they are asked for their votes.
+            3 | 4 => {
+                let deadline = cluster.world.choose_deadline(1000) + Duration::from_millis(500);
+                cluster
+                    .world
+                    .network
+                    .block_route(index, primary_index, deadline);
+                cluster.request_promotion(index);
+                Ok(())
+            }
             1 => self.inject_pause(cluster, primary_index),
             2 => self.inject_crash(cluster, primary_index),
             _ => {

@@ -124,3 +124,64 @@ impl QuorumTracker {
         progress.confirmed_at = progress.confirmed_at.max(time);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use waybill_engine::{DatabaseOptions, EpochStart, Stage, SystemClock, create_database};
+    use waybill_faultfs::FaultFileSystem;
+    use waybill_wal::DatabaseId;
+
+    use super::super::quorum::tests::{create_membership, create_peer};
+    use super::*;
+
+    #[test]
+    fn earlier_terms_commit_only_with_a_frame_of_this_term_on_enough_voters() {
+        let (file_system, directory) = (
+            FaultFileSystem::with_seed(0).to_shared(),
+            Path::new("/data"),
+        );
+        let options = DatabaseOptions::default();
+        create_database(&file_system, directory, DatabaseId(1), &options).unwrap();
+        let database = Database::open(
+            &file_system,
+            directory,
+            DatabaseId(1),
+            options,
+            Arc::new(SystemClock),
+        )
+        .unwrap();
+        for term in 1..=3 {
+            database.append_epoch(&EpochStart {
+                id: term,
+                term,
+                jump_lsn: None,
+                membership: Some(create_membership(0..5, 2)),
+            });
+        }
+        assert!(
+            database.run_stage(Stage::Write).unwrap()
+                && database.run_stage(Stage::Witness).unwrap()
+        );
+        let tracker = QuorumTracker::new(database.clone(), NodeId(0), 3, 3);
+        // (reporting node, its durable LSN, expected quorum LSN). Node 9 is not a voter.
+        for (index, durable_lsn, expected_lsn) in
+            [(1, 2, 0), (2, 2, 0), (1, 3, 0), (9, 3, 0), (2, 3, 3)]
+        {
+            let report = Report {
+                sent_at: Timestamp(0),
+                durable_lsn,
+                applied_lsn: 0,
+                heartbeat_time: None,
+                offers_vote: true,
+            };
+            tracker.record_report(Duration::ZERO, &create_peer(index), report);
+            assert_eq!(
+                database.get_quorum_lsn(),
+                expected_lsn,
+                "node {index} at LSN {durable_lsn}"
+            );
+        }
+    }
+}

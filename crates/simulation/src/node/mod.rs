@@ -283,7 +283,7 @@ impl Machine {
                     return observer.check_status(
                         world,
                         &node.get_status(process.get_time()),
-                        self.progress,
+                        &mut self.progress,
                     );
                 }
                 Err(ReadFailure::Violation(violation)) => return Err(violation),

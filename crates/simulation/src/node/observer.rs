@@ -23,6 +23,7 @@ const READ_BATCH_BYTES: usize = 1 << 20;
 pub struct Progress {
     pub durable_lsn: Lsn,
     applied_lsn: Lsn,
+    term: u64,
 }
 
 /// Watches one process.
@@ -229,6 +230,7 @@ impl Observer {
                 progress.durable_lsn.max(applied_lsn)
             },
             applied_lsn,
+            ..*progress
         };
         world.record_value(appended.checksum ^ applied_lsn);
         Ok(())
@@ -238,9 +240,16 @@ impl Observer {
         &mut self,
         world: &mut World,
         status: &NodeStatus,
-        progress: Progress,
+        progress: &mut Progress,
     ) -> Result {
         let (index, applied_lsn) = (self.index, progress.applied_lsn);
+        ensure!(
+            status.term >= progress.term,
+            Durability,
+            "node {index} is back in term {} after {progress:?}",
+            status.term
+        );
+        progress.term = status.term;
         // A follower that is ahead of an outdated primary halts until it meets the current one.
         let may_halt =
             world.outdated_primary_time >= Some(self.start_time) || world.has_stored_damage;
