@@ -177,9 +177,11 @@ impl Load {
             read_workers: Vec::new(),
             lag_workers: Vec::new(),
         };
-        load.commit_workers = load.start_traffic("bench-commit", &commits, &commit_shape)?;
+        if !options.read_only {
+            load.commit_workers = load.start_traffic("bench-commit", &commits, &commit_shape)?;
+            load.lag_workers = vec![load.start_lag_monitor(topology.clone())?];
+        }
         load.read_workers = load.start_traffic("bench-read", &reads, &read_shape)?;
-        load.lag_workers = vec![load.start_lag_monitor(topology.clone())?];
         Ok(load)
     }
 

@@ -81,6 +81,9 @@ pub struct LoadOptions {
     /// The Zipf exponent of the 300 depot counters.
     #[arg(long, default_value_t = 0.99, value_name = "EXPONENT")]
     pub depot_skew: f64,
+    /// Only read, beside another generator that commits. Lag and counters are left to that one.
+    #[arg(long, conflicts_with = "commit_rate")]
+    pub read_only: bool,
 }
 
 impl Default for LoadOptions {

@@ -185,6 +185,11 @@ impl fmt::Display for Summary {
             }
         }
         match self.verdict {
+            Verdict::Pass if self.acknowledged_commit_count == 0 => write!(
+                formatter,
+                "PASS: no window exceeded a limit (a closed loop has none on latency), and every \
+                 answer was right."
+            ),
             Verdict::Pass => write!(
                 formatter,
                 "PASS: no window exceeded a limit (a closed loop has none on latency), every answer \

@@ -20,7 +20,7 @@ const WINDOW_DURATION: Duration = Duration::from_secs(10);
 const FIRST_IMPORT_DELAY: Duration = Duration::from_secs(3);
 
 /// Runs the ledger load on `topology` and prints its report on standard output. No other client
-/// may write to the ledger's tables meanwhile.
+/// may write to the ledger's tables meanwhile, unless `options.load.read_only` is set.
 pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Result<Verdict> {
     let primary = topology.connect_client(&topology.primary).await?;
     let start = Instant::now();
@@ -51,8 +51,10 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
         wrong_answers.merge(import.wrong_answers.clone());
     }
     let commit_count = total.commits.success_count;
-    let expected_sum = initial_sums[0] + commit_count;
-    wrong_answers.merge(check_counters(topology, &primary, expected_sum).await?);
+    if !options.load.read_only {
+        let expected_sum = initial_sums[0] + commit_count;
+        wrong_answers.merge(check_counters(topology, &primary, expected_sum).await?);
+    }
 
     let import_durations = measurement.imports.iter().map(|import| import.duration_s);
     let summary = Summary {
@@ -139,7 +141,8 @@ impl<'a> Measurement<'a> {
 
     fn get_next_import_start(&self) -> Option<Duration> {
         let interval = Duration::from_secs(self.options.import_interval.into());
-        (!interval.is_zero()).then(|| FIRST_IMPORT_DELAY + interval * self.imports.len() as u32)
+        let has_imports = !interval.is_zero() && !self.options.load.read_only;
+        has_imports.then(|| FIRST_IMPORT_DELAY + interval * self.imports.len() as u32)
     }
 
     fn record_window(&mut self, statistics: LoadStatistics, end: Duration) -> Result<()> {

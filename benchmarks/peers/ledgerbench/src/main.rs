@@ -89,6 +89,9 @@ struct RunOptions {
     /// Total reads per second (open loop). Default: closed loop.
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     read_rate: Option<u64>,
+    /// Read all shipments equally often, which defeats the caches.
+    #[arg(long)]
+    uniform_reads: bool,
     /// Import this many 200-byte shipments in one transaction; extends the run until it commits.
     #[arg(long)]
     import_rows: Option<u64>,
@@ -145,7 +148,10 @@ async fn run_benchmark<B: Backend>(options: &Options, run: &RunOptions) -> Resul
         rate: run.write_rate,
     };
     let read_options = LoadOptions {
-        operation: Operation::TrackingRead,
+        operation: match run.uniform_reads {
+            true => Operation::UniformRead,
+            false => Operation::TrackingRead,
+        },
         shipment_count: options.shipments,
         depth: run.read_depth,
         rate: run.read_rate,
