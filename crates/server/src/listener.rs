@@ -19,6 +19,8 @@ use crate::security::Security;
 const LISTEN_BACKLOG: u32 = 4096;
 /// The disk reads that the connections of one I/O thread can have in progress.
 const BLOCKING_THREAD_COUNT: usize = 32;
+/// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
+const BLOCKING_THREAD_NICENESS: i32 = 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on the first address that `name` resolves to, if `security` allows that address.
@@ -84,6 +86,10 @@ fn start_io_thread() -> io::Result<Handle> {
         .enable_all()
         .max_blocking_threads(BLOCKING_THREAD_COUNT)
         .thread_name("disk-read")
+        .on_thread_start(|| {
+            // On Linux this affects only the calling thread. A failure costs only latency.
+            let _ = rustix::process::nice(BLOCKING_THREAD_NICENESS);
+        })
         .build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new()

@@ -83,10 +83,13 @@ impl Descriptor {
         let offset = pages.get_offset();
         buffer.resize(pages.get_length(), 0);
         let result = match mode {
-            IoMode::CacheOnly => file.try_read_cached_at(buffer, offset),
+            IoMode::CacheOnly | IoMode::ReadAhead => file.try_read_cached_at(buffer, offset),
             IoMode::Blocking => file.read_exact_at(buffer, offset).map(|()| true),
         };
         let is_complete = classify_result(result, "read", &self.path, offset)?;
+        if !is_complete && mode == IoMode::ReadAhead {
+            self.read_ahead(pages.first_page, pages.page_count)?;
+        }
         is_complete.then_some(()).ok_or(ReadError::WouldBlock)
     }
 

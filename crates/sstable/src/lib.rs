@@ -71,6 +71,9 @@ pub struct SstableInfo {
 pub enum IoMode {
     /// Uses only the block cache and the page cache, or fails with [`ReadError::WouldBlock`].
     CacheOnly,
+    /// As `CacheOnly`, but starts the missing read, so that a later `Blocking` one waits less.
+    /// Starting it can block on a busy device.
+    ReadAhead,
     /// Reads from the device if necessary.
     Blocking,
 }
@@ -79,7 +82,7 @@ pub enum IoMode {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReadError {
     /// The read must be repeated with [`IoMode::Blocking`].
-    #[error("the data is not cached and the I/O mode is CacheOnly")]
+    #[error("the data is not cached and the I/O mode forbids waiting for it")]
     WouldBlock,
     /// The file is unreadable or damaged.
     #[error(transparent)]

@@ -8,6 +8,7 @@ mod aligned_buffer;
 mod error;
 mod os;
 mod pacing;
+mod page_cache;
 mod sealed_file;
 
 use std::any::Any;

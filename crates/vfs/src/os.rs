@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::fs;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::FallocateFlags;
-use rustix::io::{Errno, ReadWriteFlags};
+use rustix::io::Errno;
 
+use crate::page_cache::PageCacheReader;
 use crate::{Advice, BULK_REQUEST_BYTES, File, FileSystem, OpenMode, run_bulk_request};
 
 /// The file system of the operating system.
@@ -35,7 +36,10 @@ impl FileSystem for OsFileSystem {
             .custom_flags(if is_direct { libc::O_DIRECT } else { 0 })
             .open(path);
         match result {
-            Ok(file) => Ok(Arc::new(OsFile(file))),
+            Ok(file) => Ok(Arc::new(OsFile {
+                file,
+                page_cache: PageCacheReader::default(),
+            })),
             // `EINVAL` means that the file system has no direct I/O.
             Err(error) if is_direct && error.kind() == io::ErrorKind::InvalidInput => {
                 self.open(path, buffered_mode)
@@ -100,14 +104,18 @@ impl FileSystem for OsFileSystem {
 }
 
 #[derive(Debug)]
-struct OsFile(fs::File);
+struct OsFile {
+    file: fs::File,
+    page_cache: PageCacheReader,
+}
 
 impl OsFile {
     fn write_back(&self, offset: u64, length: u64) -> io::Result<()> {
         let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: The call takes no pointers, and `self.0` keeps the descriptor open.
-        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), offset as _, length as _, flags) }
-        {
+        // SAFETY: The call takes no pointers, and `self.file` keeps the descriptor open.
+        match unsafe {
+            libc::sync_file_range(self.file.as_raw_fd(), offset as _, length as _, flags)
+        } {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
@@ -116,33 +124,27 @@ impl OsFile {
 
 impl File for OsFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn try_read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        let length = buffer.len();
-        let slices = &mut [IoSliceMut::new(buffer)];
-        match rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) {
-            Ok(read_length) => Ok(read_length == length),
-            Err(Errno::AGAIN | Errno::OPNOTSUPP | Errno::INTR) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
+        self.page_cache.try_read_at(&self.file, buffer, offset)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     fn shrink(&self, length: u64) -> io::Result<()> {
@@ -154,7 +156,7 @@ impl File for OsFile {
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.0, FallocateFlags::empty(), 0, length) {
+        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length) {
             Err(Errno::OPNOTSUPP) => self.set_length(length.max(self.get_length()?)),
             result => Ok(result?),
         }
@@ -168,7 +170,7 @@ impl File for OsFile {
             Advice::WriteBack => return run_bulk_request(|| self.write_back(offset, length)),
         };
         Ok(rustix::fs::fadvise(
-            &self.0,
+            &self.file,
             offset,
             NonZeroU64::new(length),
             advice,

@@ -33,6 +33,8 @@ pub struct CommitBatch {
     pub(super) rows: Vec<RowSlot>,
     /// The LSN of the prefetched rows, and the pin that retains all later writes.
     pub(super) prefetch: Option<(Lsn, Arc<()>)>,
+    /// Whether a prefetch has found that a row needs the disk.
+    pub(super) is_cold: bool,
 }
 
 #[derive(Debug)]

@@ -16,6 +16,9 @@ const MAX_COMMIT_READ_BYTES: usize = 64 << 20;
 /// More lookups would delay the other connections of an I/O thread by over a millisecond.
 const MAX_CACHE_ONLY_ROW_COUNT: usize = 1024;
 
+/// A smaller batch rarely has two cold rows, so looking up every row once more would not pay.
+const MIN_READ_AHEAD_ROW_COUNT: usize = 16;
+
 /// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
 
@@ -29,7 +32,7 @@ struct Lookup {
 
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
-    /// its commit. After [`WouldBlock`], the call can be repeated.
+    /// its commit. After [`WouldBlock`], the call can be repeated with [`IoMode::Blocking`].
     pub(crate) fn prefetch(
         &mut self,
         pin: Arc<()>,
@@ -40,6 +43,42 @@ impl CommitBatch {
         if io_mode == IoMode::CacheOnly && lookups.len() > MAX_CACHE_ONLY_ROW_COUNT {
             return Err(WouldBlock);
         }
+        // A repeated call skips the attempt that has failed.
+        if !self.is_cold {
+            self.is_cold = self
+                .prefetch_rows(&lookups, view, IoMode::CacheOnly)
+                .is_err();
+        }
+        if self.is_cold {
+            if io_mode != IoMode::Blocking {
+                return Err(WouldBlock);
+            }
+            if lookups.len() >= MIN_READ_AHEAD_ROW_COUNT {
+                self.start_disk_reads(&lookups, view);
+            }
+            self.prefetch_rows(&lookups, view, IoMode::Blocking)?;
+        }
+        self.prefetch = Some((view.get_lsn(), pin));
+        Ok(())
+    }
+
+    /// Lets the disk reads of all rows overlap. Errors recur when the rows are prefetched.
+    fn start_disk_reads(&self, lookups: &[Lookup], view: &View) {
+        for slot in lookups.iter().filter_map(|&lookup| self.get_slot(lookup)) {
+            let _ = view.get(
+                slot.table,
+                slot.key.get_bytes(&self.arena),
+                IoMode::ReadAhead,
+            );
+        }
+    }
+
+    fn prefetch_rows(
+        &mut self,
+        lookups: &[Lookup],
+        view: &View,
+        io_mode: IoMode,
+    ) -> Result<(), WouldBlock> {
         let initial_length = self.arena.len();
         // The commit of the last stored row, and the length of the arena before its first row.
         let mut commit_start = (None, initial_length);
@@ -90,7 +129,6 @@ impl CommitBatch {
                 }
             }
         }
-        self.prefetch = Some((view.get_lsn(), pin));
         Ok(())
     }
 
