@@ -9,6 +9,7 @@ mod connection;
 mod context;
 mod counters;
 mod http;
+mod import_pacing;
 mod info;
 mod listener;
 mod options;

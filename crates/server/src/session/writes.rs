@@ -9,6 +9,7 @@ use waybill_protocol::{Arguments, Error, OwnedArguments};
 use waybill_store::IoMode;
 
 use super::{Failure, Session};
+use crate::import_pacing::wait_for_followers;
 
 /// A request with more arguments is processed on a blocking thread, as it takes about 1 ms.
 const MAX_INLINE_ARGUMENT_COUNT: usize = 20_000;
@@ -121,7 +122,10 @@ impl Session<'_> {
                 .await?
                 .map_err(io::Error::from)??
         };
-        self.submit_to(&database, WriteRequest::AddImportPart(part));
+        let request = WriteRequest::AddImportPart(part);
+        let pacing = wait_for_followers(&self.context.node, &database, request.get_size_bytes());
+        self.transport.wait_for(pacing).await?;
+        self.submit_to(&database, request);
         Ok(())
     }
 
