@@ -5,6 +5,10 @@ use std::time::Duration;
 use waybill_store::StoreOptions;
 use waybill_wal::LogOptions;
 
+/// The memory that a busy node needs whatever its limit: code, stacks, the threads' heaps, and the
+/// buffers of the log, flushes and merges.
+const FIXED_OVERHEAD_BYTES: u64 = 128 << 20;
+
 /// Settings of a [`crate::Database`].
 #[derive(Clone, Debug)]
 pub struct DatabaseOptions {
@@ -55,7 +59,8 @@ impl DatabaseOptions {
     }
 
     pub(crate) fn get_store_options(&self) -> StoreOptions {
-        StoreOptions::with_memory_limit(self.memory_limit_bytes / 2)
+        let overhead_bytes = FIXED_OVERHEAD_BYTES.min(self.memory_limit_bytes / 2);
+        StoreOptions::with_memory_limit((self.memory_limit_bytes - overhead_bytes) / 2)
     }
 
     pub(crate) fn get_log_options(&self) -> LogOptions {

@@ -14,7 +14,7 @@ use rustix::mm::{self, MapFlags, ProtFlags};
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Limits the pool to 1 GiB. Recycled pages are used first, so they never raise the peak.
+/// Limits the pool to 1 GiB. Recycled pages are used first, but only by other memtables.
 const MAX_SPARE_PAGE_COUNT: usize = 512;
 /// About 50 ms of writes at 400,000 commits per second.
 const PREPARED_PAGE_COUNT: usize = 8;
@@ -37,6 +37,17 @@ pub fn prepare_spare_page() -> bool {
         page.recycle();
     }
     is_needed
+}
+
+/// Returns the recycled pages to the kernel, except for those that would be prepared again.
+pub fn release_spare_pages() {
+    let pop_surplus_page = || {
+        let mut spare_pages = SPARE_PAGES.lock();
+        (spare_pages.len() > PREPARED_PAGE_COUNT).then(|| spare_pages.pop())?
+    };
+    while let Some(page) = pop_surplus_page() {
+        page.unmap();
+    }
 }
 
 /// An uninitialized allocation, aligned to at least a cache line.
@@ -129,6 +140,10 @@ impl HugePage {
             return spare_pages.push(self);
         }
         drop(spare_pages);
+        self.unmap();
+    }
+
+    fn unmap(self) {
         // SAFETY: `self` owns the mapping and is consumed.
         unsafe { unmap_range(self.0, HUGE_PAGE_BYTES) }
     }

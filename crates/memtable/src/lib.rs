@@ -37,7 +37,7 @@ use std::fmt;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-pub use crate::chunk::prepare_spare_page;
+pub use crate::chunk::{prepare_spare_page, release_spare_pages};
 use crate::filter::{Filter, KeyHash};
 use crate::node::Tree;
 pub use crate::scan::Scan;

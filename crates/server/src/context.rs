@@ -65,11 +65,12 @@ impl ServerContext {
     /// Closes idle snapshots, and the oldest one while snapshots keep too much memory alive.
     pub async fn expire_snapshots(&self) -> Infallible {
         loop {
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            tokio::time::sleep(Duration::from_millis(250)).await;
             let is_memory_low = || {
                 let database = self.node.get_database();
                 database.is_some_and(|database| {
-                    database.get_store_statistics().memtable_bytes > self.options.memory_limit / 2
+                    database.get_store_statistics().memtable_bytes
+                        > self.options.memory_limit / 8 * 3
                 })
             };
             self.snapshots

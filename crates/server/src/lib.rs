@@ -12,6 +12,7 @@ mod http;
 mod import_pacing;
 mod info;
 mod listener;
+mod memory_governor;
 mod options;
 mod read;
 mod reply_queue;
@@ -32,6 +33,7 @@ use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
 pub use http::HttpOptions;
+use memory_governor::govern_memory;
 pub use options::ServeOptions;
 use security::Security;
 pub use security::SecurityOptions;
@@ -84,7 +86,12 @@ impl ServerError {
 }
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
-pub fn run_server(mut options: ServeOptions) -> Result<(), ServerError> {
+///
+/// Near the memory limit it calls `release_free_heap`, which should make the global allocator return
+/// its free memory to the kernel.
+pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
+    let memory_limit = options.memory_limit;
+    memory_governor::prepare_process(memory_limit);
     let security = Security::load(&options.security)?;
     let connector = options.security.load_connector()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -131,6 +138,7 @@ pub fn run_server(mut options: ServeOptions) -> Result<(), ServerError> {
             error = listener::accept_connections(listener, &context) => Err(error.into()),
             never = http::serve_http(http_listener, &context) => match never {},
             never = context.expire_snapshots() => match never {},
+            never = govern_memory(&node, memory_limit, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),

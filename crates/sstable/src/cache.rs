@@ -35,9 +35,10 @@ pub struct BlockCache {
     pinned_descriptor_count: AtomicU64,
     pinned_descriptor_limit: u64,
     capacity_bytes: u64,
-    /// Written only under `resize_lock`.
+    /// Written only while `scale` is locked.
     reserved_bytes: AtomicU64,
-    resize_lock: Mutex<()>,
+    /// The fraction of the unreserved capacity that `extents` may use.
+    scale: Mutex<f64>,
     next_file_id: AtomicU64,
 }
 
@@ -57,7 +58,7 @@ impl BlockCache {
             pinned_descriptor_limit,
             capacity_bytes,
             reserved_bytes: AtomicU64::new(0),
-            resize_lock: Mutex::new(()),
+            scale: Mutex::new(1.0),
             next_file_id: AtomicU64::new(0),
         })
     }
@@ -70,6 +71,16 @@ impl BlockCache {
     /// Returns the memory that is reserved for pinned indexes and filters.
     pub fn get_pinned_bytes(&self) -> u64 {
         self.reserved_bytes.load(Relaxed)
+    }
+
+    /// Limits the evicting cache to `scale`, from 0 to 1, of the capacity that is not reserved.
+    pub fn set_scale(&self, scale: f64) {
+        assert!((0.0..=1.0).contains(&scale), "scale={scale}");
+        let mut current_scale = self.scale.lock();
+        if *current_scale != scale {
+            *current_scale = scale;
+            self.resize(self.get_pinned_bytes(), scale);
+        }
     }
 
     /// Returns the number of files that the cache keeps open.
@@ -102,9 +113,9 @@ impl BlockCache {
         if !is_available() {
             return None;
         }
-        let _guard = self.resize_lock.lock();
+        let scale = self.scale.lock();
         is_available().then(|| {
-            self.set_reserved_bytes(self.get_pinned_bytes() + length);
+            self.resize(self.get_pinned_bytes() + length, *scale);
             Reservation {
                 cache: self.clone(),
                 length,
@@ -112,10 +123,11 @@ impl BlockCache {
         })
     }
 
-    fn set_reserved_bytes(&self, reserved_bytes: u64) {
+    fn resize(&self, reserved_bytes: u64, scale: f64) {
         self.reserved_bytes.store(reserved_bytes, Relaxed);
+        let unreserved_bytes = self.capacity_bytes - reserved_bytes;
         self.extents
-            .set_capacity(self.capacity_bytes - reserved_bytes);
+            .set_capacity((unreserved_bytes as f64 * scale) as u64);
     }
 }
 
@@ -154,8 +166,8 @@ pub(crate) struct Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let _guard = self.cache.resize_lock.lock();
+        let scale = self.cache.scale.lock();
         self.cache
-            .set_reserved_bytes(self.cache.get_pinned_bytes() - self.length);
+            .resize(self.cache.get_pinned_bytes() - self.length, *scale);
     }
 }

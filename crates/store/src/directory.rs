@@ -70,7 +70,7 @@ impl TableFile {
 pub(crate) struct Directory {
     pub file_system: SharedFileSystem,
     pub path: PathBuf,
-    cache: Arc<BlockCache>,
+    pub cache: Arc<BlockCache>,
     next_number: AtomicU64,
     spares: Mutex<SpareFiles>,
     obsolete_files: Arc<Mutex<Vec<ObsoleteFile>>>,

@@ -174,6 +174,11 @@ impl<S> Store<S> {
         flush_pressure.max(interpolate(self.compactor.get_run_backlog(), run_limits))
     }
 
+    /// See [`waybill_sstable::BlockCache::set_scale`].
+    pub fn set_cache_scale(&self, scale: f64) {
+        self.directory.cache.set_scale(scale);
+    }
+
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at
     /// the end of a pass; the next call begins another. After an error, it continues with the next
     /// file.
