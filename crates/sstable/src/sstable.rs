@@ -5,13 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{Block, EntryHeader};
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
-use crate::footer::extend_digest;
+use crate::footer::{FOOTER_BYTES, extend_digest};
 use crate::interleave::{run_alone, yield_to_others};
 use crate::prefetch::prefetch;
 use crate::reader::ExtentReader;
@@ -68,6 +68,14 @@ impl Sstable {
             index: Section::new(footer.get_index_pages()),
             reader: ExtentReader::new(descriptor, footer),
         })
+    }
+
+    /// Starts reading the footer of a file that is about to be opened, so that the reads of many
+    /// files overlap. Errors are left to [`Self::open`].
+    pub fn read_footer_ahead(file_system: &SharedFileSystem, path: &Path, info: &SstableInfo) {
+        let offset = info.length.saturating_sub(FOOTER_BYTES as u64);
+        let _ = (file_system.open(path, OpenMode::Read))
+            .and_then(|file| file.advise(Advice::WillNeed, offset, FOOTER_BYTES as u64));
     }
 
     /// Returns the description that the file was opened with.

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
+use waybill_sstable::Sstable;
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
 use crate::compaction::Compactor;
@@ -92,6 +93,10 @@ impl<S> Store<S> {
             options.get_cache_bytes(),
             checkpoint.manifest.next_number,
         );
+        for file in checkpoint.manifest.iter_files() {
+            let path = directory.get_file_path(file.number);
+            Sstable::read_footer_ahead(file_system, &path, &file.info);
+        }
         let mut tables = DurableTables::new();
         for (&id, table) in &checkpoint.manifest.tables {
             let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record);
