@@ -13,7 +13,7 @@ use waybill_replication::{Node, StreamState};
 
 /// The unsent log of a follower that makes parts wait. With more, the follower is catching up after
 /// an outage, or its link is too slow even without the import.
-const PACING_BACKLOG_BYTES: Range<u64> = 4 << 20..128 << 20;
+const PACING_BACKLOG_BYTES: Range<u64> = 3 << 20..128 << 20;
 /// No follower slows an import below this rate.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);

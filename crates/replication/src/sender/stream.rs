@@ -113,7 +113,7 @@ impl Stream {
                 wakes_on_frames: false,
             });
         }
-        self.fill_output(node, now, io_mode, output)
+        self.fill_output(node, sender_id, now, io_mode, output)
     }
 
     /// Exchanges with the node what changes slowly: the follower's status and the lineage.
@@ -165,6 +165,7 @@ impl Stream {
     fn fill_output(
         &mut self,
         node: &NodeState,
+        sender_id: u64,
         now: Duration,
         io_mode: IoMode,
         output: &mut OutputQueue,
@@ -181,7 +182,11 @@ impl Stream {
         }
         // Taken before the frames are read, so that they reach the mark unless there is a backlog.
         let is_serving = {
-            let shared = node.shared.lock();
+            let mut shared = node.shared.lock();
+            // Imports are paced by this, so it cannot wait for the next refresh.
+            if let Some(status) = shared.followers.get_mut(&sender_id) {
+                status.sent_lsn = self.cursor.get_position().lsn;
+            }
             matches!((&shared.phase, &shared.halt), (Phase::Serving, None))
         };
         let mark = node.get_newest_mark(now);
