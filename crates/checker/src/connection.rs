@@ -1,6 +1,7 @@
 //! A blocking connection to a node, and the unrecorded requests that steer a test.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::thread;
@@ -54,8 +55,19 @@ impl Connection {
 }
 
 /// The fields of an `INFO` reply.
-#[derive(Debug)]
-pub struct Info(HashMap<String, String>);
+pub struct Info(BTreeMap<String, String>);
+
+/// Omits empty fields and the statistics of the store.
+impl fmt::Debug for Info {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_shown =
+            |(name, value): &(&String, &String)| !name.starts_with("store_") && !value.is_empty();
+        formatter
+            .debug_map()
+            .entries(self.0.iter().filter(is_shown))
+            .finish()
+    }
+}
 
 impl Info {
     pub fn fetch(address: SocketAddr) -> Result<Self> {
@@ -72,6 +84,10 @@ impl Info {
     /// Returns an empty string if the field is absent.
     pub fn get_text(&self, name: &str) -> &str {
         self.0.get(name).map_or("", String::as_str)
+    }
+
+    pub fn is_serving_primary(&self) -> bool {
+        self.get_text("role") == "primary" && self.get_text("state") == "serving"
     }
 
     pub fn get_number(&self, name: &str) -> Result<u64> {

@@ -212,13 +212,13 @@ impl Injector<'_> {
                 })?;
             }
             Partition => {
-                get_proxy(node).set_partitioned(true);
+                node.get_proxy().set_partitioned(true);
                 thread::sleep(duration * 2);
-                get_proxy(node).set_partitioned(false);
+                node.get_proxy().set_partitioned(false);
             }
-            SilentLink => get_proxy(node).silence_connections(),
+            SilentLink => node.get_proxy().silence_connections(),
             CutStream | FlipStreamBit => {
-                return damage_stream(get_proxy(node), kind == FlipStreamBit, random);
+                return damage_stream(node.get_proxy(), kind == FlipStreamBit, random);
             }
             WipeFollower => {
                 node.crash(false)?;
@@ -238,16 +238,15 @@ impl Injector<'_> {
                 node.start()?;
                 return Ok(previous.is_some());
             }
-            OldPrimaryDisk => return start_primary_on_old_disk(&mut nodes, random),
+            OldPrimaryDisk => {
+                let start = self.recorder.get_elapsed();
+                let result = start_primary_on_old_disk(&mut nodes, random);
+                self.recorder.allow_divergence_since(start);
+                return result;
+            }
         }
         Ok(true)
     }
-}
-
-fn get_proxy(node: &Node) -> &Proxy {
-    node.proxy
-        .as_ref()
-        .expect("link faults have weight 0 on the primary")
 }
 
 /// Crashes `nodes` together. It first holds some of their syncs for up to 20 ms, so that writes are

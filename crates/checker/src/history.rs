@@ -8,7 +8,9 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -42,6 +44,11 @@ impl Exchange {
     /// Whether the request may or may not have taken effect, at any time after it was sent.
     pub fn is_indeterminate(&self) -> bool {
         self.reply.is_empty() || self.get_error_code() == Some(b"UNKNOWN")
+    }
+
+    pub fn overlaps(&self, period: &Range<Duration>) -> bool {
+        Duration::from_nanos(self.sent_ns) < period.end
+            && period.start <= Duration::from_nanos(self.received_ns)
     }
 
     pub fn is_successful(&self) -> bool {

@@ -2,6 +2,7 @@
 //! clients send and receive, and checks that history against a model. Shares no code with the
 //! database.
 
+mod availability;
 mod check;
 mod cluster;
 mod connection;
@@ -19,7 +20,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Parser;
 
+use availability::Availability;
 use run::{LoadArguments, RunArguments, print_verdict};
+use scenarios::failover::Plan;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,6 +47,14 @@ enum Command {
     LargeLog(RunArguments),
     /// Lets followers fall 2.4 million commits behind, and one behind the retained log.
     LaggingFollower(RunArguments),
+    /// Destroys, pauses, partitions and replaces the primary of a cluster with 2 synchronous
+    /// followers of 4.
+    Failover {
+        #[command(flatten)]
+        arguments: RunArguments,
+        #[command(flatten)]
+        plan: Plan,
+    },
     /// Loads a cluster that something else runs and disturbs, then records and checks the history.
     ///
     /// The database must be empty and have no other writer. The primary may be any node and may
@@ -90,6 +101,9 @@ fn main() -> Result<()> {
         Command::LaggingFollower(arguments) => {
             scenarios::lagging_follower::run_scenario(&arguments)
         }
+        Command::Failover { arguments, plan } => {
+            scenarios::failover::run_scenario(arguments, &plan)
+        }
         Command::Record {
             addresses,
             load,
@@ -103,6 +117,7 @@ fn main() -> Result<()> {
                     Ok(())
                 });
             path.map_or(Ok(()), |path| history::write_history(&path, &history))?;
+            Availability::new(&history).print_outages();
             result.and(print_verdict(&history))
         }
         Command::Check { history } => print_verdict(&history::read_history(&history)?),

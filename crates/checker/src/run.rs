@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::check::check_history;
-use crate::cluster::{Cluster, ClusterOptions, Node, copy_directory};
+use crate::cluster::{Cluster, ClusterOptions, Node, Topology, copy_directory};
 use crate::history::{Exchange, write_history};
 use crate::load::{LoadOptions, Recorder, record_history};
 
@@ -65,6 +65,7 @@ impl RunArguments {
     pub fn with_cluster(
         &self,
         follower_count: usize,
+        topology: Topology,
         default_arguments: &[String],
         run: impl FnOnce(&Cluster, &Path) -> Result<()>,
     ) -> Result<()> {
@@ -92,6 +93,7 @@ impl RunArguments {
             directory: directory.path(),
             seed: self.load.seed,
             follower_count,
+            topology,
             use_fuse: !self.no_fuse,
             arguments,
         })?;
@@ -116,14 +118,14 @@ impl RunArguments {
         Ok(())
     }
 
-    /// Starts `cluster`, runs the load during `inject_faults`, and checks the history.
+    /// Starts `cluster`, runs the load during `inject_faults`, and checks and returns the history.
     pub fn check_under_load(
         &self,
         cluster: &Cluster,
         directory: &Path,
         load: LoadOptions,
         inject_faults: impl FnOnce(&Recorder) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Exchange>> {
         cluster.start_nodes()?;
         let (history, result) = record_history(
             cluster.addresses.clone(),
@@ -150,7 +152,7 @@ impl RunArguments {
         if verdict.is_err() {
             write_history(&directory.join("history"), &history)?;
         }
-        result.and(health).and(verdict)
+        result.and(health).and(verdict).map(|()| history)
     }
 }
 

@@ -3,6 +3,7 @@
 mod disk;
 mod node;
 mod proxy;
+mod socket_owner;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
@@ -17,18 +18,28 @@ pub use proxy::{Damage, Direction, Proxy};
 
 pub const PRIMARY: usize = 0;
 
+/// Which connections between nodes pass through a proxy.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Topology {
+    /// Each follower's connection to the first primary.
+    Star,
+    /// All of them, so that any node can be the primary and be partitioned from any other.
+    Mesh,
+}
+
 pub struct ClusterOptions<'a> {
     pub binary: &'a Path,
     pub directory: &'a Path,
     pub seed: u64,
     pub follower_count: usize,
+    pub topology: Topology,
     pub use_fuse: bool,
     /// Further arguments of `waybill serve`.
     pub arguments: Vec<String>,
 }
 
 pub struct Cluster {
-    /// The primary, then the followers. Whoever injects a fault holds the node's lock until it ends.
+    /// The first primary, then the followers. Whoever injects a fault holds the node's lock until it ends.
     pub nodes: Vec<Mutex<Node>>,
     pub addresses: Vec<SocketAddr>,
 }
@@ -45,9 +56,28 @@ impl Cluster {
             .iter()
             .map(TcpListener::local_addr)
             .collect::<Result<Vec<_>, _>>()?;
-        let mut nodes = Vec::new();
+        let mut nodes: Vec<Mutex<Node>> = Vec::new();
         for (index, &address) in addresses.iter().enumerate() {
             let root = options.directory.join(format!("disk-{index}"));
+            let mut arguments = options.arguments.clone();
+            let (proxy, upstream) = match options.topology {
+                Topology::Star if index == PRIMARY => (None, None),
+                Topology::Star => {
+                    let proxy = Proxy::start(addresses[PRIMARY])?;
+                    let upstream = proxy.address;
+                    (Some(proxy), Some(upstream))
+                }
+                Topology::Mesh => {
+                    let proxy = Proxy::start(address)?;
+                    arguments.push(format!("--advertise={}", proxy.address));
+                    (
+                        Some(proxy),
+                        nodes
+                            .first()
+                            .map(|primary| primary.lock().get_proxy().address),
+                    )
+                }
+            };
             nodes.push(Mutex::new(Node {
                 binary: options.binary.to_owned(),
                 address,
@@ -56,10 +86,9 @@ impl Cluster {
                     options.seed.rotate_left(8) ^ index as u64,
                     options.use_fuse,
                 )?,
-                proxy: (index != PRIMARY)
-                    .then(|| Proxy::start(addresses[PRIMARY]))
-                    .transpose()?,
-                arguments: options.arguments.clone(),
+                proxy,
+                upstream,
+                arguments,
                 output_path: options.directory.join(format!("node-{index}.log")),
                 may_exit: false,
                 peak_memory_bytes: 0,
@@ -75,6 +104,20 @@ impl Cluster {
         self.nodes
             .iter()
             .try_for_each(|node| node.lock().wait_until_serving().map(drop))
+    }
+
+    /// Separates the running processes of `side` from the other nodes of a mesh, but not from
+    /// clients. An empty `side` ends the partition.
+    pub fn partition_nodes(&self, side: &[usize]) {
+        let get_process_id = |node: &Mutex<Node>| Some(node.lock().process.as_ref()?.id());
+        let process_ids: Vec<_> = self.nodes.iter().map(get_process_id).collect();
+        for (index, node) in self.nodes.iter().enumerate() {
+            let blocked_ids: Vec<_> = (0..self.nodes.len())
+                .filter(|other| side.contains(other) != side.contains(&index))
+                .filter_map(|other| process_ids[other])
+                .collect();
+            node.lock().get_proxy().block_processes(&blocked_ids);
+        }
     }
 
     pub fn can_lose_power(&self) -> bool {

@@ -33,8 +33,10 @@ pub struct Node {
     pub binary: PathBuf,
     pub address: SocketAddr,
     pub disk: Disk,
-    /// The link to the primary, on a follower.
+    /// In a star, a follower's link to the primary. In a mesh, the node's advertised address.
     pub proxy: Option<Proxy>,
+    /// The value of `--follow`.
+    pub upstream: Option<SocketAddr>,
     /// Further arguments of `waybill serve`.
     pub arguments: Vec<String>,
     /// Receives the output of all processes of this node.
@@ -47,6 +49,12 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn get_proxy(&self) -> &Proxy {
+        self.proxy
+            .as_ref()
+            .expect("only the primary of a star has no proxy")
+    }
+
     fn create_command(&self, words: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command
@@ -87,11 +95,7 @@ impl Node {
         command
             .arg(format!("--listen={}", self.address))
             .args(&self.arguments);
-        command.args(
-            self.proxy
-                .iter()
-                .map(|proxy| format!("--follow={}", proxy.address)),
-        );
+        command.args(self.upstream.map(|address| format!("--follow={address}")));
         self.process = Some(command.stdout(output.try_clone()?).stderr(output).spawn()?);
         self.may_exit = false;
         Ok(())

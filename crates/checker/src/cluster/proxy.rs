@@ -1,4 +1,4 @@
-//! A TCP proxy that carries one follower's replication stream, and damages it on request.
+//! A TCP proxy that carries connections between nodes, and delays or damages them on request.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -9,6 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+
+use super::socket_owner::is_owned_by_any;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Direction {
@@ -29,6 +31,8 @@ pub struct Damage {
 struct State {
     is_closed: AtomicBool,
     is_partitioned: AtomicBool,
+    /// The processes whose connections are partitioned even if `is_partitioned` is not set.
+    blocked_process_ids: Mutex<Arc<[u32]>>,
     /// Connections accepted under a lower generation deliver nothing, not even their closing.
     generation: AtomicU64,
     damage: Mutex<Option<Damage>>,
@@ -66,6 +70,11 @@ impl Proxy {
         self.state.is_partitioned.store(is_partitioned, Relaxed);
     }
 
+    /// Partitions only the connections that these processes open or have opened.
+    pub fn block_processes(&self, process_ids: &[u32]) {
+        *self.state.blocked_process_ids.lock() = process_ids.into();
+    }
+
     /// Makes the existing connections silent forever. New ones work.
     pub fn silence_connections(&self) {
         self.state.generation.fetch_add(1, Relaxed);
@@ -85,20 +94,45 @@ impl Drop for Proxy {
     fn drop(&mut self) {
         self.state.is_closed.store(true, Relaxed);
         self.set_partitioned(false);
+        self.block_processes(&[]);
         // Wakes the accepting thread. If that fails, the thread is merely leaked.
         let _ = TcpStream::connect(self.address);
     }
 }
 
+/// The initiator of one connection.
+struct Origin {
+    address: SocketAddr,
+    proxy_address: SocketAddr,
+    /// The last list of blocked processes, and whether the initiator is one of them.
+    verdict: Mutex<(Arc<[u32]>, bool)>,
+}
+
 impl State {
-    fn wait_until_connected(&self) {
-        while self.is_partitioned.load(Relaxed) {
+    fn is_blocked(&self, origin: &Origin) -> bool {
+        let process_ids = self.blocked_process_ids.lock().clone();
+        let mut verdict = origin.verdict.lock();
+        if verdict.0 != process_ids {
+            let is_blocked = !process_ids.is_empty()
+                && is_owned_by_any(origin.address, origin.proxy_address, &process_ids);
+            *verdict = (process_ids, is_blocked);
+        }
+        verdict.1
+    }
+
+    fn wait_until_connected(&self, origin: &Origin) {
+        while self.is_partitioned.load(Relaxed) || self.is_blocked(origin) {
             thread::sleep(Duration::from_millis(5));
         }
     }
 
     fn forward_connection(&self, follower: &TcpStream, primary: SocketAddr) -> io::Result<()> {
-        self.wait_until_connected();
+        let origin = &Origin {
+            address: follower.peer_addr()?,
+            proxy_address: follower.local_addr()?,
+            verdict: Mutex::default(),
+        };
+        self.wait_until_connected(origin);
         let generation = self.generation.load(Relaxed);
         let primary = &TcpStream::connect(primary)?;
         thread::scope(|scope| {
@@ -108,8 +142,8 @@ impl State {
             ] {
                 scope.spawn(move || {
                     // An error is one of the ways in which a connection ends.
-                    let _ = self.forward_bytes(source, target, direction, generation);
-                    self.wait_until_connected();
+                    let _ = self.forward_bytes(source, target, direction, generation, origin);
+                    self.wait_until_connected(origin);
                     if self.generation.load(Relaxed) == generation {
                         let _ = (
                             source.shutdown(Shutdown::Both),
@@ -128,11 +162,12 @@ impl State {
         mut target: &TcpStream,
         direction: Direction,
         generation: u64,
+        origin: &Origin,
     ) -> io::Result<()> {
         target.set_nodelay(true)?;
         let mut buffer = vec![0; 256 << 10];
         while let length @ 1.. = source.read(&mut buffer)? {
-            self.wait_until_connected();
+            self.wait_until_connected(origin);
             if self.generation.load(Relaxed) == generation {
                 let kept_length = self.apply_damage(&mut buffer[..length], direction);
                 target.write_all(&buffer[..kept_length])?;

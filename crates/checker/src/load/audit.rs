@@ -32,7 +32,7 @@ pub fn create_tables(recorder: &Recorder, shipment_count: u64) -> Result<()> {
     let mut client = recorder.create_client(Target::Primary);
     let mut reply = Bytes::new();
     wait_until(RECOVERY_TIMEOUT, || {
-        recorder.discover_primary();
+        (0..recorder.addresses.len()).for_each(|node| recorder.probe_for_primary(node));
         reply = client.execute_request(&Request::new("TABLE.LIST"));
         Ok(get_reported_lsn(&reply).is_some())
     })?;

@@ -1,12 +1,14 @@
 //! A client that records every exchange, follows the primary, and resolves unknown outcomes.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -26,7 +28,10 @@ pub struct Recorder {
     pub addresses: Vec<SocketAddr>,
     seed: u64,
     start: Instant,
-    primary_index: AtomicUsize,
+    /// The highest term in which a primary was seen serving, and that primary's index.
+    primary: Mutex<(u64, usize)>,
+    /// When an outdated primary was running, which justifies `DIVERGED`.
+    divergence_periods: Mutex<Vec<Range<Duration>>>,
     next_client: AtomicU32,
     next_connection: AtomicU32,
     highest_lsn: AtomicU64,
@@ -41,7 +46,8 @@ impl Recorder {
             addresses,
             seed,
             start: Instant::now(),
-            primary_index: AtomicUsize::new(0),
+            primary: Mutex::default(),
+            divergence_periods: Mutex::default(),
             next_client: AtomicU32::new(0),
             next_connection: AtomicU32::new(0),
             highest_lsn: AtomicU64::new(0),
@@ -107,18 +113,41 @@ impl Recorder {
             .is_none_or(|time| time.elapsed() < RECOVERY_TIMEOUT)
     }
 
-    /// Directs writes to the serving primary with the highest term, if there is one.
-    pub fn discover_primary(&self) {
-        let get_term = |address| {
-            let info = Info::fetch(address).ok()?;
-            let is_primary =
-                info.get_text("role") == "primary" && info.get_text("state") == "serving";
-            info.get_number("term").ok().filter(|_| is_primary)
-        };
-        let terms = self.addresses.iter().map(|&address| get_term(address));
-        if let Some((Some(_), index)) = terms.zip(0..).max() {
-            self.primary_index.store(index, Relaxed);
+    /// Directs writes to `node` if it is a serving primary and no higher term is known.
+    pub fn probe_for_primary(&self, node: usize) {
+        if let Ok(info) = Info::fetch(self.addresses[node])
+            && info.is_serving_primary()
+            && let Ok(term) = info.get_number("term")
+        {
+            let mut primary = self.primary.lock();
+            *primary = (*primary).max((term, node));
         }
+    }
+
+    /// Returns the term and the index of the node that receives the writes.
+    pub fn get_primary(&self) -> (u64, usize) {
+        *self.primary.lock()
+    }
+
+    /// Declares that an outdated primary was running between `start` and now.
+    pub fn allow_divergence_since(&self, start: Duration) {
+        self.divergence_periods
+            .lock()
+            .push(start..self.get_elapsed());
+    }
+
+    /// Fails if a finished client got `DIVERGED` outside the declared periods. No run discards an
+    /// LSN that a client knows, so nothing else justifies that error.
+    pub fn check_divergence(&self) -> Result<()> {
+        let periods = self.divergence_periods.lock();
+        let is_unjustified = |exchange: &&Exchange| {
+            exchange.get_error_code() == Some(b"DIVERGED")
+                && !periods.iter().any(|period| exchange.overlaps(period))
+        };
+        if let Some(exchange) = self.history.lock().iter().find(is_unjustified) {
+            bail!("DIVERGED without an outdated primary:{exchange}");
+        }
+        Ok(())
     }
 
     pub fn into_history(self) -> Vec<Exchange> {
@@ -182,7 +211,7 @@ impl Client<'_> {
 
     fn take_session(&mut self) -> Option<Session> {
         let node = match self.target {
-            Target::Primary => self.recorder.primary_index.load(Relaxed),
+            Target::Primary => self.recorder.get_primary().1,
             Target::Node(node) => node,
         };
         if let Some(session) = self.session.take().filter(|session| session.node == node) {

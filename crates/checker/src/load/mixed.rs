@@ -47,6 +47,21 @@ pub fn run_writer(mut client: Client, shipment_count: u64) -> Vec<String> {
     markers
 }
 
+/// Sends commits to one node whatever its role, as a client does that has missed a failover, and
+/// resolves unknown outcomes through `resolver`.
+pub fn run_pinned_writer(mut client: Client, mut resolver: Client) {
+    while client
+        .recorder
+        .sleep_while_running(Duration::from_millis(5))
+    {
+        let commit = build_random_commit(&mut client);
+        let replies = client.execute_pipeline(slice::from_ref(&commit.request));
+        if is_indeterminate(&replies[0]) || get_reported_lsn(&replies[0]).is_some() {
+            resolver.resolve_commits(&[commit], replies);
+        }
+    }
+}
+
 fn build_random_commit(client: &mut Client) -> Commit {
     client.build_commit(|request, random| add_operations(request, random, &TABLES))
 }

@@ -9,6 +9,8 @@ mod random_requests;
 mod schema;
 
 use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
@@ -25,6 +27,7 @@ use crate::history::Exchange;
 const MIXED_WRITER_COUNT: usize = 6;
 const SMALL_IMPORTER_COUNT: usize = 3;
 const TRACKERS_PER_NODE: usize = 4;
+const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The size of the load.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +66,24 @@ pub fn record_history(
     inject_faults: impl FnOnce(&Recorder) -> Result<()>,
 ) -> (Vec<Exchange>, Result<()>) {
     let recorder = Recorder::new(addresses, seed);
-    let result = run_load(&recorder, options, inject_faults);
+    let is_finished = AtomicBool::new(false);
+    let result = thread::scope(|scope| {
+        // One thread per node, because a paused node answers no probe.
+        for node in 0..recorder.addresses.len() {
+            let (recorder, is_finished) = (&recorder, &is_finished);
+            scope.spawn(move || {
+                while !is_finished.load(Relaxed) {
+                    recorder.probe_for_primary(node);
+                    thread::sleep(PROBE_INTERVAL);
+                }
+            });
+        }
+        let run = AssertUnwindSafe(|| run_load(&recorder, options, inject_faults));
+        let result = catch_unwind(run);
+        is_finished.store(true, Relaxed);
+        result.unwrap_or_else(|panic| resume_unwind(panic))
+    });
+    let result = result.and(recorder.check_divergence());
     (recorder.into_history(), result)
 }
 
@@ -111,9 +131,12 @@ fn run_load(
         scope.spawn(move || mixed::run_large_writer(large_writer));
         scope.spawn(move || schema::run_schema_changer(schema_changer));
         scope.spawn(move || mixed::run_operator(operator, options.commit_rate));
+        for node in 0..recorder.addresses.len() {
+            let (client, resolver) = (recorder.create_client(Target::Node(node)), create_writer());
+            scope.spawn(move || mixed::run_pinned_writer(client, resolver));
+        }
         let monitor = scope.spawn(|| {
             while recorder.sleep_while_running(Duration::from_millis(200)) {
-                recorder.discover_primary();
                 check_available_memory().inspect_err(|_| recorder.stop_load())?;
             }
             Ok(())
@@ -164,7 +187,5 @@ fn check_available_memory() -> Result<()> {
 
 /// Returns the thread's result, or continues its panic.
 pub fn join_thread<T>(thread: ScopedJoinHandle<T>) -> T {
-    thread
-        .join()
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    thread.join().unwrap_or_else(|panic| resume_unwind(panic))
 }

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use waybill_faultfs::FaultFileSystem;
 
 use super::FOLLOWER_COUNT;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Topology};
 use crate::connection::Info;
 use crate::faults::crash_nodes;
 use crate::load::{
@@ -50,20 +50,23 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     let mut random = SmallRng::seed_from_u64(arguments.load.seed);
     arguments.with_cluster(
         FOLLOWER_COUNT,
+        Topology::Star,
         &["--log-retention=1GiB".to_owned()],
         |cluster, directory| {
-            arguments.check_under_load(cluster, directory, load, |recorder| {
-                let reseed_counts = get_reseed_counts(cluster)?;
-                for point in CRASH_POINTS {
-                    crash_during_import(cluster, recorder, load, point, &mut random)
-                        .with_context(|| format!("at {point:?}"))?;
-                    ensure!(
-                        get_reseed_counts(cluster)? == reseed_counts,
-                        "a follower re-seeded after the crash at {point:?}"
-                    );
-                }
-                Ok(())
-            })
+            arguments
+                .check_under_load(cluster, directory, load, |recorder| {
+                    let reseed_counts = get_reseed_counts(cluster)?;
+                    for point in CRASH_POINTS {
+                        crash_during_import(cluster, recorder, load, point, &mut random)
+                            .with_context(|| format!("at {point:?}"))?;
+                        ensure!(
+                            get_reseed_counts(cluster)? == reseed_counts,
+                            "a follower re-seeded after the crash at {point:?}"
+                        );
+                    }
+                    Ok(())
+                })
+                .map(drop)
         },
     )
 }

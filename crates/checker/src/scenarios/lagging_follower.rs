@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use super::FOLLOWER_COUNT;
-use crate::cluster::{Cluster, Node, PRIMARY};
+use crate::cluster::{Cluster, Node, PRIMARY, Topology};
 use crate::connection::{Connection, Info, wait_until};
 use crate::load::{LoadOptions, RECOVERY_TIMEOUT, Recorder, wait_for_recovery};
 use crate::run::RunArguments;
@@ -25,7 +25,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
         import_interval: Some(Duration::from_secs(30)),
         ..arguments.load.get_options()
     };
-    arguments.with_cluster(FOLLOWER_COUNT, &[], |cluster, directory| {
+    arguments.with_cluster(FOLLOWER_COUNT, Topology::Star, &[], |cluster, directory| {
         // The primary keeps its default retention. The followers' default is too small for
         // `check_resumed` to find all the frames that they caught up on.
         for follower in &cluster.nodes[PRIMARY + 1..] {
@@ -34,10 +34,12 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
                 .arguments
                 .push("--log-retention=4GiB".to_owned());
         }
-        arguments.check_under_load(cluster, directory, load, |recorder| {
-            resume_followers(cluster, recorder, lag_count)?;
-            reseed_follower(cluster, recorder)
-        })
+        arguments
+            .check_under_load(cluster, directory, load, |recorder| {
+                resume_followers(cluster, recorder, lag_count)?;
+                reseed_follower(cluster, recorder)
+            })
+            .map(drop)
     })
 }
 
@@ -49,7 +51,7 @@ fn resume_followers(cluster: &Cluster, recorder: &Recorder, lag_count: u64) -> R
         .map(|node| Info::fetch(node.address))
         .collect::<Result<Vec<_>>>()?;
     let [partitioned, paused, crashed] = &mut followers;
-    let proxy = partitioned.proxy.as_ref().expect("a follower has a proxy");
+    let proxy = partitioned.get_proxy();
     proxy.set_partitioned(true);
     paused.send_signal(Signal::STOP)?;
     crashed.crash(true)?;

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{CORRUPTION_STATUS, Cluster, Frame, Node, copy_directory};
+use crate::cluster::{CORRUPTION_STATUS, Cluster, Frame, Node, Topology, copy_directory};
 use crate::connection::{Connection, Info, wait_until};
 use crate::load::{RECOVERY_TIMEOUT, generate_text, join_thread};
 use crate::resp::{Request, Value, format_message, parse_number};
@@ -48,6 +48,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     let mut random = SmallRng::seed_from_u64(arguments.load.seed);
     arguments.with_cluster(
         1,
+        Topology::Star,
         &[format!("--memory-limit={}MiB", MEMORY_LIMIT_BYTES >> 20)],
         |cluster, directory| {
             let (mut primary, mut follower) = (cluster.nodes[0].lock(), cluster.nodes[1].lock());

@@ -1,6 +1,7 @@
-//! The tests that run a local cluster: random faults, and three failures that appear only at load.
+//! The tests that run a local cluster: random faults, failovers, and three failures that appear only at load.
 
 pub mod chain_crash;
+pub mod failover;
 pub mod lagging_follower;
 pub mod large_log;
 pub mod random_faults;

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::FOLLOWER_COUNT;
+use crate::cluster::Topology;
 use crate::faults::{FaultCounts, inject_faults};
 use crate::load::choose_item;
 use crate::run::RunArguments;
@@ -32,14 +33,23 @@ pub fn run_scenario(
                 choose_item(&mut random, &["1MiB", "64MiB", "1GiB"])
             ),
         ];
-        arguments.with_cluster(FOLLOWER_COUNT, &serve_arguments, |cluster, directory| {
-            arguments.check_under_load(
-                cluster,
-                directory,
-                arguments.load.get_options(),
-                |recorder| inject_faults(cluster, recorder, seed, round_duration, &mut counts),
-            )
-        })?;
+        arguments.with_cluster(
+            FOLLOWER_COUNT,
+            Topology::Star,
+            &serve_arguments,
+            |cluster, directory| {
+                arguments
+                    .check_under_load(
+                        cluster,
+                        directory,
+                        arguments.load.get_options(),
+                        |recorder| {
+                            inject_faults(cluster, recorder, seed, round_duration, &mut counts)
+                        },
+                    )
+                    .map(drop)
+            },
+        )?;
         println!(
             "  no violation; {} faults so far: {counts:?}",
             counts.values().sum::<u64>()

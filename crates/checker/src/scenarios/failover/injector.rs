@@ -1,0 +1,421 @@
+//! Injects one compound fault at a time into a mesh, and waits until the cluster is whole again.
+
+use std::ops::{Range, RangeInclusive};
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, Image};
+use crate::connection::{Info, wait_until};
+use crate::faults::crash_nodes;
+use crate::load::{
+    Import, LoadOptions, RECOVERY_TIMEOUT, Recorder, Target, choose_item, count_manifest_parts,
+    wait_for_recovery,
+};
+use crate::scenarios::FOLLOWER_COUNT;
+
+/// Longer than it takes by default to give up a silent upstream and to hold an election.
+const ELECTION_DURATION: Duration = Duration::from_secs(3);
+/// Shorter than the default election timeout.
+const LAG_DURATION: Duration = Duration::from_millis(400);
+/// The time under load before each fault, in which the commit rate is measured.
+const LOAD_DURATION: Duration = Duration::from_millis(700);
+
+/// To destroy a node is to kill it and erase its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum FaultKind {
+    /// Destroys the primary.
+    Destroy,
+    /// Destroys the primary while an import is open or committing.
+    DestroyInImport,
+    /// Destroys the primary while two followers lack its last commits.
+    DestroyWithLaggingFollowers,
+    /// Destroys the primary while one follower is unreachable.
+    DestroyWithIsolatedFollower,
+    /// Cuts off the primary with one follower, and destroys it after the election.
+    DestroyInMinority,
+    /// Pauses the primary, and destroys its successor as it resumes.
+    DestroyAfterPause,
+    /// Destroys the primary, and promotes three followers at once.
+    DestroyAndPromote,
+    /// Destroys the primary. Of the two followers with its last commits, one returns on an empty
+    /// or copied old disk and the other is cut off for three seconds, in which no election may succeed.
+    DestroyWithOldFollowerDisk,
+    /// Pauses the primary until it has a successor.
+    Pause,
+    /// Cuts off the primary until it has a successor.
+    IsolatePrimary,
+    /// Cuts off a follower, which should not change the term.
+    IsolateFollower,
+    /// Cuts the power of the primary and of up to all followers.
+    PowerLoss,
+    /// Restarts the primary on an old copy or block-level snapshot of its disk.
+    OldPrimaryDisk,
+    /// The same, but for three seconds it reaches only two followers, which are ahead of that disk
+    /// and lack the last commits.
+    OldPrimaryDiskWithLaggingFollowers,
+    /// Promotes three followers of a running primary at once.
+    ConcurrentSwitchovers,
+    /// Promotes a follower of a running primary.
+    Switchover,
+    /// Restarts each follower, promotes one, and restarts the old primary.
+    RollingRestart,
+}
+
+use FaultKind::*;
+
+pub struct Event {
+    pub kind: FaultKind,
+    /// From the fault until all nodes were current voters again.
+    pub period: Range<Duration>,
+    pub terms: RangeInclusive<u64>,
+    /// Just before the fault.
+    pub commit_rate: f64,
+    /// The followers that were neither stopped nor deposed, and so must have served throughout.
+    pub running_followers: Vec<usize>,
+}
+
+pub struct Injector<'a> {
+    pub cluster: &'a Cluster,
+    pub recorder: &'a Recorder,
+    pub load: LoadOptions,
+    pub random: SmallRng,
+}
+
+impl Injector<'_> {
+    pub fn inject_faults(&mut self, kinds: &[FaultKind]) -> Result<Vec<Event>> {
+        let mut kinds = kinds.to_vec();
+        kinds.shuffle(&mut self.random);
+        self.wait_for_voters()?;
+        let record = |kind| {
+            let start = self.recorder.get_elapsed();
+            self.record_fault(kind)
+                .with_context(|| format!("during {kind:?}, from {start:.1?}"))
+        };
+        kinds.into_iter().map(record).collect()
+    }
+
+    fn record_fault(&mut self, kind: FaultKind) -> Result<Event> {
+        let first_count = self.recorder.get_commit_count();
+        ensure!(
+            self.recorder.sleep_while_running(LOAD_DURATION),
+            "the load has stopped"
+        );
+        let commit_count = self.recorder.get_commit_count() - first_count;
+        let (start, (term, primary)) = (self.recorder.get_elapsed(), self.recorder.get_primary());
+        let mut followers: [_; FOLLOWER_COUNT] =
+            std::array::from_fn(|index| index + usize::from(index >= primary));
+        followers.shuffle(&mut self.random);
+        for node in &self.cluster.nodes {
+            node.lock().write_note(&format!(
+                "{kind:?} at {start:.6?}, term {term}, primary {primary}, followers {followers:?}"
+            ))?;
+        }
+        let stopped = self.inject_fault(kind, primary, followers)?;
+        self.wait_for_voters()?;
+        Ok(Event {
+            kind,
+            period: start..self.recorder.get_elapsed(),
+            terms: term..=self.recorder.get_primary().0,
+            commit_rate: commit_count as f64 / LOAD_DURATION.as_secs_f64(),
+            running_followers: followers
+                .into_iter()
+                .filter(|node| !stopped.contains(node))
+                .collect(),
+        })
+    }
+
+    /// Returns the `followers` that it stopped or may have deposed.
+    fn inject_fault(
+        &mut self,
+        kind: FaultKind,
+        primary: usize,
+        followers: [usize; FOLLOWER_COUNT],
+    ) -> Result<Vec<usize>> {
+        let cluster = self.cluster;
+        let [first, second, third, _] = followers;
+        let delay = Duration::from_millis(choose_item(&mut self.random, &[20, 100, 400, 1000]));
+        match kind {
+            Destroy => self.destroy_primary(primary, || {})?,
+            DestroyInImport => self.destroy_in_import(primary)?,
+            DestroyWithLaggingFollowers => {
+                cluster.partition_nodes(&[first, second]);
+                thread::sleep(delay);
+                self.destroy_primary(primary, || cluster.partition_nodes(&[]))?;
+            }
+            DestroyWithIsolatedFollower => {
+                cluster.partition_nodes(&[first]);
+                thread::sleep(delay);
+                self.destroy_primary(primary, || {})?;
+            }
+            DestroyInMinority => {
+                cluster.partition_nodes(&[primary, first]);
+                self.wait_for_successor(primary)?;
+                self.destroy_primary(primary, || cluster.partition_nodes(&[]))?;
+            }
+            DestroyAfterPause | Pause => {
+                cluster.nodes[primary].lock().send_signal(Signal::STOP)?;
+                let successor = self.wait_for_successor(primary)?;
+                thread::sleep(delay);
+                cluster.nodes[primary].lock().send_signal(Signal::CONT)?;
+                if kind == DestroyAfterPause {
+                    self.destroy_primary(successor, || {})?;
+                    return Ok(vec![successor]);
+                }
+            }
+            DestroyAndPromote => self.destroy_primary(primary, || {
+                promote_concurrently(cluster, &[first, second, third]);
+            })?,
+            DestroyWithOldFollowerDisk => {
+                self.destroy_with_old_follower_disk(primary, followers)?;
+                return Ok(vec![first]);
+            }
+            IsolatePrimary => {
+                cluster.partition_nodes(&[primary]);
+                self.wait_for_successor(primary)?;
+                thread::sleep(delay);
+            }
+            IsolateFollower => {
+                cluster.partition_nodes(&[first]);
+                thread::sleep(ELECTION_DURATION);
+            }
+            PowerLoss => {
+                let stopped = followers[..self.random.random_range(0..=FOLLOWER_COUNT)].to_vec();
+                let indexes = stopped.iter().chain([&primary]);
+                let mut guards: Vec<_> =
+                    indexes.map(|&index| cluster.nodes[index].lock()).collect();
+                let mut nodes: Vec<_> = guards.iter_mut().map(|guard| &mut **guard).collect();
+                crash_nodes(&mut nodes, true, &mut self.random)?;
+                thread::sleep(delay);
+                nodes.iter_mut().try_for_each(|node| node.start())?;
+                return Ok(stopped);
+            }
+            OldPrimaryDisk => self.restart_on_old_disk(primary, &[], delay)?,
+            OldPrimaryDiskWithLaggingFollowers => {
+                self.restart_on_old_disk(primary, &[first, second], delay + LAG_DURATION)?
+            }
+            ConcurrentSwitchovers => {
+                promote_concurrently(cluster, &[first, second, third]);
+                return Ok(vec![first, second, third]);
+            }
+            Switchover => promote_node(cluster, first)?,
+            RollingRestart => {
+                followers
+                    .iter()
+                    .try_for_each(|&node| self.restart_node(node))?;
+                promote_node(cluster, first)?;
+                self.restart_node(primary)?;
+                return Ok(followers.to_vec());
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Cuts a node's power. Its peers get neither the bytes in transit nor a closed connection.
+    fn crash_node(&mut self, index: usize) -> Result<()> {
+        let mut node = self.cluster.nodes[index].lock();
+        node.get_proxy().silence_connections();
+        crash_nodes(&mut [&mut node], true, &mut self.random)
+    }
+
+    fn restart_node(&self, index: usize) -> Result<()> {
+        let mut node = self.cluster.nodes[index].lock();
+        node.shut_down()?;
+        node.start()?;
+        node.wait_until_serving().map(drop)
+    }
+
+    /// Copies the disk of a running node, which is paused meanwhile.
+    fn copy_disk(&self, index: usize, is_block_level: bool) -> Result<Image> {
+        let mut node = self.cluster.nodes[index].lock();
+        node.send_signal(Signal::STOP)?;
+        let image = node.disk.copy_image(is_block_level);
+        node.send_signal(Signal::CONT)?;
+        image
+    }
+
+    /// Starts a stopped node on `image`, or on an empty disk, as a follower of `upstream`.
+    fn start_on_disk(&mut self, index: usize, image: Option<Image>, upstream: usize) -> Result<()> {
+        let upstream = self.cluster.nodes[upstream].lock().get_proxy().address;
+        let mut node = self.cluster.nodes[index].lock();
+        let empty_image = node.disk.create_empty_image(self.random.random())?;
+        node.disk.replace_image(image.unwrap_or(empty_image))?;
+        node.upstream = Some(upstream);
+        node.start()
+    }
+
+    /// Destroys `primary`, calls `after_crash`, and replaces the node once commits have resumed.
+    fn destroy_primary(&mut self, primary: usize, after_crash: impl FnOnce()) -> Result<()> {
+        self.crash_node(primary)?;
+        after_crash();
+        let successor = self.wait_for_successor(primary)?;
+        self.start_on_disk(primary, None, successor)
+    }
+
+    fn destroy_in_import(&mut self, primary: usize) -> Result<()> {
+        let mut client = self.recorder.create_client(Target::Primary);
+        let part_count = count_manifest_parts(self.load.import_bytes / 10);
+        let mut import = Import::begin(&mut client).context("IMPORT.BEGIN failed")?;
+        import
+            .send_manifest(&mut client, part_count, self.load.shipment_count)
+            .context("IMPORT.PART failed")?;
+        let mut choose_delay = || Duration::from_millis(choose_item(&mut self.random, &[0, 5, 30]));
+        let (commit_delay, crash_delay) = (choose_delay(), choose_delay());
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                thread::sleep(commit_delay);
+                import.publish(&mut client)
+            });
+            thread::sleep(crash_delay);
+            // The publication is retried for as long as the load runs.
+            self.destroy_primary(primary, || {})
+                .inspect_err(|_| self.recorder.stop_load())
+        })
+    }
+
+    fn destroy_with_old_follower_disk(
+        &mut self,
+        primary: usize,
+        [restored, intact, lagging @ ..]: [usize; FOLLOWER_COUNT],
+    ) -> Result<()> {
+        let is_copy: bool = self.random.random();
+        let image = is_copy
+            .then(|| self.copy_disk(restored, false))
+            .transpose()?;
+        self.cluster.partition_nodes(&lagging);
+        thread::sleep(LAG_DURATION);
+        self.crash_node(primary)?;
+        self.crash_node(restored)?;
+        self.cluster.partition_nodes(&[intact]);
+        self.start_on_disk(restored, image, lagging[0])?;
+        self.cluster.partition_nodes(&[intact]);
+        thread::sleep(ELECTION_DURATION);
+        self.cluster.partition_nodes(&[]);
+        let successor = self.wait_for_successor(primary)?;
+        self.start_on_disk(primary, None, successor)
+    }
+
+    fn restart_on_old_disk(
+        &mut self,
+        primary: usize,
+        lagging: &[usize],
+        disk_age: Duration,
+    ) -> Result<()> {
+        let is_block_level = self.random.random();
+        let image = self.copy_disk(primary, is_block_level)?;
+        thread::sleep(disk_age);
+        self.cluster.partition_nodes(lagging);
+        thread::sleep(LAG_DURATION);
+        self.crash_node(primary)?;
+        let start = self.recorder.get_elapsed();
+        let side = [lagging, &[primary]].concat();
+        let mut node = self.cluster.nodes[primary].lock();
+        node.disk.replace_image(image)?;
+        node.write_note(&format!("old disk, is_block_level {is_block_level}"))?;
+        node.start()?;
+        drop(node);
+        if !lagging.is_empty() {
+            self.cluster.partition_nodes(&side);
+            thread::sleep(ELECTION_DURATION);
+            self.cluster.partition_nodes(&[]);
+        }
+        // An outdated primary and the followers that meet it halt, but only until the election.
+        let is_serving = |info: &Result<Info>| {
+            info.as_ref()
+                .is_ok_and(|info| info.get_text("state") == "serving")
+        };
+        let has_rejoined = wait_until(RECOVERY_TIMEOUT, || {
+            Ok(self.fetch_infos().iter().all(is_serving))
+        })?;
+        self.recorder.allow_divergence_since(start);
+        ensure!(
+            has_rejoined,
+            "not all nodes serve: {:?}",
+            self.fetch_infos()
+        );
+        Ok(())
+    }
+
+    fn fetch_infos(&self) -> Vec<Result<Info>> {
+        self.cluster
+            .addresses
+            .iter()
+            .map(|&address| Info::fetch(address))
+            .collect()
+    }
+
+    /// Waits until a node other than `old_primary` has acknowledged a commit, and returns it.
+    fn wait_for_successor(&self, old_primary: usize) -> Result<usize> {
+        let mut first_lsn = None;
+        let has_resumed = wait_until(RECOVERY_TIMEOUT, || {
+            let lsn = self.recorder.get_highest_lsn();
+            ensure!(self.recorder.is_running(), "the load has stopped");
+            Ok(self.recorder.get_primary().1 != old_primary && lsn > *first_lsn.get_or_insert(lsn))
+        })?;
+        ensure!(
+            has_resumed,
+            "commits did not resume: {:?}",
+            self.fetch_infos()
+        );
+        Ok(self.recorder.get_primary().1)
+    }
+
+    /// Ends any partition, and waits until every node is a voter and is current.
+    fn wait_for_voters(&self) -> Result<()> {
+        self.cluster.partition_nodes(&[]);
+        for node in &self.cluster.nodes {
+            node.lock().wait_until_serving()?;
+        }
+        let are_all_voters = wait_until(RECOVERY_TIMEOUT, || {
+            let Ok(infos) = self.fetch_infos().into_iter().collect::<Result<Vec<_>>>() else {
+                return Ok(false);
+            };
+            let primary = &infos[self.recorder.get_primary().1];
+            let voters: String = (0..infos.len())
+                .map(|index| primary.get_text(&format!("voter{index}")))
+                .collect();
+            Ok(primary.is_serving_primary()
+                && primary.get_number("voter_count")? == infos.len() as u64
+                && infos
+                    .iter()
+                    .all(|info| voters.contains(info.get_text("node_id"))))
+        })?;
+        ensure!(
+            are_all_voters,
+            "not all nodes became voters: {:?}",
+            self.fetch_infos()
+        );
+        wait_for_recovery(self.recorder).map(drop)
+    }
+}
+
+fn promote_node(cluster: &Cluster, index: usize) -> Result<()> {
+    let binary = cluster.nodes[index].lock().binary.clone();
+    let output = Command::new(binary)
+        .arg("promote")
+        .arg(format!("--address={}", cluster.addresses[index]))
+        .output()?;
+    cluster.nodes[index]
+        .lock()
+        .write_note(&format!("promote: {output:?}"))?;
+    ensure!(
+        output.status.success(),
+        "waybill promote failed: {output:?}"
+    );
+    Ok(())
+}
+
+/// Any of the promotions may be refused.
+fn promote_concurrently(cluster: &Cluster, indexes: &[usize]) {
+    thread::scope(|scope| {
+        for &index in indexes {
+            scope.spawn(move || promote_node(cluster, index).is_ok());
+        }
+    });
+}
