@@ -69,3 +69,24 @@
 - **Cause:** the database id was stored in `head`, which is written last.
 - **Fix:** the id is the first object written, and a restore to the end also checks the head's running checksum.
 - **Test:** `damaged_table_file_of_node_is_not_archived`.
+
+## Nodes exceeded `--memory-limit`
+
+- **Symptom:** under the history checker, up to 1,480 MiB at a limit of 1 GiB, and 930 at 256 MiB.
+- **Cause:** freed memory that the allocator and the memtables' page pool retained was outside every share.
+- **Fix:** the node measures its resident size and releases memory near the limit; see [scaling](scaling.md).
+- **Test:** unit tests of the control rule. The peaks themselves are a benchmark, which the checker prints.
+
+## An import put healthy followers seconds behind
+
+- **Symptom:** 2 to 8 s of lag during a 200 MB import, only on separate machines.
+- **Cause:** the primary logged parts faster than a link carried them, and later commits queued behind.
+- **Fix:** parts wait while a direct follower has unsent log. Followers of a relay are still affected.
+- **Test:** unit tests of the rule and its bound, in `import_pacing.rs`.
+
+## Cold reads delayed cached ones by hundreds of milliseconds
+
+- **Symptom:** a p99 of 110 to 780 ms for cached rows while other clients saturated the disk.
+- **Cause:** a miss of `RWF_NOWAIT` submits the read on the calling I/O thread, and up to 256 blocking
+  threads competed with those threads for the cores.
+- **Fix:** see [cold reads](cold-reads.md).

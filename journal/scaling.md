@@ -1,0 +1,104 @@
+# Scaling: memory, links and separate machines
+
+[docs/scaling.md](../docs/scaling.md) has the hardware and the current figures. This has what broke.
+
+## The memory limit was not kept
+
+The history checker measured 1,260 to 1,480 MiB on the primary at a limit of 1 GiB, and 840 to 930 at
+256 MiB, on 32 cores. The shares of the limit bound what is allocated, so we first looked for a leak in
+the accounting. A temporary allocator that counted live bytes by thread and size showed none: at 1 GiB,
+about 350 MiB were live in the heap while 900 were resident. The difference is the memtables' huge pages,
+whose pool keeps its peak, and what mimalloc retains. Small memtables come from the heap and large ones
+from the pool, so neither reuses what the other has freed.
+
+Peak MiB at a limit of 256 MiB, the checker's load without faults, 4 cores, one run each:
+
+| Variant | Primary | Follower |
+|---|---|---|
+| As it was | 519 | 360 |
+| mimalloc purges after 10 ms instead of 1 s | 411 | 277 |
+| No transparent huge pages | 392 | 287 |
+| No huge pages, and immediate purging (last sample, with the counting allocator) | 337 | 258 |
+| **Chosen (06b7eea)** | 238 | 209 |
+
+No setting of the allocator was enough, and each would slow a node that is far from its limit. The
+chosen change has four parts, which were measured only together:
+
+- A task reads the resident size. Above 80% of the limit it empties the page pool, purges the heap, and
+  then shrinks the block cache. Below that it costs one read of `/proc` per 20 or 100 ms.
+- Huge pages are off below 2 GiB, as each thread's heap would waste parts of several.
+- The store's share is computed after subtracting 128 MiB of fixed overhead.
+- Snapshots are closed when memtables reach 3/8 of the limit, not 1/2.
+
+At 128 MiB the primary still reached 176. Such limits stay accepted, with a warning, because tests use
+them to force spills. One run with faults at 256 MiB reached 327 MiB on one node, and had not finished
+after 4 minutes when its machine was released; we do not know why. The 32-core case was not repeated.
+Refusing work near the limit was not built: resident memory falls too slowly to steer admission by it.
+
+## An import outran the followers' links (921d3df)
+
+On one machine a follower receives as fast as the primary writes. On separate ones the primary logged
+200 MB in 2 s while a link carried 30 to 60 MB/s, and lag reached 2.3 to 7.9 s. A 2 GB import gave 19 s.
+
+| Option | Problem |
+|---|---|
+| A fixed rate for imports | Too slow for fast links, too fast for slow ones |
+| Send commits ahead of import frames | The log is one sequence, and followers store the same bytes |
+| Hold parts while reported lag is high | The signal is late by the threshold itself, so it overshoots |
+| **Hold parts while a follower has unsent log** | Chosen; sees only direct followers |
+
+A follower must not be able to stop imports. So a part waits for at most its size at 4 MB/s, and stalled
+or seeding followers, and those over 128 MiB behind, do not count. One of four followers 80 ms away,
+alternating:
+
+| | Maximum lag, ms | Import, s |
+|---|---|---|
+| Not paced | 4,805, 4,964, 4,932 | 2.8, 2.6, 2.1 |
+| Paced at 4 MiB | 947, 982, 1,053 | 13.3, 13.3, 13.4 |
+| Paced at 3 MiB (86384d2), one follower, slower VMs | 1,059, 688, 645 | 40, 17, 16 |
+
+So the target of 1 s is borderline at 80 ms. The probe's own round trips are part of the figure, and the
+default 4 MiB socket buffer left the import only 15 MB/s beside the commits. The 2 GB import now takes
+45 s instead of 22, with a lag of 0.4 s.
+
+**A mistake that the slow links hid.** The sent LSN in a follower's status was refreshed every 50 ms, so
+at 200 MB/s a healthy follower looked 10 MB behind. Found by reading the sender. With two followers on
+one 8-core VM, the import took:
+
+| Not paced | Paced by the old LSN | Paced by the current LSN (86384d2) |
+|---|---|---|
+| 2.0, 1.4, 1.6 s | 2.2, 2.5, 2.2 s | 1.6, 1.5, 1.5 s |
+
+In a cascade of 64, an import still gave 5.7 s of lag. Relays would have to report their followers'
+backlog upstream; that was not built.
+
+## What the test network allows us to conclude
+
+The VMs talk through tunnels. One connection carried 23 to 150 MB/s, and one primary's total fell to
+about 60 MB/s while 64 other VMs were streaming. Its followers then fell 30 s behind at 40,000 commits/s,
+which at first looked like a failure of the pacing. 150,000 reads/s need 200 MB/s of replies, so one
+generator could not receive them: reads waited for seconds. `bench --read-only` now runs beside each
+follower. The price is that read scaling says nothing about a network.
+
+The same sharing spoils the comparison of 64 followers with 4. Commit p99 was 12 to 36 ms against 11 to
+14, so the target of 20% is missed, although the primary's work is the same. The two were not alternated.
+
+A first measurement of read scaling compared 16 followers with the fastest of them, and gave 0.6 to 0.7.
+Followers differ by a factor of 2 to 3, so the second compared each with itself. It drifted as the caches
+warmed (0.76 before, 1.15 after), and neither shows nor refutes 0.9.
+
+A re-seed over a link of 10 to 18 MB/s copied no byte in 150 s, because frames go first and the log grew
+by 20 MB/s. That is by design, but `progress` does not name the cause.
+
+## Write amplification
+
+Not lowered. A load of 12 GB in flushes of about 1 MB, as many as 2 TB takes with full memtables, gave
+4.2 with 60 runs left, and 5.5 with 7. That is below the simulated 7.2 because the load outran compaction,
+which then merged many runs at once, so the sizing uses 7.2. Cold reads pay for each further run, which
+argues against a higher merge ratio.
+
+## Faults on separate machines
+
+The first run of the checker proved nothing: our restart script mistook a killed process for a running
+one, and left three followers down. The second, with the same schedule of faults, passed. Its load was
+60,000 offered commits/s, near what the network carried. Both predate quorum commits and promotion.
