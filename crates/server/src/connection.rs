@@ -18,6 +18,8 @@ use crate::session::{Disposition, Session};
 use crate::transport::Transport;
 
 const MIN_RECEIVE_BYTES: usize = 16 << 10;
+/// A congested connection buffers this many request bytes before it executes more of them.
+const MAX_DEFERRED_BYTES: usize = 256 << 10;
 /// A connection yields to the others on its thread after this many request and reply bytes.
 const TURN_BYTES: usize = 64 << 10;
 /// The most input that a connection may leave buffered before it has authenticated.
@@ -120,8 +122,23 @@ async fn run_requests(
     let mut large_request_permit: Option<OwnedSemaphorePermit> = None;
     // The capacity of the allocation, of which `input.capacity()` omits the consumed part.
     let (mut allocated_bytes, mut turn_bytes) = (0, 0);
+    let mut is_input_open = true;
     loop {
         match parser.parse(&input) {
+            // Requests are usually far smaller than their replies, so they are the ones to hold back.
+            Ok(Parsed::Request(_))
+                if session.transport.is_congested()
+                    && input.len() < MAX_DEFERRED_BYTES
+                    && is_input_open =>
+            {
+                session.end_turn().await?;
+                input.reserve(MIN_RECEIVE_BYTES);
+                allocated_bytes = allocated_bytes.max(input.capacity());
+                is_input_open = session
+                    .transport
+                    .receive_while_congested(&mut input)
+                    .await?;
+            }
             Ok(Parsed::Request(length)) => {
                 let backlog_bytes = session.transport.replies.get_backlog_bytes();
                 match session.execute(parser.get_arguments(&input)).await? {

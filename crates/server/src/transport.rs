@@ -18,6 +18,8 @@ use crate::reply_queue::ReplyQueue;
 /// No further request is executed while a connection has this many bytes of unsent replies. It is
 /// large because some clients send a whole pipeline before they read any reply.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// With this many bytes of unsent replies and a full socket, a connection is congested.
+const CONGESTED_BACKLOG_BYTES: usize = 256 << 10;
 const MAX_PENDING_WRITE_COUNT: usize = 1024;
 const MAX_PENDING_WRITE_BYTES: usize = 4 << 20;
 const MAX_PENDING_READ_COUNT: usize = 32;
@@ -73,6 +75,27 @@ impl Transport {
         self.input_capacity = input.capacity();
         poll_fn(|context| {
             self.send_replies(context)?;
+            pin!(self.stream.read_buf(input))
+                .poll(context)
+                .map_ok(|length| length > 0)
+        })
+        .await
+    }
+
+    /// Returns whether the client reads its replies more slowly than they are produced.
+    #[inline]
+    pub fn is_congested(&self) -> bool {
+        self.stall.is_some() && self.replies.get_backlog_bytes() >= CONGESTED_BACKLOG_BYTES
+    }
+
+    /// As [`Self::receive`], but also returns `true` once the congestion ends.
+    pub async fn receive_while_congested(&mut self, input: &mut BytesMut) -> io::Result<bool> {
+        self.input_capacity = input.capacity();
+        poll_fn(|context| {
+            self.send_replies(context)?;
+            if !self.is_congested() {
+                return Poll::Ready(Ok(true));
+            }
             pin!(self.stream.read_buf(input))
                 .poll(context)
                 .map_ok(|length| length > 0)
