@@ -91,6 +91,12 @@ impl Memtable {
         if !self.filter.may_contain(KeyHash::new(key)) {
             return None;
         }
+        self.begin_descent(key)
+    }
+
+    /// As [`Memtable::begin_search`] without the filter. It loads what a scan from `key` reads first.
+    #[inline]
+    pub fn begin_descent<'k>(&self, key: &'k [u8]) -> Option<Search<'_, 'k>> {
         Some(Search::new(self.tree.load_root()?, key))
     }
 

@@ -365,19 +365,24 @@ impl<'a> NodeView<'a> {
         Err(ranks.start)
     }
 
-    /// Prefetches the first record, if any, that a search of this leaf for `key` will read.
-    pub(crate) fn prefetch_search(self, key: &[u8]) {
+    /// Prefetches the first record that a search of this node for `key` will read. Returns whether
+    /// there is one.
+    #[inline]
+    pub(crate) fn prefetch_search(self, key: &[u8]) -> bool {
         let Prefix {
             length,
             needs_check,
         } = self.get_prefix();
-        if !needs_check {
-            let head = get_head(key, length.into());
-            let rank = self.count_heads_up_to(head).saturating_sub(1);
-            if self.get_head(rank) == head {
-                self.get_record(rank).prefetch();
-            }
+        if needs_check {
+            return false;
         }
+        let head = get_head(key, length.into());
+        let rank = self.count_heads_up_to(head).saturating_sub(1);
+        let is_tied = self.get_head(rank) == head;
+        if is_tied {
+            self.get_record(rank).prefetch();
+        }
+        is_tied
     }
 
     pub(crate) fn has_equal_heads(self) -> bool {

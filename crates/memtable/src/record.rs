@@ -163,4 +163,10 @@ impl<'a> Record<'a> {
     pub(crate) fn prefetch(self) {
         prefetch_lines(self.0.as_ptr(), 2);
     }
+
+    /// Prefetches a whole row of typical length.
+    #[inline]
+    pub(crate) fn prefetch_with_value(self) {
+        prefetch_lines(self.0.as_ptr(), 4);
+    }
 }

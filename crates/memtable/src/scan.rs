@@ -74,7 +74,7 @@ impl<'a> Scan<'a> {
         if view.node.is_leaf() {
             ranks
                 .clone()
-                .for_each(|rank| view.get_record(rank).prefetch());
+                .for_each(|rank| view.get_record(rank).prefetch_with_value());
         }
         self.path.push((view, ranks.start as u8..ranks.end as u8));
     }

@@ -7,6 +7,7 @@ use crate::node::Node;
 pub struct Search<'a, 'k> {
     key: &'k [u8],
     node: Node<'a>,
+    /// Whether the record that a search of `node` compares first is prefetched.
     is_record_prefetched: bool,
 }
 
@@ -19,18 +20,17 @@ impl<'a, 'k> Search<'a, 'k> {
         }
     }
 
-    /// Prefetches the next node or the record. Returns `false` if nothing is left to prefetch.
+    /// Prefetches the next node or record. Returns `false` if nothing is left to prefetch.
     #[inline]
     pub fn advance(&mut self) -> bool {
-        if !self.node.is_leaf() {
-            self.node = self.node.find_child(self.key);
-            return true;
+        if !self.is_record_prefetched && self.node.load().prefetch_search(self.key) {
+            self.is_record_prefetched = true;
+        } else if self.node.is_leaf() {
+            return false;
+        } else {
+            (self.node, self.is_record_prefetched) = (self.node.find_child(self.key), false);
         }
-        let is_first_visit = !std::mem::replace(&mut self.is_record_prefetched, true);
-        if is_first_visit {
-            self.node.load().prefetch_search(self.key);
-        }
-        is_first_visit
+        true
     }
 
     /// Returns the newest entry with `commit_lsn <= at_lsn`, which may be a tombstone.

@@ -135,6 +135,14 @@ impl<'a> ReplyWriter<'a> {
             10..100 => self
                 .output
                 .extend_from_slice(&[marker, digit(10), digit(1), b'\r', b'\n']),
+            100..1000 => self.output.extend_from_slice(&[
+                marker,
+                digit(100),
+                digit(10),
+                digit(1),
+                b'\r',
+                b'\n',
+            ]),
             _ => self.write_line(marker, itoa::Buffer::new().format(length).as_bytes()),
         }
     }

@@ -2,12 +2,13 @@
 
 use std::ops::ControlFlow;
 
+use smallvec::SmallVec;
 use waybill_engine::{Table, Value, View, convert_storage_error, decode_row};
 use waybill_protocol::limits::MAX_REPLY_BYTES;
 use waybill_protocol::{
-    Arguments, Error, ErrorCode, ProtocolVersion, Query, ReplyWriter, TableDefinition,
+    Arguments, Error, ErrorCode, KeyRange, ProtocolVersion, Query, ReplyWriter, TableDefinition,
 };
-use waybill_store::{IoMode, ReadError};
+use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row, run_interleaved};
 
 use crate::budget::Reservation;
 use crate::counters;
@@ -15,6 +16,8 @@ use crate::counters;
 /// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.
 const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
 const MAX_INLINE_ARGUMENT_COUNT: usize = 3000;
+/// After this many rows, an I/O thread abandons a scan whose `LIMIT` would exceed that reply length.
+const SAMPLED_ROW_COUNT: u64 = 128;
 
 /// Why a read stopped before its end.
 enum Interruption {
@@ -130,50 +133,117 @@ fn write_results(
     writer.write_integer(view.get_lsn());
     let (results, mut result_count) = (writer.begin_unsized_array(1), 0);
     while !queries.is_empty() {
-        match queries.take_query()? {
-            Query::Get { table, key } => {
-                let table = view.get_schema().find_table(table)?;
-                match view.get(table.id, key, io_mode)? {
-                    Some(row) => write_row(writer, table, key, row.get_version(), row.get_value()),
-                    None => writer.write_null(),
-                }
-                check_length(writer.get_offset())?;
-            }
-            Query::Scan {
-                table,
-                range,
-                is_reverse,
-                limit,
-            } => {
-                let table = view.get_schema().find_table(table)?;
-                let (rows, mut row_count, mut result) =
-                    (writer.begin_unsized_array(limit as usize), 0, Ok(()));
-                if limit > 0 && !range.is_empty() {
-                    view.scan(
-                        table.id,
-                        &range.lower,
-                        range.upper.as_deref(),
-                        is_reverse,
-                        io_mode,
-                        |key, version, value| {
-                            write_row(writer, table, key, version, value);
-                            row_count += 1;
-                            result = check_length(writer.get_offset());
-                            if result.is_ok() && row_count < limit {
-                                ControlFlow::Continue(())
-                            } else {
-                                ControlFlow::Break(())
-                            }
-                        },
-                    )?;
-                }
-                result?;
-                writer.end_unsized_array(rows, row_count as usize);
-            }
+        let mut group = SmallVec::<[_; LOOKUP_BATCH_LENGTH]>::new();
+        while !queries.is_empty() && group.len() < LOOKUP_BATCH_LENGTH {
+            let query = queries.take_query()?;
+            let (Query::Get { table, .. } | Query::Scan { table, .. }) = query;
+            group.push((view.get_schema().find_table(table)?, query));
         }
-        result_count += 1;
+        let lookups = group
+            .iter()
+            .map(|(table, query)| start_query(view, table, query, io_mode));
+        for ((table, query), row) in group.iter().zip(run_interleaved(lookups)) {
+            match (query, row?) {
+                (Query::Get { key, .. }, Some(row)) => {
+                    check_length(writer.get_offset() + row.get_value().len())?;
+                    write_row(writer, table, key, row.get_version(), row.get_value());
+                }
+                (Query::Get { .. }, None) => writer.write_null(),
+                (
+                    Query::Scan {
+                        range,
+                        is_reverse,
+                        limit,
+                        ..
+                    },
+                    _,
+                ) => {
+                    let scan = Scan {
+                        table,
+                        range,
+                        is_reverse: *is_reverse,
+                        limit: *limit,
+                    };
+                    write_scan(view, scan, io_mode, writer, &mut check_length)?;
+                }
+            }
+            check_length(writer.get_offset())?;
+        }
+        result_count += group.len();
     }
     writer.end_unsized_array(results, result_count);
+    Ok(())
+}
+
+/// Finds the row of a `GET`, or prefetches the start of a `SCAN`.
+async fn start_query<'a>(
+    view: &'a View,
+    table: &Table,
+    query: &Query<'_>,
+    io_mode: IoMode,
+) -> Result<Option<Row<'a>>, ReadError> {
+    match query {
+        Query::Get { key, .. } => view.find_row(table.id, key, io_mode).await,
+        Query::Scan {
+            range, is_reverse, ..
+        } => {
+            let start = if *is_reverse {
+                range.upper.as_ref()
+            } else {
+                Some(&range.lower)
+            };
+            if let Some(start) = start.filter(|start| !start.is_empty()) {
+                view.prefetch_scan(table.id, start).await;
+            }
+            Ok(None)
+        }
+    }
+}
+
+/// A `SCAN` of a known table.
+struct Scan<'a> {
+    table: &'a Table,
+    range: &'a KeyRange<'a>,
+    is_reverse: bool,
+    limit: u64,
+}
+
+fn write_scan(
+    view: &View,
+    Scan {
+        table,
+        range,
+        is_reverse,
+        limit,
+    }: Scan<'_>,
+    io_mode: IoMode,
+    writer: &mut ReplyWriter<'_>,
+    check_length: &mut impl FnMut(usize) -> Result<(), Interruption>,
+) -> Result<(), Interruption> {
+    let start_offset = writer.get_offset();
+    let (rows, mut row_count, mut result) = (writer.begin_unsized_array(limit as usize), 0, Ok(()));
+    let visit_row = |key: &[u8], version, value: &[u8]| {
+        write_row(writer, table, key, version, value);
+        row_count += 1;
+        let mut offset = writer.get_offset();
+        if io_mode == IoMode::CacheOnly && row_count == SAMPLED_ROW_COUNT {
+            let expected_length =
+                (offset - start_offset).saturating_mul((limit / row_count) as usize);
+            offset = start_offset.saturating_add(expected_length);
+        }
+        result = check_length(offset);
+        if result.is_ok() && row_count < limit {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    };
+    if limit > 0 && !range.is_empty() {
+        let (lower, upper) = (&range.lower, range.upper.as_deref());
+        view.scan(table.id, lower, upper, is_reverse, io_mode, visit_row)?;
+    }
+    result?;
+    writer.end_unsized_array(rows, row_count as usize);
     Ok(())
 }
 

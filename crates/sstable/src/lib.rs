@@ -69,7 +69,8 @@ pub struct SstableInfo {
 /// Whether a read may wait for the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoMode {
-    /// Uses only the block cache and the page cache, or fails with [`ReadError::WouldBlock`].
+    /// Uses only the block cache and small reads from the page cache, or fails with
+    /// [`ReadError::WouldBlock`].
     CacheOnly,
     /// As `CacheOnly`, but starts the missing read, so that a later `Blocking` one waits less.
     /// Starting it can block on a busy device.

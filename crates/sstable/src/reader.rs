@@ -11,6 +11,9 @@ use crate::footer::Footer;
 use crate::prefetch::prefetch;
 use crate::{IoMode, ReadError};
 
+/// Copying and verifying more would occupy a latency-critical thread, even from the page cache.
+const MAX_CACHE_ONLY_BYTES: usize = 128 << 10;
+
 #[derive(Debug)]
 pub struct ExtentReader {
     pub footer: Footer,
@@ -64,10 +67,16 @@ impl ExtentReader {
     /// page count passes 1, at the cost of a second read if the header states more.
     pub fn read_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
         let mut bytes = Vec::new();
-        self.descriptor.read_pages(&mut bytes, extent, mode)?;
+        let read_pages = |bytes: &mut Vec<u8>, pages: Extent| match mode {
+            IoMode::CacheOnly if pages.get_length() > MAX_CACHE_ONLY_BYTES => {
+                Err(ReadError::WouldBlock)
+            }
+            _ => self.descriptor.read_pages(bytes, pages, mode),
+        };
+        read_pages(&mut bytes, extent)?;
         let stated = self.get_stated_extent(&bytes, extent.first_page)?;
         if stated != extent {
-            self.descriptor.read_pages(&mut bytes, stated, mode)?;
+            read_pages(&mut bytes, stated)?;
         }
         self.verify_checksum(&bytes, stated)?;
         Ok(bytes.into())

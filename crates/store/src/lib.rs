@@ -50,6 +50,7 @@ pub use staging::{StagedRow, StagedView, Staging};
 pub use store::{Store, StoreStatistics, TableStatistics};
 pub use view::{LOOKUP_BATCH_LENGTH, View};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
+pub use waybill_sstable::interleave::run_interleaved;
 pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
 pub use writer::{RowWrite, StoreWriter};
 

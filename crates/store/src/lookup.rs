@@ -96,3 +96,16 @@ async fn prefetch_filters<'a>(
         yield_to_others().await;
     }
 }
+
+/// Loads the memtable nodes that a scan from `start` reads first.
+pub(crate) async fn prefetch_scan(layers: &[Layer], start: &[u8]) {
+    for layer in layers {
+        if let Layer::Memory(memtable, _) = layer
+            && let Some(mut search) = memtable.begin_descent(start)
+        {
+            while search.advance() {
+                yield_to_others().await;
+            }
+        }
+    }
+}

@@ -11,7 +11,7 @@ use crate::TableId;
 use crate::gaps::{GapQueue, GapReport};
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
-use crate::lookup::find_entry;
+use crate::lookup::{find_entry, prefetch_scan};
 use crate::merge::Merge;
 use crate::merge_plan::{Access, MergePlan};
 
@@ -75,7 +75,8 @@ impl<S> View<S> {
         run_interleaved(lookups).collect()
     }
 
-    async fn find_row(
+    /// [`Self::get`] as a future for [`run_interleaved`].
+    pub async fn find_row(
         &self,
         table: TableId,
         key: &[u8],
@@ -88,6 +89,13 @@ impl<S> View<S> {
         let result = find_entry(&table.layers, key, self.sequence, mode).await;
         let entry = result.inspect_err(|error| self.record_error(error))?;
         Ok(entry.and_then(Row::from_entry))
+    }
+
+    /// Prepares a [`Self::scan`] whose first key is near `start`. A future for [`run_interleaved`].
+    pub async fn prefetch_scan(&self, table: TableId, start: &[u8]) {
+        if let Some(table) = self.find_table(table) {
+            prefetch_scan(&table.layers, start).await;
+        }
     }
 
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
