@@ -30,8 +30,6 @@ pub struct DatabaseOptions {
     pub import_log_limit_bytes: u64,
     /// The pause between two passes of the scrub.
     pub scrub_interval: Duration,
-    /// The size of the cache of results; 0 disables it.
-    pub result_slot_count: usize,
     /// Settings of the log. Its tail cache is reduced to fit the memory limit.
     pub log: LogOptions,
 }
@@ -48,7 +46,6 @@ impl Default for DatabaseOptions {
             import_timeout: Duration::from_secs(60),
             import_log_limit_bytes: 32 << 30,
             scrub_interval: Duration::from_secs(600),
-            result_slot_count: 0,
             log: LogOptions::default(),
         }
     }
@@ -63,10 +60,7 @@ impl DatabaseOptions {
 
     pub(crate) fn get_store_options(&self) -> StoreOptions {
         let overhead_bytes = FIXED_OVERHEAD_BYTES.min(self.memory_limit_bytes / 2);
-        StoreOptions {
-            result_slot_count: self.result_slot_count,
-            ..StoreOptions::with_memory_limit((self.memory_limit_bytes - overhead_bytes) / 2)
-        }
+        StoreOptions::with_memory_limit((self.memory_limit_bytes - overhead_bytes) / 2)
     }
 
     pub(crate) fn get_log_options(&self) -> LogOptions {

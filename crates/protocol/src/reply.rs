@@ -37,16 +37,6 @@ impl<'a> ReplyWriter<'a> {
         self.output.len()
     }
 
-    /// Returns everything written after `offset`.
-    pub fn get_written(&self, offset: usize) -> &[u8] {
-        &self.output[offset..]
-    }
-
-    /// Returns the version of the encoding.
-    pub fn get_version(&self) -> ProtocolVersion {
-        self.version
-    }
-
     /// Discards everything written after `offset`.
     pub fn truncate(&mut self, offset: usize) {
         self.output.truncate(offset);

@@ -74,9 +74,6 @@ pub struct ServeOptions {
     /// Pause between two verifications of all stored files
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     pub scrub_interval: Duration,
-    /// Slots of the experimental cache of results
-    #[arg(long, hide = true, default_value_t = 0)]
-    pub result_slots: usize,
     /// Maximum number of client connections
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     pub max_connections: usize,
@@ -122,7 +119,6 @@ impl ServeOptions {
                 import_timeout: self.import_timeout,
                 import_log_limit_bytes: self.import_log_limit,
                 scrub_interval: self.scrub_interval,
-                result_slot_count: self.result_slots,
                 ..defaults
             },
             timings: ReplicationTimings {

@@ -137,22 +137,12 @@ fn write_results(
         while !queries.is_empty() && group.len() < LOOKUP_BATCH_LENGTH {
             let query = queries.take_query()?;
             let (Query::Get { table, .. } | Query::Scan { table, .. }) = query;
-            let table = view.get_schema().find_table(table)?;
-            let key = get_result_key(view, table, &query, writer.get_version());
-            let cached = key.as_ref().and_then(|key| view.find_result(key));
-            group.push((table, query, key, cached));
+            group.push((view.get_schema().find_table(table)?, query));
         }
-        let misses = group.iter().filter(|(.., cached)| cached.is_none());
-        let mut rows = run_interleaved(
-            misses.map(|(table, query, ..)| start_query(view, table, query, io_mode)),
-        );
-        for (table, query, key, cached) in &group {
-            if let Some(result) = cached {
-                writer.write_encoded(result);
-                check_length(writer.get_offset())?;
-                continue;
-            }
-            let (start_offset, row) = (writer.get_offset(), rows.next().expect("one row per miss"));
+        let lookups = group
+            .iter()
+            .map(|(table, query)| start_query(view, table, query, io_mode));
+        for ((table, query), row) in group.iter().zip(run_interleaved(lookups)) {
             match (query, row?) {
                 (Query::Get { key, .. }, Some(row)) => {
                     check_length(writer.get_offset() + row.get_value().len())?;
@@ -178,34 +168,11 @@ fn write_results(
                 }
             }
             check_length(writer.get_offset())?;
-            if let Some(key) = key {
-                view.store_result(key, writer.get_written(start_offset));
-            }
         }
         result_count += group.len();
     }
     writer.end_unsized_array(results, result_count);
     Ok(())
-}
-
-fn get_result_key(
-    view: &View,
-    table: &Table,
-    query: &Query<'_>,
-    version: ProtocolVersion,
-) -> Option<waybill_store::ResultKey> {
-    match query {
-        Query::Get { key, .. } => view.get_result_key(table.id, key, None, version as u64),
-        Query::Scan {
-            range,
-            is_reverse,
-            limit,
-            ..
-        } => {
-            let variant = limit.checked_mul(8)? | u64::from(*is_reverse) << 2 | version as u64;
-            view.get_result_key(table.id, &range.lower, Some(range.upper.as_ref()?), variant)
-        }
-    }
 }
 
 /// Finds the row of a `GET`, or prefetches the start of a `SCAN`.

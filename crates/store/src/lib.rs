@@ -28,7 +28,6 @@ mod merge_plan;
 mod merge_source;
 mod options;
 mod range_tombstones;
-mod result_cache;
 mod run;
 mod run_builder;
 mod run_cursor;
@@ -47,7 +46,6 @@ pub use checkpoint::{
 };
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
-pub use result_cache::ResultKey;
 pub use staging::{StagedRow, StagedView, Staging};
 pub use store::{Store, StoreStatistics, TableStatistics};
 pub use view::{LOOKUP_BATCH_LENGTH, View};

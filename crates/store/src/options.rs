@@ -38,8 +38,6 @@ pub struct StoreOptions {
     /// The number of consecutive deleted entries that a scan reports to
     /// [`StoreWriter::cover_gaps`](crate::StoreWriter::cover_gaps).
     pub min_gap_length: u64,
-    /// The size of the cache of results; 0 disables it. See `journal/read-path.md`.
-    pub result_slot_count: usize,
 }
 
 impl StoreOptions {
@@ -56,7 +54,6 @@ impl StoreOptions {
             merge_ratio: 3.5,
             max_run_count: 32,
             min_gap_length: 48,
-            result_slot_count: 0,
         }
     }
 

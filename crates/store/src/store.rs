@@ -19,7 +19,6 @@ use crate::flush::FlushQueue;
 use crate::gaps::GapQueue;
 use crate::layer::Layer;
 use crate::manifest::RunRecord;
-use crate::result_cache::ResultCache;
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables, State};
 use crate::{Checkpoint, Result, StoreOptions, StoreWriter, TableId, View, install_checkpoint};
@@ -75,7 +74,6 @@ pub struct Store<S> {
     pub(crate) flush_queue: FlushQueue,
     pub(crate) compactor: Compactor,
     pub(crate) gap_queue: Arc<GapQueue>,
-    pub(crate) result_cache: Arc<ResultCache>,
     /// The number of the last file that the current pass of the scrub has visited.
     scrubbed_number: AtomicU64,
 }
@@ -111,7 +109,6 @@ impl<S> Store<S> {
             ..checkpoint
         }));
         let compactor = Compactor::new(&state.durable);
-        let result_cache = Arc::new(ResultCache::new(options.result_slot_count));
         let gap_queue = Arc::new(GapQueue::new(options.min_gap_length));
         let store = Arc::new(Self {
             options,
@@ -123,14 +120,12 @@ impl<S> Store<S> {
                 tables: state.table_views.clone(),
                 corruption: Arc::default(),
                 gap_queue: gap_queue.clone(),
-                result_cache: result_cache.clone(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
             flush_queue: FlushQueue::default(),
             compactor,
             gap_queue,
-            result_cache,
             scrubbed_number: AtomicU64::new(0),
         });
         store.reschedule_compaction();
@@ -255,7 +250,6 @@ impl<S> Store<S> {
             tables: state.table_views.clone(),
             corruption: old_view.corruption.clone(),
             gap_queue: self.gap_queue.clone(),
-            result_cache: self.result_cache.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.
         drop(state);

@@ -14,7 +14,6 @@ use crate::layer::{Layer, Row};
 use crate::lookup::{find_entry, prefetch_scan};
 use crate::merge::Merge;
 use crate::merge_plan::{Access, MergePlan};
-use crate::result_cache::ResultCache;
 
 /// The number of lookups whose cache misses one core can overlap.
 pub const LOOKUP_BATCH_LENGTH: usize = 16;
@@ -40,7 +39,6 @@ pub struct View<S> {
     /// The first damage that a read has found. All views of a store share it.
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
     pub(crate) gap_queue: Arc<GapQueue>,
-    pub(crate) result_cache: Arc<ResultCache>,
 }
 
 impl<S> View<S> {

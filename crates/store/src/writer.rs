@@ -143,7 +143,6 @@ impl<S> StoreWriter<S> {
     /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
     pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
         let sequence = self.get_sequence(commit_lsn);
-        self.store.result_cache.record_bulk_write(sequence);
         self.add_range_tombstone(table, from, before, sequence);
     }
 
@@ -217,7 +216,6 @@ impl<S> StoreWriter<S> {
         self.sequence_lsn = None;
         let sequence = self.get_sequence(commit_lsn);
         self.sequence_lsn = None;
-        self.store.result_cache.record_bulk_write(sequence);
         for slot in staging.view.get_slots().iter() {
             if !self.tables.contains_key(&slot.table) {
                 continue;
@@ -309,20 +307,6 @@ impl<S> StoreWriter<S> {
     }
 
     fn insert_entries(&mut self, table: TableId, entries: &[Entry<'_>]) {
-        if let Some(key_prefix) = self
-            .tables
-            .get(&table)
-            .map(|table| table.options.key_prefix)
-        {
-            for entry in entries {
-                self.store.result_cache.record_write(
-                    table,
-                    key_prefix,
-                    entry.key,
-                    entry.commit_lsn,
-                );
-            }
-        }
         if self.modify_active_layer(table, |layer| layer.insert_entries(entries)) {
             self.range_deleted_tables.insert(table);
         }
