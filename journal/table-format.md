@@ -165,7 +165,8 @@ A hit and its release alone, on 65,536 cached blocks (a temporary test, not comm
 A hit walks the shard lock, the hash table, the entry and the reference count, and writes to two of
 them. A set-associative table with epoch reclamation would remove both writes and about two
 dependent misses. It was not built: it needs its own eviction and unsafe code, for at most a third
-of a lookup. Reconsider it if `quick_cache` is prominent in a profile of the whole server.
+of a lookup. Reconsider it if `quick_cache` is prominent in a profile of the whole server. It was, and
+[read-path.md](read-path.md) describes the table that replaced it.
 
 ## Builder
 

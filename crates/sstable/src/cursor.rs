@@ -100,8 +100,16 @@ impl<'a> Cursor<'a> {
             return Ok(());
         }
         self.load_block(extent)?;
-        let entry_count = Block::new(&self.block).get_entry_count();
-        self.move_past(if self.reverse { entry_count } else { 0 })
+        let block = Block::new(&self.block);
+        let entry_count = if self.reverse {
+            block.get_entry_count()
+        } else {
+            0
+        };
+        if self.window.is_none() {
+            block.prefetch_entries(entry_count, self.reverse);
+        }
+        self.move_past(entry_count)
     }
 
     fn load_block(&mut self, extent: Extent) -> Result<(), ReadError> {

@@ -70,6 +70,11 @@ impl RangeTombstones {
             sequence,
             has_newer_rows,
         };
+        // A range that touches no fragment needs only this search.
+        let nearest = self.find_at_or_before(before);
+        if nearest.is_none_or(|nearest| *nearest.before < *from) {
+            return self.add_fragment(inserted);
+        }
         while let Some(old) = self
             .find_at_or_after(from)
             .filter(|old| *old.from < *before)

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, ensure};
 
 use crate::connection::{Connection, Request};
-use crate::measurement::Shape;
+use crate::measurement::{Shape, time_call};
+use crate::reads::look_up_rows;
 use crate::rows::{Rows, scramble_index};
 use crate::server::Server;
 
 const MAX_ROW_COUNT: u64 = 300_000;
 const MAX_WRITTEN_BYTES: u64 = 96 << 20;
-const TABLE_COUNT: u64 = 4000;
+const TABLE_COUNT: u64 = 1000;
 const WIDE_COLUMN_COUNT: u64 = 1000;
 
 /// Inserts new rows, checks a sample, and returns their number.
@@ -66,7 +67,7 @@ pub fn run_row_sizes(server: &Server) -> Result<()> {
         let name = format!("INSERT of a row of {size}");
         let row_count = insert_rows(server, Shape::new(&name, connection_count, depth), rows)?;
         let name = format!("GET of a row of {size}");
-        crate::reads::look_up_rows(server, Shape::new(&name, 4, depth), rows, row_count)?;
+        look_up_rows(server, Shape::new(&name, 4, depth), rows, row_count)?;
     }
     Ok(())
 }
@@ -135,28 +136,28 @@ pub fn run_contention(server: &Server) -> Result<()> {
 pub fn run_many_tables(server: &Server) -> Result<()> {
     let get_table = |index: u64| format!("table{}", index % TABLE_COUNT);
     let mut connection = server.connect()?;
-    let mut shape = Shape::new("TABLE.CREATE of 4,000 tables", 16, 1);
+    let mut shape = Shape::new("TABLE.CREATE of 1,000 tables", 1, 1);
     shape.measure(server, || {
         let create_table = |index| {
             let command = format!("TABLE.CREATE {} value INT", get_table(index));
-            crate::measurement::time_call(|| connection.run(&command).map(drop))
+            time_call(|| connection.run(&command).map(drop))
         };
         (0..TABLE_COUNT).map(create_table).collect()
     })?;
 
-    shape = Shape::new("INCR over 4,000 tables", 32, 16).with_max_requests(MAX_ROW_COUNT);
+    shape = Shape::new("INCR over 1,000 tables", 32, 16).with_max_requests(MAX_ROW_COUNT);
     let commit_count = shape.run_commits(server, |request, index| {
         (request.add_words("INCR").add_bytes(get_table(index))).add_words("key value 1")
     })?;
-    Shape::new("Checkpoint of 4,000 tables, per table", 1, 1)
+    Shape::new("Checkpoint of 1,000 tables, per table", 1, 1)
         .with_operations(TABLE_COUNT)
         .with_max_requests(1)
         .run_sessions(server, |_, _, _| server.take_checkpoint())?;
-    Shape::new("DELETERANGE over 4,000 tables", 8, 1).run_commits(server, |request, index| {
+    Shape::new("DELETERANGE over 1,000 tables", 8, 1).run_commits(server, |request, index| {
         (request.add_words("DELETERANGE").add_bytes(get_table(index))).add_words("a b")
     })?;
     let table_count = TABLE_COUNT.min(commit_count);
-    Shape::new("GET over 4,000 tables", 4, 16).run(
+    Shape::new("GET over 1,000 tables", 4, 16).run(
         server,
         |request, index| {
             (request

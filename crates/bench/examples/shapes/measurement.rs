@@ -137,12 +137,11 @@ impl<'a> Shape<'a> {
         run_load: impl FnOnce() -> Result<Vec<Duration>>,
     ) -> Result<u64> {
         let is_stopped = AtomicBool::new(!self.has_probes);
-        let probes = [Probe::Read, Probe::Commit];
-        let [read_connections, commit_connections] = probes.map(|_| {
+        let connect_probe = || {
             let connections = (0..IO_THREAD_COUNT).map(|_| server.connect());
             connections.collect::<Result<Vec<_>>>()
-        });
-        let (read_connections, commit_connections) = (read_connections?, commit_connections?);
+        };
+        let (read_connections, commit_connections) = (connect_probe()?, connect_probe()?);
         thread::scope(|scope| {
             let initial_times = server.get_cpu_times()?;
             let probe_threads = [

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, ensure};
 
 use crate::measurement::Shape;
-use crate::rows::{Rows, scramble_index};
+use crate::rows::{Rows, commit_each, scramble_index};
 use crate::server::Server;
 
 const ROW_COUNT: u64 = 400_000;
@@ -39,7 +39,7 @@ pub fn run_lookups_and_scans(server: &Server) -> Result<()> {
         server.take_checkpoint()?;
         // Unequal sizes keep compaction from merging the runs.
         let step = 5u64.pow(layer as u32);
-        crate::rows::commit_each(server, 0..ROW_COUNT / step, |request, index| {
+        commit_each(server, 0..ROW_COUNT / step, |request, index| {
             ROWS.add_writes(request, "PUT", index * step..index * step + 1)
         })?;
     }

@@ -198,3 +198,49 @@ fn low_disk_refuses_writes_but_allows_freeing_space() {
     primary.commit("COMMIT - PUT t b 0");
     assert_eq!(primary.list_rows(), ["b="]);
 }
+
+#[test]
+fn commit_that_reads_too_much_fails_after_deduplication() {
+    let primary = Primary::create();
+    let checks: String = (0..20)
+        .map(|index| format!(" REQUIRE t {index} n NE 1"))
+        .collect();
+    let lsn = primary.commit(&format!("COMMIT first{checks}"));
+    for index in 0..20 {
+        primary.commit(&format!(
+            "COMMIT - PUT t {index} 1 s {}",
+            "x".repeat(4_000_000)
+        ));
+    }
+    assert_eq!(primary.commit(&format!("COMMIT first{checks}")), lsn);
+    let reply = primary.execute(&format!("COMMIT second{checks}"));
+    assert!(
+        reply.starts_with("ERR the rows that the commit reads exceed"),
+        "{reply}"
+    );
+}
+
+#[test]
+fn each_of_many_range_deletes_discards_only_earlier_writes_in_its_range() {
+    let primary = Primary::create();
+    let operations = (0..6000).rev().map(|index| match index % 3000 {
+        0 => format!(" DELETERANGE t {index:04} {index:04}z PUT t {index:04} 0"),
+        _ => format!(" PUT t {index:04} 0 DELETERANGE t {index:04} {index:04}z"),
+    });
+    primary.commit(&format!("COMMIT -{}", String::from_iter(operations)));
+    assert_eq!(primary.list_rows(), ["0000=", "3000="]);
+}
+
+#[test]
+fn wide_table_finds_columns_in_any_order_and_after_one_is_added() {
+    let primary = Primary::create();
+    for index in 0..40 {
+        primary.commit(&format!("TABLE.ADDCOLUMN t c{index} INT"));
+        primary.commit(&format!("COMMIT - PUT t a 2 c{index} {index} n 7"));
+        primary.commit(&format!(
+            "COMMIT - REQUIRE t a c{index} EQ {index} REQUIRE t a n EQ 7"
+        ));
+    }
+    let reply = primary.execute("COMMIT - PUT t a 1 c40 1");
+    assert!(reply.ends_with("no such column \"c40\""), "{reply}");
+}

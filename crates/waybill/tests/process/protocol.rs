@@ -138,3 +138,21 @@ fn follower_waits_for_min_lsn_and_refuses_writes() {
     );
     assert!(reader.execute("DB.DIGEST AT 2").contains("is in the past"));
 }
+
+#[test]
+fn client_may_send_a_long_pipeline_before_it_reads_any_reply() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    client.put_rows("a", 100);
+    // The replies to the scans fill the socket. The requests after them exceed its buffers too.
+    let echo = format!("ECHO {}", "e".repeat(1000));
+    let mut commands = vec!["READ SCAN t LIMIT 100"; 100];
+    commands.extend([echo.as_str(); 15_000]);
+    client.send(&commands);
+    for _ in 0..100 {
+        assert!(client.receive().contains("a00099"));
+    }
+    for _ in 0..15_000 {
+        assert_eq!(client.receive(), echo[5..]);
+    }
+}
