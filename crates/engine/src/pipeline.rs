@@ -24,9 +24,11 @@ use crate::quorum_gate::QuorumGate;
 use crate::replay::{Replayer, StagedImports};
 use crate::{Database, View};
 
-/// One apply step replays about this much, so that a backlog does not delay its oldest replies.
-const APPLY_STEP_BYTES: usize = 128 << 10;
-const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
+/// An apply step replays about half of the pipeline's frames, within these bounds. Small steps
+/// release replies early; large ones are applied in parallel.
+const MIN_APPLY_STEP_BYTES: usize = 128 << 10;
+const MAX_APPLY_STEP_BYTES: usize = 1 << 20;
+const _: () = assert!(MIN_APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
 
 /// The quorum LSN is stored with each group. Without groups, it is stored after this delay, or
 /// at once if it covers a new membership: elections need the earlier one until then.
@@ -324,14 +326,16 @@ impl Database {
             return batches;
         }
         let mut queue = self.pipeline.witnessed.lock();
-        while length < APPLY_STEP_BYTES
+        let unapplied_bytes = self.pipeline.get_unapplied_bytes() as usize;
+        let step_bytes = (unapplied_bytes / 2).clamp(MIN_APPLY_STEP_BYTES, MAX_APPLY_STEP_BYTES);
+        while length < step_bytes
             && let Some(batch) = queue.pop_front()
         {
-            let (mut step, mut rest) = batch.split_at_length(APPLY_STEP_BYTES);
+            let (mut step, mut rest) = batch.split_at_length(step_bytes);
             length += step.get_length();
             if let Some(stop_lsn) = stop_lsn.filter(|&lsn| lsn <= step.get_last().lsn) {
                 (step, rest) = batch.split_after(stop_lsn);
-                length = APPLY_STEP_BYTES;
+                length = step_bytes;
             }
             if !rest.is_empty() {
                 queue.push_front(rest);

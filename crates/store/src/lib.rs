@@ -6,7 +6,7 @@
 //!
 //! - [`StoreWriter`] applies commits. It performs no I/O.
 //! - [`View`] is an immutable snapshot for readers.
-//! - [`Store`] has the background steps: flush, compaction and scrub. The crate starts no thread.
+//! - [`Store`] has the background steps: flush, compaction and scrub. The caller runs them.
 //!
 //! The store has no log of its own. After a crash it holds the last [`Checkpoint`], and the caller
 //! replays the commits after it. `docs/storage.md` describes the design.

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use waybill_memtable::Entry;
 
 use crate::active_layer::ActiveLayer;
@@ -21,6 +22,17 @@ use crate::{Store, TableId, TableOptions};
 
 /// The number of layers from stagings at which a checkpoint is due, so that compaction gets them.
 const MAX_STAGED_LAYER_COUNT: usize = 8;
+
+/// The rows that other threads must be able to take over to repay waking them: about 1 ms of work.
+const MIN_PARALLEL_ROW_COUNT: usize = 2500;
+
+/// Helps the writer with a backlog. The result never depends on the order of the threads.
+static INSERT_THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder = ThreadPoolBuilder::new()
+        .num_threads(3)
+        .thread_name(|_| "insert".into());
+    builder.build().expect("cannot start a thread")
+});
 
 /// The new image of one row.
 #[derive(Clone, Copy, Debug)]
@@ -134,7 +146,12 @@ impl<S> StoreWriter<S> {
 
     /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
     pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
-        for (table, entries) in group_by_table(rows, |row| self.get_sequence(row.commit_lsn)) {
+        let batches = group_by_table(rows, |row| self.get_sequence(row.commit_lsn));
+        let largest_count = batches.values().map(Vec::len).max().unwrap_or(0);
+        if rows.len() - largest_count >= MIN_PARALLEL_ROW_COUNT {
+            return self.insert_in_parallel(batches);
+        }
+        for (table, entries) in batches {
             self.insert_entries(table, &entries);
         }
     }
@@ -315,6 +332,41 @@ impl<S> StoreWriter<S> {
     fn add_range_tombstone(&mut self, table: TableId, from: &[u8], before: &[u8], sequence: u64) {
         self.modify_active_layer(table, |layer| layer.delete_range(from, before, sequence));
         self.range_deleted_tables.insert(table);
+    }
+
+    /// Tables share no memtable, and nothing is visible before the next publication.
+    fn insert_in_parallel(&mut self, batches: BTreeMap<TableId, Vec<Entry<'_>>>) {
+        let mut jobs = Vec::new();
+        for (id, entries) in batches {
+            let initial_bytes = self.modify_active_layer(id, |layer| layer.get_memory_bytes());
+            self.backlog.memory_bytes -= initial_bytes;
+            let layer = self
+                .tables
+                .get_mut(&id)
+                .and_then(|table| table.active_layer.take());
+            jobs.push((
+                id,
+                layer.expect("the layer was just created"),
+                entries,
+                false,
+            ));
+        }
+        INSERT_THREADS.in_place_scope(|scope| {
+            let mut inserts = jobs.iter_mut().map(|(_, layer, entries, has_changed)| {
+                move || *has_changed = layer.insert_entries(entries)
+            });
+            let own_insert = inserts.next_back();
+            inserts.for_each(|mut insert| scope.spawn(move |_| insert()));
+            own_insert.into_iter().for_each(|mut insert| insert());
+        });
+        for (id, layer, _, has_changed_ranges) in jobs {
+            self.backlog.memory_bytes += layer.get_memory_bytes();
+            self.range_deleted_tables
+                .extend(has_changed_ranges.then_some(id));
+            self.tables
+                .entry(id)
+                .and_modify(|table| table.active_layer = Some(layer));
+        }
     }
 
     fn modify_active_layer<T>(

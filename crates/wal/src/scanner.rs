@@ -4,6 +4,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 
 use waybill_vfs::{SharedFileSystem, StorageError};
 
@@ -154,6 +155,70 @@ impl LogScanner {
     /// Verifies all remaining frames and returns the findings.
     pub fn verify_to_end(self) -> Result<RecoveryReport> {
         Ok(self.finish()?.report)
+    }
+
+    /// As [`Self::verify_to_end`] on a new scanner, with `thread_count` threads that each take a
+    /// range of the witnessed segments, so that reading and hashing overlap.
+    pub fn verify_in_parallel(self, thread_count: usize) -> Result<RecoveryReport> {
+        assert_eq!(self.report.frame_count, 0, "the scanner has been used");
+        let is_witnessed =
+            |segment: &Arc<Segment>| segment.header.previous.lsn < self.report.witnessed.lsn;
+        let witnessed_count = self
+            .segments
+            .partition_point(is_witnessed)
+            .saturating_sub(self.segment_index);
+        let step = witnessed_count.div_ceil(thread_count).max(1);
+        let starts: Vec<usize> = (self.segment_index..self.segment_index + witnessed_count.max(1))
+            .step_by(step)
+            .collect();
+        let reports = thread::scope(|scope| {
+            let verify_range =
+                |index: usize| self.verify_segments(starts[index], starts.get(index + 1).copied());
+            let threads: Vec<_> = (0..starts.len())
+                .map(|index| scope.spawn(move || verify_range(index)))
+                .collect();
+            threads
+                .into_iter()
+                .map(|thread| thread.join().expect("a scan has panicked"))
+                .collect::<Result<Vec<_>>>()
+        })?;
+        let total = reports.into_iter().reduce(|earlier, later| RecoveryReport {
+            frame_count: earlier.frame_count + later.frame_count,
+            frame_bytes: earlier.frame_bytes + later.frame_bytes,
+            ..later
+        });
+        Ok(total.expect("there is at least one range"))
+    }
+
+    /// Verifies the segments from `start_index` to just before `end_index`, or to the log's end.
+    fn verify_segments(
+        &self,
+        start_index: usize,
+        end_index: Option<usize>,
+    ) -> Result<RecoveryReport> {
+        let segment = &self.segments[start_index];
+        let mut scanner = Self {
+            file_system: self.file_system.clone(),
+            witness_path: self.witness_path.clone(),
+            segments: self.segments.clone(),
+            segment_index: start_index,
+            reader: SegmentReader::open(&self.file_system, segment, 0)?,
+            report: RecoveryReport {
+                last: segment.header.previous,
+                ..self.report.clone()
+            },
+            ..*self
+        };
+        let Some(end_index) = end_index else {
+            return scanner.verify_to_end();
+        };
+        // The scan enters the segment at `end_index`, which checks that it continues the range.
+        let mut report = scanner.report.clone();
+        while scanner.advance()? && scanner.segment_index < end_index {
+            report.frame_count = scanner.report.frame_count;
+            report.frame_bytes = scanner.report.frame_bytes;
+        }
+        Ok(report)
     }
 
     /// Verifies the frames through `expected.lsn`, and that the log contains `expected`.

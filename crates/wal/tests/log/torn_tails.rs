@@ -144,3 +144,30 @@ fn recovers_large_groups_and_torn_tail_with_direct_io_on_a_real_file_system() ->
     (log.history).assert_matches(&opened.log, log.history.get_position(641));
     Ok(())
 }
+
+#[test]
+fn parallel_scan_reaches_the_verdict_of_a_serial_scan() -> Result {
+    let (file_system, mut log) = TestLog::create(0);
+    log.commit_groups(20)?;
+    log.write_frames(&[100, 100])?;
+    assert!(list_segments(&file_system).len() > 4);
+    let open_scanner = || LogScanner::open(&file_system.to_shared(), Path::new(DIRECTORY), 0);
+    let assert_same_verdict = || -> Result {
+        let expected = open_scanner()?
+            .verify_to_end()
+            .map_err(|error| error.to_string());
+        for thread_count in [1, 3, 100] {
+            let actual = open_scanner()?.verify_in_parallel(thread_count);
+            assert_eq!(actual.map_err(|error| error.to_string()), expected);
+        }
+        Ok(())
+    };
+    assert_same_verdict()?;
+    for lsn in 1..=open_scanner()?.verify_to_end()?.last.lsn {
+        let frame = locate_frame(&file_system, lsn);
+        file_system.flip_bit(&frame.path, frame.end_offset * 8 - 1);
+        assert_same_verdict()?;
+        file_system.flip_bit(&frame.path, frame.end_offset * 8 - 1);
+    }
+    Ok(())
+}

@@ -155,7 +155,7 @@ fn verify_log(file_system: &SharedFileSystem, directory: &Path) -> Result<()> {
         return Err(report_corruption(reason).into());
     }
     let start_lsn = scanner.get_report().last.lsn;
-    let report = scanner.verify_to_end()?;
+    let report = scanner.verify_in_parallel(4)?;
     let (first_lsn, last_lsn) = (start_lsn + 1, report.last.lsn);
     // The log alone does not show that its oldest segments are missing.
     let checkpoint_lsn = read_checkpoint(file_system, &directory.join(STORE_DIRECTORY_NAME))?.lsn;
