@@ -32,7 +32,8 @@ chosen change has four parts, which were measured only together:
 
 At 128 MiB the primary still reached 176. Such limits stay accepted, with a warning, because tests use
 them to force spills. One run with faults at 256 MiB reached 327 MiB on one node, and had not finished
-after 4 minutes when its machine was released; we do not know why. The 32-core case was not repeated.
+after 4 minutes when its machine was released; we do not know why. The same seed at a quarter of the
+load passed in 38 s on 6 cores, with peaks of 166 to 231 MiB. The 32-core case was not repeated.
 Refusing work near the limit was not built: resident memory falls too slowly to steer admission by it.
 
 ## An import outran the followers' links (921d3df)

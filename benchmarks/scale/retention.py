@@ -97,7 +97,8 @@ class Workload:
 
 def format_latencies(name, latencies):
     latencies.sort()
-    return f"{name}_ms={latencies[len(latencies) // 2]:.2f}/{latencies[len(latencies) * 99 // 100]:.2f}"
+    p50, p99 = (latencies[len(latencies) * percent // 100] for percent in (50, 99))
+    return f"{name}_ms={p50:.2f}/{p99:.2f}"
 
 
 def main():
