@@ -54,17 +54,8 @@ pub(crate) enum Admission {
 impl NodeState {
     /// Returns whether a recovered primary may start its epoch.
     pub(crate) fn has_passed_startup_check(&self, now: Duration) -> bool {
-        let has_passed = {
-            let shared = self.shared.lock();
-            matches!((&shared.phase, &shared.halt), (Phase::WaitingForFollowers(check), None) if check.has_passed(now))
-        };
-        if has_passed {
-            // A concurrent refusal sets `halt` before it sets the flag, so this cannot undo it.
-            self.try_update_record(|record| {
-                record.may_be_outdated = self.shared.lock().halt.is_some()
-            });
-        }
-        has_passed
+        let shared = self.shared.lock();
+        matches!((&shared.phase, &shared.halt), (Phase::WaitingForFollowers(check), None) if check.has_passed(now))
     }
 
     pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {

@@ -65,7 +65,11 @@ pub(crate) struct Shared {
     pub phase: Phase,
     /// Present on a primary that has logged its epoch frame.
     pub tracker: Option<Arc<QuorumTracker>>,
-    /// When a follower last heard from a primary that can commit, or voted.
+    /// The last LSN of the log when `database` was opened.
+    recovered_lsn: Lsn,
+    /// When this node last granted a vote.
+    pub voted_at: Option<Duration>,
+    /// When a follower last heard from a primary that can commit.
     pub primary_contact_at: Option<Duration>,
     /// Whether this node is collecting votes. Its voters are already connecting to it.
     pub is_campaigning: bool,
@@ -130,6 +134,8 @@ impl NodeState {
             role_change_count: 0,
             phase: Phase::Recovering,
             tracker: None,
+            recovered_lsn: 0,
+            voted_at: None,
             primary_contact_at: None,
             is_campaigning: false,
             diverged_directory: None,
@@ -244,6 +250,22 @@ impl NodeState {
         }
         let applied_lsn = shared.get_applied_lsn();
         shared.lag.get_lag(now, applied_lsn)
+    }
+
+    /// Returns whether a follower that has reached its upstream may serve. In a synchronous cluster
+    /// that upstream may be a stale follower, so the node must either hold all that was acknowledged
+    /// before its start, or be a voter that shows at least what it showed before.
+    pub(crate) fn may_start_serving(&self, now: Duration) -> bool {
+        let (lag, node_id) = (self.get_lag(now), self.get_record().node_id);
+        let shared = self.shared.lock();
+        let is_voter = || {
+            shared
+                .get_membership()
+                .is_some_and(|membership| membership.find_voter(node_id).is_some())
+        };
+        !shared.is_synchronous()
+            || lag <= now.saturating_sub(self.opened_at)
+            || (shared.get_applied_lsn() >= shared.recovered_lsn && is_voter())
     }
 
     /// Describes the node at `now`.
@@ -376,7 +398,10 @@ impl NodeState {
             file_system,
             workers,
         });
-        self.update_shared(|shared| shared.database = Some(database));
+        self.update_shared(|shared| {
+            shared.recovered_lsn = database.get_appended_position().lsn;
+            shared.database = Some(database);
+        });
         Ok(())
     }
 

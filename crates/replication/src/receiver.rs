@@ -462,6 +462,7 @@ impl Receiver {
             && matches!(self.node.shared.lock().phase, Phase::CatchingUp)
             && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
                 || !self.expects_enrollment(database))
+            && self.node.may_start_serving(now)
         {
             self.node
                 .update_shared(|shared| shared.phase = Phase::Serving);

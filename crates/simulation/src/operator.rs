@@ -43,17 +43,17 @@ impl Cluster {
             .filter_map(|machine| machine.get_status())
             .collect();
         let has_primary = statuses.iter().any(|status| status.role == Role::Primary);
-        let is_asynchronous = (self
+        let needs_operator = (self
             .machines
             .iter()
             .filter_map(|machine| machine.get_database()))
         .any(|database| {
-            database
-                .get_memberships()
-                .iter()
-                .any(|logged| !logged.membership.is_synchronous())
+            database.get_memberships().iter().any(|logged| {
+                !(1..logged.membership.voters.len())
+                    .contains(&logged.membership.sync_follower_count)
+            })
         });
-        if !has_primary && is_asynchronous {
+        if !has_primary && needs_operator {
             let index = self.world.random.random_range(0..self.machines.len());
             self.request_promotion(index);
         }

@@ -287,7 +287,9 @@ impl Campaign {
             }
             Stage::Voting(plan) => {
                 let plan = plan.clone();
-                return self.count_votes(&plan, &own, &database, survey);
+                let is_over = survey.is_complete()
+                    || now >= survey.get_due_time() + timings.election_timeout / 5;
+                return self.count_votes(&plan, &own, &database, survey.get_answers(), is_over);
             }
             _ => return Ok(None),
         };
@@ -393,7 +395,8 @@ impl Campaign {
         plan: &Plan,
         own: &MemberState,
         database: &Database,
-        survey: &Survey,
+        answers: &[MemberState],
+        is_over: bool,
     ) -> Result<Option<EpochStart>, Setback> {
         let vote = Vote {
             term: plan.term,
@@ -402,10 +405,10 @@ impl Campaign {
         if own.term > plan.term || !own.votes.contains(&vote) {
             return Err(describe_rival(own.term));
         }
-        let states = survey.get_answers().iter().chain([own]);
+        let states = answers.iter().chain([own]);
         let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
         if !plan.proof.is_met_by(database, &supporters) {
-            return match survey.is_complete() {
+            return match is_over {
                 true => Err(Setback::Transient(format!(
                     "term {} got only {} votes",
                     plan.term,

@@ -153,7 +153,9 @@ impl FailureDetector {
         match source {
             Some(source) if source.log > own.log => follower.fetch_from(now, &source.peer),
             Some(source)
-                if source.epoch_id == own.epoch_id && source.applied_lsn <= own.applied_lsn =>
+                if source.epoch_id == own.epoch_id
+                    && source.applied_lsn <= own.applied_lsn
+                    && self.node.may_start_serving(now) =>
             {
                 self.node
                     .update_shared(|shared| shared.phase = Phase::Serving);
@@ -191,7 +193,8 @@ impl FailureDetector {
             !primary.has_live_primary
                 && support.count_voters(membership) > membership.sync_follower_count
         });
-        if !(membership.is_synchronous()
+        // A membership too small to commit proves nothing: it precedes the first enrollment.
+        if !((1..membership.voters.len()).contains(&membership.sync_follower_count)
             && membership.find_voter(node_id).is_some()
             && support.includes(node_id)
             && support.is_lossless()

@@ -19,6 +19,8 @@ use crate::{NodeState, Role};
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long an operator waits for a frame to commit.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A sync may take this many election timeouts.
+const DISK_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds the memberships that commits and elections must satisfy together.
 const MAX_UNCOMMITTED_MEMBERSHIPS: usize = 8;
 
@@ -32,6 +34,8 @@ pub(crate) struct Leader {
     next_survey_at: Duration,
     /// Followers that start together enroll one by one, so reviews are frequent until this time.
     enrolling_until: Duration,
+    /// The durable LSN, and the last time at which it advanced or had no frame to wait for.
+    last_sync: (Lsn, Duration),
     followers: Vec<LiveFollower>,
     /// The frame that an operator is waiting for.
     pending: Option<PendingChange>,
@@ -91,6 +95,7 @@ impl Leader {
             next_survey_at: now,
             enrolling_until: now,
 
+            last_sync: (0, now),
             followers: Vec::new(),
             pending: None,
             pause: None,
@@ -175,6 +180,7 @@ impl Leader {
                 absent.map(|peer| peer.address).collect(),
             );
         }
+        self.watch_disk(now);
         let is_serving = self.start_serving();
         self.finish_change(now, is_serving);
         self.advance_pause(now);
@@ -279,6 +285,22 @@ impl Leader {
         }
     }
 
+    /// Lets the followers replace a primary whose disk hangs although its network works.
+    fn watch_disk(&mut self, now: Duration) {
+        let durable_lsn = self.database.get_log().get_durable_position().lsn;
+        if durable_lsn != self.last_sync.0
+            || durable_lsn == self.database.get_appended_position().lsn
+        {
+            self.last_sync = (durable_lsn, now);
+        }
+        if let Some(tracker) = &self.tracker {
+            tracker.set_stalled(
+                now >= self.last_sync.1
+                    + DISK_TIMEOUT_FACTOR * self.node.options.timings.election_timeout,
+            );
+        }
+    }
+
     /// Accepts writes once the epoch frame is applied. Returns whether the node is serving.
     fn start_serving(&self) -> bool {
         let Some(tracker) = &self.tracker else {
@@ -290,6 +312,11 @@ impl Leader {
         if self.database.get_applied_lsn() < tracker.first_lsn || self.pause.is_some() {
             return false;
         }
+        // Only the commit of its epoch frame shows that a copied directory is current: it may be too
+        // old to know its followers. A concurrent refusal sets `halt` first, so this cannot undo it.
+        (self.node).try_update_record(|record| {
+            record.may_be_outdated = self.node.shared.lock().halt.is_some()
+        });
         self.node.update_shared(|shared| {
             if shared.halt.is_none() {
                 self.database.accept_writes();

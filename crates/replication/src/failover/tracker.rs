@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ pub(crate) struct QuorumTracker {
     pub first_lsn: Lsn,
     node_id: NodeId,
     database: Arc<Database>,
+    is_stalled: AtomicBool,
     /// `None` once the epoch has ended.
     progress: Mutex<Option<Progress>>,
 }
@@ -43,6 +45,7 @@ impl QuorumTracker {
             first_lsn,
             node_id,
             database,
+            is_stalled: AtomicBool::new(false),
             progress: Mutex::new(Some(Progress::default())),
         }
     }
@@ -80,10 +83,17 @@ impl QuorumTracker {
         }
     }
 
-    /// Returns whether a committing set of voters has answered within `timeout`.
+    /// Sets whether the primary's own syncs hang.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.is_stalled.store(is_stalled, Relaxed);
+    }
+
+    /// Returns whether the primary can sync, and a committing set has answered within `timeout`.
     pub fn has_quorum(&self, now: Duration, timeout: Duration) -> bool {
-        self.get_confirmed_time(now)
-            .is_some_and(|time| time.get_age(now) < timeout)
+        !(self.is_stalled.load(Relaxed) && self.database.is_synchronous())
+            && self
+                .get_confirmed_time(now)
+                .is_some_and(|time| time.get_age(now) < timeout)
     }
 
     /// Returns whether commits wait for the syncs of `node_id`.

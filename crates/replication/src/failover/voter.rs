@@ -111,7 +111,12 @@ impl NodeState {
             is_serving: matches!((&shared.phase, &shared.halt), (Phase::Serving, None)),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),
-                None => (shared.primary_contact_at).is_some_and(|time| now < time + timeout),
+                // A candidate gets a moment to win, but a split vote must not cost a whole timeout.
+                None => {
+                    shared.is_campaigning
+                        || shared.voted_at.is_some_and(|time| now < time + timeout / 5)
+                        || (shared.primary_contact_at).is_some_and(|time| now < time + timeout)
+                }
             },
         }
     }
@@ -148,7 +153,7 @@ impl NodeState {
         );
         if is_granted {
             self.update_shared(|shared| {
-                shared.primary_contact_at = Some(now);
+                (shared.voted_at, shared.primary_contact_at) = (Some(now), None);
                 shared.ancestors = vec![ballot.candidate.clone()];
             });
         }

@@ -79,6 +79,7 @@ pub struct MemberState {
     pub applied_lsn: Lsn,
     /// Whether it serves reads.
     pub is_serving: bool,
-    /// Whether it is, or has recently heard from, a primary that can commit.
+    /// Whether it is, or has recently heard from, a primary that can commit, or expects one from
+    /// an election in progress.
     pub has_live_primary: bool,
 }

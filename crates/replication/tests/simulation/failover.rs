@@ -78,11 +78,62 @@ fn empty_or_copied_disk_does_not_vote_in_place_of_the_original() {
         cluster.machines[1].options.follow = Some("2".to_owned());
         cluster.restart_node(1, Some(disk));
         cluster.run_for(Duration::from_secs(5));
-        assert!(has_same_data(&cluster, 1, 2));
+        assert_eq!(
+            cluster.get_status(1).state,
+            State::CatchingUp,
+            "the other follower may be stale"
+        );
         assert_eq!(cluster.get_status(2).term, 1);
         let result = cluster.run_admin_command(2, AdminCommand::Promote(PromoteOptions::default()));
         assert!(result.unwrap_err().to_string().contains("1 of 3 voters"));
     }
+}
+
+#[test]
+fn disk_from_before_the_first_enrollment_never_elects_itself() {
+    for is_copy in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.machines[PRIMARY].options.sync_follower_count = Some(1);
+        cluster.restart_node(PRIMARY, None);
+        cluster.run_for(Duration::from_millis(100));
+        let disk = &cluster.machines[PRIMARY].disk;
+        let old_disk = if is_copy {
+            disk.copy_disk()
+        } else {
+            disk.clone_disk()
+        };
+        let node_id = cluster.get_status(PRIMARY).node_id;
+        for _ in 0..2 {
+            cluster.add_follower(PRIMARY);
+        }
+        for index in [1, PRIMARY] {
+            cluster
+                .run_admin_command(index, AdminCommand::Promote(PromoteOptions::default()))
+                .unwrap();
+            cluster.run_for(Duration::from_millis(300));
+        }
+        cluster.restart_node(PRIMARY, Some(old_disk));
+        cluster.wait_until(|cluster| {
+            let status = cluster.get_status(PRIMARY);
+            assert!(
+                status.role == Role::Follower || status.term == 1,
+                "{status:?}"
+            );
+            (1..3).any(|index| cluster.get_node(index).get_writable().is_ok())
+        });
+        assert_eq!(cluster.get_status(PRIMARY).node_id != node_id, is_copy);
+    }
+}
+
+#[test]
+fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
+    let mut cluster = create_cluster(4, 1);
+    for index in [PRIMARY, 1] {
+        cluster.crash_node(index);
+    }
+    cluster.restart_node(2, None);
+    cluster.wait_until(|cluster| has_same_data(cluster, 2, 3));
+    assert_eq!(cluster.get_status(2).term, 1);
 }
 
 #[test]

@@ -173,6 +173,39 @@ fn commit_is_invisible_until_enough_followers_sync_it_also_across_restarts() {
 }
 
 #[test]
+fn conflict_waits_for_a_quorum_because_its_rows_may_be_outdated() {
+    let [primary, mut follower] = start_cluster(1, NO_ELECTION);
+    let mut writer = primary.connect();
+    writer.execute_for_number("COMMIT - INSERT t a 0");
+    follower.kill();
+    writer.send(&["COMMIT - INSERT t a 0"]);
+    check_repeatedly(|| assert!(!writer.has_reply()));
+    follower.start();
+    assert_contains(&writer.receive(), "CONFLICT");
+}
+
+#[test]
+fn primary_whose_disk_hangs_is_replaced() {
+    let Some(primary) = Node::create_faulty_primary("--election-timeout 250ms") else {
+        return;
+    };
+    let followers = [(); 2].map(|()| Node::create_follower(&primary.address));
+    primary.wait_for_info("voter_count", "3");
+    change_members(&primary, "sync-followers 1").expect_status(0);
+    followers
+        .iter()
+        .for_each(|node| node.assert_same_data(&primary));
+    let hold = primary.disk.get_file_system().hold_syncs("witness");
+    let mut writer = primary.connect();
+    writer.send(&["COMMIT - PUT t held 0"]);
+    let successor = wait_for_primary(&followers);
+    successor.connect().put_rows("a", 1);
+    drop(hold);
+    assert!(writer.receive().parse::<u64>().is_err());
+    primary.assert_same_data(successor);
+}
+
+#[test]
 fn new_synchronous_primary_serves_once_it_has_its_followers() {
     let mut primary = Node::new(Disk::create_plain(), "--sync-followers 2");
     run_in_directory("init", &primary.disk.get_data_directory()).expect_status(0);
