@@ -6,6 +6,7 @@
 
 mod batch;
 mod executor;
+mod import_rate;
 mod imports;
 mod prefetch;
 mod recent_writes;
