@@ -1,0 +1,57 @@
+# The commit path
+
+## Problem
+
+Commits are strictly serializable, the hottest counter is in 15% of them, and rows may be on disk. A
+serial executor that read its own rows managed 13,000 commits/s in the prototype, and row locks held
+through the sync cost PostgreSQL 85% of its rate on skewed keys.
+
+## Prefetch, then reconcile
+
+I/O threads read the rows from one view. The sequencer keeps the writes that such a view may lack,
+and brings each row up to date from them. The open question was how long to keep those writes.
+
+| Option | Verdict |
+|---|---|
+| Keep a fixed amount, and send an older prefetch back | Not built. A retry must hold back the connection's later commits to keep their order, and a large cold commit could starve |
+| Keep everything that any prefetch may need | Not built. One hung read would grow the table at the log's rate |
+| **Two generations; drop the older one once no prefetch pins it, or at a budget** | Chosen. The table normally holds a few milliseconds of writes, and a lookup is at most two probes. Past 1/32 of the memory limit the slow commit gets `TRYAGAIN` |
+
+A pin is a clone of an `Arc<()>`, taken before the view. The sequencer swaps in a new one when the
+older generation is applied, and waits for the old count to fall to one. No list of prefetches exists.
+
+An import's commit replaces rows that others have prefetched. Making it a barrier would stall every
+commit in flight for a round trip, and a stream of small imports could starve them. Instead the
+generation keeps a handle to the staged rows and looks there. That is the sequencer's only read.
+
+Range deletes of one commit are logged before its rows, and the executor discards the rows that a
+later range delete covers. Replay then needs no order inside a commit.
+
+## Where commit ids live
+
+At 400,000 commits/s, ten minutes are 240 million ids.
+
+| Option | Cost |
+|---|---|
+| A hash table in memory | Computed, not built: at least 7.7 GB at 32 bytes each, and a separate checkpoint format |
+| **A hidden table of the store**, keyed by a 128-bit hash | 0.5 to 0.7 µs per lookup of a new id, and about 36 bytes per flush and merge. Checkpoints, re-seeds and backups carry it for free, and expired runs are dropped whole |
+
+Only the second was built, because the first breaks the memory limit.
+
+## Threads
+
+The baseline sequenced and wrote on one thread, so a group's 2.7 µs per commit of sequencing did not
+overlap its sync. Since 02d79db each stage has a thread, with two refinements: a lone commit passes
+all stages on the sequencer's thread, and under load the sequencer polls every 100 µs so that a
+submission wakes nobody. These three were not measured apart. Together with the disk changes of that
+commit, a primary without followers held 300,000 commits/s at a p50 of 2.4 ms, with a p99 of 5.8 ms in
+the window without an import and 25 ms in the window with one (one run).
+
+This VM's scheduler packs woken threads onto busy cores. With 60% of the CPU idle, the write thread
+waited 4.7 s in the run queue in a 25 s run at 150,000 commits/s, about 200 µs per group. Asking for
+a 100 µs time slice (d68eab9) gave 1.6, 3.0 and 2.0 s in the three runs beside it. That is one run
+against three; the effect on p99 was below the noise.
+
+Three I/O threads in place of eight cut their run queue wait from 12 s to 0.7 s, their CPU by 10% and
+read p99 from 2.2-3.7 to 1.7 ms (one run). Eight stay the default, because the peak rate needs six cores.
+
