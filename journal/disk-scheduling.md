@@ -70,7 +70,7 @@ follower's syncs, CPU lists, and 256 MiB of retention on the primary.
 - **Under pressure, turn pacing off.** All five nodes reach pressure in the same second, after an
   import, and then had 35 requests in the queue. Now the pause shrinks but the limit of one request stays.
   Also, compaction and zero-filling had five of seven turns, and starved the flush that relieves the pressure.
-- **Merge less eagerly** (5a41acf, reverted in ffb6302). A ratio of 5.5 cut compaction CPU by up to 40% but
+- **Merge less eagerly** (5a41acf, reverted in ffb6302). A ratio of 5.5 cut compaction CPU by up to 36% but
   the cluster's writes by only 5 to 7%, and it allows 26 runs in place of 17 at 2 TB.
 
 ## Not built

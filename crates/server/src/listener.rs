@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle};
 
 use crate::ServerError;
 use waybill_engine::ThreadClass;
@@ -19,6 +19,8 @@ use crate::security::Security;
 const LISTEN_BACKLOG: u32 = 4096;
 /// The disk reads that the connections of one I/O thread can have in progress.
 const BLOCKING_THREAD_COUNT: usize = 32;
+/// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
+const BLOCKING_THREAD_NICENESS: i32 = 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on the first address that `name` resolves to, if `security` allows that address.
@@ -49,19 +51,14 @@ fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// Returns only if the I/O threads cannot be started.
 pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerContext>) -> io::Error {
     let thread_count = context.options.get_io_thread_count();
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .enable_all()
-        .max_blocking_threads(BLOCKING_THREAD_COUNT * thread_count)
-        .thread_name("io")
-        .on_thread_start(|| ThreadClass::Foreground.apply())
-        .build();
-    // The runtime lives until the process exits.
-    let thread = match runtime {
-        Ok(runtime) => Box::leak(Box::new(runtime)),
+    let threads = match (0..thread_count)
+        .map(|_| start_io_thread())
+        .collect::<io::Result<Vec<Handle>>>()
+    {
+        Ok(threads) => threads,
         Err(error) => return error,
     };
-    loop {
+    for thread in threads.iter().cycle() {
         let (socket, context) = (accept_socket(&listener).await.into_std(), context.clone());
         thread.spawn(async move {
             let serve = async { serve_connection(TcpStream::from_std(socket?)?, &context).await };
@@ -70,6 +67,7 @@ pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerConte
             }
         });
     }
+    unreachable!("there is at least one I/O thread")
 }
 
 /// Waits for the next connection. Errors, such as a lack of descriptors, are temporary.
@@ -81,4 +79,24 @@ pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
+}
+
+fn start_io_thread() -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREAD_COUNT)
+        .thread_name("disk-read")
+        .on_thread_start(|| {
+            // On Linux this affects only the calling thread. A failure costs only latency.
+            let _ = rustix::process::nice(BLOCKING_THREAD_NICENESS);
+        })
+        .build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name("io".into())
+        .spawn(move || {
+            ThreadClass::Foreground.apply();
+            runtime.block_on(std::future::pending::<()>());
+        })?;
+    Ok(handle)
 }
