@@ -100,4 +100,4 @@ An I/O thread shares its time among many connections, and three cases used too m
 | Scattered `DELETERANGE`s | 6 µs each on the apply thread: about 120,000/s, and 20 ms for a commit of 3,000 | Path copies and key comparisons in the persistent map |
 | 256 imports at once, 1 row per part | 65 µs per part | Each part sums the sizes of all stagings |
 | Any request with 1 in flight | 11 to 22 µs per `GET` | Two system calls and a wake-up |
-| Idle node with 3,000 connections | 7 ms per second, during a scrub | Each worker wakes four times a second |
+| Idle node, with or without 3,000 connections | 9 to 11 ms per second | Timers: the supervisor wakes 56 times a second, the main thread 27 times, most workers 4 times |
