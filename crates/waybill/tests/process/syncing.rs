@@ -126,7 +126,7 @@ fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
     let Some(mut primary) = Node::create_faulty_primary("--disk-reserve 0") else {
         return;
     };
-    for stage in ["frame", "rotation", "checkpoint"] {
+    for stage in ["frame", "rotation", "checkpoint", "partial_checkpoint"] {
         let mut client = primary.connect();
         let mut row_count = 500;
         client.put_rows(&format!("{stage}/"), row_count);
@@ -134,9 +134,13 @@ fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
         match stage {
             // Segments are allocated ahead, so this occurs only on a copy-on-write file system.
             "frame" => file_system.inject_fault(Fault::new(Operation::Write, ".wal")),
-            _ => file_system.set_capacity(Some(file_system.get_used_bytes() + (64 << 10))),
+            "rotation" => file_system.set_capacity(Some(file_system.get_used_bytes() + (64 << 10))),
+            // Any higher capacity could suffice, because background steps are still freeing space.
+            "checkpoint" => file_system.set_capacity(Some(0)),
+            _ => file_system
+                .inject_fault(Fault::new(Operation::Write, ".sst").with_failure_count(u64::MAX)),
         }
-        let error = if stage == "checkpoint" {
+        let error = if stage.ends_with("checkpoint") {
             client.execute("DB.CHECKPOINT")
         } else {
             let get_commit = |row_count| {
@@ -155,10 +159,9 @@ fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
             assert_eq!(primary.wait_for_exit(), Some(1));
             primary.read_stderr()
         };
-        let cause = if stage == "frame" {
-            "Input/output error"
-        } else {
-            "No space left"
+        let cause = match stage {
+            "rotation" | "checkpoint" => "No space left",
+            _ => "Input/output error",
         };
         assert_contains(&error, cause);
 
