@@ -7,4 +7,5 @@ source "$(dirname "$0")/toolchain.sh"
 
 install_toolchain
 install_stock_clients
+install_s3_server
 cargo test --workspace --locked "$@"

@@ -69,6 +69,20 @@ install_browser() {
     has_command chromedriver || install_package chromium-driver chromedriver chromium chromium-chromedriver
 }
 
+# Installs the S3 server for the backup test in the target directory, and adds it to PATH. Debian's
+# rclone is too old to serve S3, so this needs micromamba. Without it the test reports a skip.
+install_s3_server() {
+    local prefix
+    prefix=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/rclone")
+    PATH=$prefix/bin:$PATH
+    [[ $(rclone serve s3 --help 2>/dev/null) == *--auth-key* ]] && return
+    has_command micromamba || return 0
+    echo "Installing rclone in $prefix." >&2
+    micromamba create --quiet --yes --root-prefix "$prefix-cache" --prefix "$prefix" \
+        --override-channels --channel conda-forge 'rclone>=1.65' ||
+        echo "warning: cannot install rclone, so the S3 test will be skipped" >&2
+}
+
 # Builds the release binary and stores its path in $waybill.
 build_waybill() {
     cargo build --release --locked --package waybill-db

@@ -9,6 +9,7 @@ mod http;
 mod load;
 mod node;
 mod proxy;
+mod repository;
 mod secrets;
 
 use std::io::Write;
@@ -26,10 +27,18 @@ pub use http::send_http_request;
 pub use load::Load;
 pub use node::Node;
 pub use proxy::Proxy;
+pub use repository::Repository;
 pub use secrets::{PASSWORD_SUFFIX, Secrets};
 
 /// Only bounds a hung test; no test depends on timing.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns a random loopback address with port 0. No other test uses that address, so a port that
+/// was bound on it stays free for a process that binds it later.
+pub fn generate_listen_address() -> String {
+    let [a, b, c]: [u8; 3] = std::array::from_fn(|_| rand::random_range(1..255));
+    format!("127.{a}.{b}.{c}:0")
+}
 
 /// Polls `condition` until it holds.
 #[track_caller]

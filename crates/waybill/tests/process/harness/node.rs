@@ -8,8 +8,8 @@ use rustix::process::Signal;
 use waybill_faultfs::{FaultFileSystem, Survival};
 
 use super::{
-    Connection, Disk, DumpedFrame, build_command, dump_frames, run_in_directory, send_signal,
-    wait_until,
+    Connection, Disk, DumpedFrame, build_command, dump_frames, generate_listen_address,
+    run_in_directory, send_signal, wait_until,
 };
 
 pub struct Node {
@@ -55,11 +55,9 @@ impl Node {
 
     /// Returns a stopped node.
     pub fn new(disk: Disk, arguments: &str) -> Self {
-        // A restart reuses the port. A loopback address of its own keeps other tests off it.
-        let [a, b, c]: [u8; 3] = std::array::from_fn(|_| rand::random_range(1..255));
         Self {
             process: None,
-            address: format!("127.{a}.{b}.{c}:0"),
+            address: generate_listen_address(),
             http_url: String::new(),
             arguments: arguments.to_owned(),
             disk,
