@@ -4,8 +4,9 @@ use std::alloc::Layout;
 use std::ptr::NonNull;
 
 use parking_lot::{Mutex, MutexGuard};
+use waybill_prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 
-use crate::chunk::{CACHE_LINE_BYTES, Chunk, HUGE_PAGE_BYTES};
+use crate::chunk::{Chunk, HUGE_PAGE_BYTES};
 
 const MIN_CHUNK_BYTES: usize = 1024;
 /// Larger allocations get their own chunk, which bounds the unused end of a shared one.
@@ -100,23 +101,5 @@ impl ArenaState {
         self.chunks.push(chunk);
         self.allocated_bytes += chunk_bytes;
         start
-    }
-}
-
-/// Starts loading `line_count` cache lines from `start`, which need not be valid memory.
-#[inline]
-pub(crate) fn prefetch_lines<T>(start: *const T, line_count: usize) {
-    for line_index in 0..line_count {
-        let address = start
-            .cast::<i8>()
-            .wrapping_add(line_index * CACHE_LINE_BYTES);
-        cfg_select! {
-            target_arch = "x86_64" => {
-                use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-                // SAFETY: SSE is part of x86-64, and a prefetch never faults.
-                unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
-            }
-            _ => { let _ = address; }
-        }
     }
 }

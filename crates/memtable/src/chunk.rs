@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustix::mm::{self, MapFlags, ProtFlags};
+use waybill_prefetch::CACHE_LINE_BYTES;
 
-pub(crate) const CACHE_LINE_BYTES: usize = 64;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Limits the pool to 1 GiB. Recycled pages are used first, but only by other memtables.
 const MAX_SPARE_PAGE_COUNT: usize = 512;

@@ -9,9 +9,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use waybill_prefetch::prefetch_lines;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::arena::prefetch_lines;
 
 const FIRST_WORD_COUNT: usize = 16;
 const GROWTH_FACTOR: usize = 4;

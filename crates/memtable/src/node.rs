@@ -21,7 +21,9 @@ use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU64};
 
-use crate::arena::{Allocator, Arena, Region, prefetch_lines};
+use waybill_prefetch::prefetch_lines;
+
+use crate::arena::{Allocator, Arena, Region};
 use crate::key::get_head;
 use crate::permutation::{Permutation, SLOT_COUNT};
 use crate::record::Record;

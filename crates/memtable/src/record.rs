@@ -13,8 +13,10 @@ use std::marker::PhantomData;
 use std::ptr::NonNull;
 use std::slice;
 
+use waybill_prefetch::prefetch_lines;
+
 use crate::Entry;
-use crate::arena::{Allocator, Region, prefetch_lines};
+use crate::arena::{Allocator, Region};
 
 struct Header {
     commit_lsn: u64,

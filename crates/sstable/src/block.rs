@@ -14,8 +14,9 @@
 
 use std::ops::Range;
 
+use waybill_prefetch::{CACHE_LINE_BYTES, prefetch};
+
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 const ENTRY_COUNT_OFFSET: usize = extent::HEADER_BYTES;
 const PREFIX_LENGTH_OFFSET: usize = ENTRY_COUNT_OFFSET + 2;

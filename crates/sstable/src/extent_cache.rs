@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
+use waybill_prefetch::{CACHE_LINE_BYTES, prefetch};
 
 use crate::cache::FileId;
 use crate::extent::PAGE_BYTES;
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 const WAY_COUNT: usize = 5;
 /// The table has twice as many ways as the capacity has pages, so that few sets overflow.

@@ -4,10 +4,10 @@
 //! line's eight words. A probe therefore needs no index and no key comparison. The first line of a
 //! page holds only the extent header, which keeps the other lines aligned.
 
+use waybill_prefetch::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::extent::{self, PAGE_BYTES, read_array};
-use crate::prefetch::prefetch;
 
 /// Gives about 0.3% false positives.
 const BITS_PER_HASH: usize = 13;

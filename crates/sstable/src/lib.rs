@@ -25,7 +25,6 @@ mod filter;
 mod footer;
 pub mod interleave;
 mod key_prefix;
-mod prefetch;
 mod reader;
 mod section;
 mod sstable;
@@ -40,7 +39,6 @@ pub use cache::BlockCache;
 pub use cursor::Cursor;
 pub use filter::HashedKey;
 pub use key_prefix::KeyPrefix;
-pub use prefetch::prefetch;
 pub use sstable::{Sstable, StoredValue};
 
 /// The maximum length of a key.

@@ -3,12 +3,12 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use waybill_prefetch::prefetch;
 use waybill_vfs::StorageError;
 
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
-use crate::prefetch::prefetch;
 use crate::{IoMode, ReadError};
 
 /// Copying and verifying more would occupy a latency-critical thread, even from the page cache.

@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
+use waybill_prefetch::prefetch;
 
 use crate::cache::Reservation;
 use crate::extent::{self, Extent, PAGE_BYTES};
-use crate::prefetch::prefetch;
 use crate::reader::ExtentReader;
 use crate::{IoMode, ReadError};
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use waybill_prefetch::prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{Block, EntryHeader};
@@ -13,7 +14,6 @@ use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::{FOOTER_BYTES, extend_digest};
 use crate::interleave::{run_alone, yield_to_others};
-use crate::prefetch::prefetch;
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;

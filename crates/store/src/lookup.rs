@@ -4,8 +4,9 @@
 
 use smallvec::SmallVec;
 use waybill_memtable::{Entry, Memtable};
+use waybill_prefetch::prefetch;
 use waybill_sstable::interleave::yield_to_others;
-use waybill_sstable::{IoMode, ReadError, Sstable, prefetch};
+use waybill_sstable::{IoMode, ReadError, Sstable};
 
 use crate::key::LookupKey;
 use crate::layer::{Layer, LayerEntry};
