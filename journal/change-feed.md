@@ -53,5 +53,5 @@ changes. Release build, three runs, on a machine with a load average of 46.
 | `tail` CPU time | 9.7, 8.8, 9.9 s | 2.5 µs |
 | Wall time | 17.5, 19.2, 14.6 s | |
 
-One consumer thus read about 200,000 changes/s. The brief's 40,000 commits/s are about 160,000 changes/s, so
+One consumer thus read about 200,000 changes/s. The target's 40,000 commits/s are about 160,000 changes/s, so
 one `tail` keeps up with that load but not with ten times as much: it requests, parses and prints in turn.

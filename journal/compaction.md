@@ -36,7 +36,7 @@ Measured, with 5 million commits:
 | **3.5** | 2.04 | 1.18, 1.65, 1.78 | 6.6, 7.8, 13.1 |
 | 5.5 | 1.70 | 0.91, 1.04, 1.26 | 7.0, 8.9, 11.7 |
 
-At ten commits per read, 5.5 uses less CPU in total. We chose 3.5 because the brief's own load has
+At ten commits per read, 5.5 uses less CPU in total. We chose 3.5 because the target load has
 about one read per commit on each follower, where the two are close, and because at 2 TB each extra
 run that holds a prefix is a disk read. Raise it if the disk's write bandwidth is the limit.
 

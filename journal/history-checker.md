@@ -1,7 +1,7 @@
 # The history checker
 
 `crates/checker` tests the `waybill` binary from outside. Its author (a model) worked from the
-brief, the interface and the design, and read no database source except `crates/faultfs`. It has
+requirements, the interface and the design, and read no database source except `crates/faultfs`. It has
 its own RESP client and its own model.
 
 ## Promises, and what checks each

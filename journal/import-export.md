@@ -85,6 +85,6 @@ below about 0.6 s. The next step would be to split parsing from encoding; it was
 An export takes twice as long as an import. Two thirds of its CPU time are on the thread that parses
 replies into reference-counted values, which is where to start if that matters.
 
-The Python client's import fell from 14.0 s to 8.1 s (medians of the two sessions above, so partly
+The Python client's import fell from 14.0 s to 8.1 s (medians of the two series above, so partly
 from the lower load) when it began to call `hiredis.pack_command` itself: redis-py first converts
 each argument in Python. Back to back on 200,000 rows, the change gave 2.41 s against 1.66 s.

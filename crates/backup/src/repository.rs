@@ -56,7 +56,7 @@ pub(crate) struct Head {
     pub position: LogPosition,
 }
 
-/// The place where the backups of one database are stored.
+/// The location where the backups of one database are stored.
 #[derive(Clone, Debug)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,

@@ -80,7 +80,7 @@ pub enum CopyEvent {
 /// A checkpoint that the node keeps until [`CopyStream::release_checkpoint`].
 #[derive(Clone, Debug)]
 pub struct OfferedCheckpoint {
-    /// Its place in the log.
+    /// Its position in the log.
     pub offer: SeedOffer,
     /// Its manifest.
     pub checkpoint: Arc<Checkpoint>,
