@@ -90,3 +90,43 @@
 - **Cause:** a miss of `RWF_NOWAIT` submits the read on the calling I/O thread, and up to 256 blocking
   threads competed with those threads for the cores.
 - **Fix:** see [cold reads](cold-reads.md).
+
+## An old copy of the primary elected itself, giving one term two primaries
+
+- **Symptom:** `SinglePrimary` in `waybill-simulation failover`, seed 28 of an unrelated change. 3,000 seeds
+  before it had passed. The real followers halted as forked, so no commit was lost.
+- **Cause:** the copy dated from before the first enrollment. It remembered no follower, so it passed the
+  start-up check, which cleared its mark as a copy. It then heard of a later term, stepped down with its node id,
+  and was the only voter of its membership.
+- **Fix:** `219404e`. The mark stays until the epoch frame commits, and a membership that is too small to commit
+  starts no election.
+- **Test:** `disk_from_before_the_first_enrollment_never_elects_itself`.
+
+## A node with an old or empty disk served stale reads during a failover
+
+- **Symptom:** the history checker saw a node's reads go back from LSN 197622 to 193076, for 2 s.
+- **Cause:** a restarted follower may catch up from a serving follower, and that one was partitioned and stale.
+- **Fix:** `219404e`. In a synchronous cluster only a voter that has applied its own whole log may do that. Any
+  other node needs a lag that reaches back to no earlier than its start.
+- **Test:** `empty_or_copied_disk_does_not_vote_in_place_of_the_original`.
+
+## No lossless promotion was possible although all nodes were up
+
+- **Symptom:** `Convergence` in `waybill-simulation failover`, seed 270.
+- **Cause, as far as the trace shows:** a candidate raised the term on the strength of an outdated membership
+  and lost. Later proofs needed its vote as a possible primary, but left it out because it was not a voter.
+- **Fix:** `8cc73a6` counts former candidates, and checks the proof again after fetching the log.
+
+## Followers could not elect a primary just after synchronous mode was switched on
+
+- **Symptom:** `paused_primary_acknowledges_nothing_and_saves_its_suffix` timed out, before the feature landed.
+- **Cause:** the followers were killed before they had stored that the change was committed. They then also
+  needed an election under the asynchronous membership, which takes the primary's vote.
+- **Fix:** an asynchronous membership ends with the next membership frame, and the witness stores the commit of a
+  membership at once.
+
+## A sender panicked while its node shut down
+
+- **Symptom:** "A Tokio 1.x context was found, but it is being shutdown", and SIGABRT instead of the exit status.
+- **Cause:** after `block_in_place`, the task went on running on its thread although the runtime had stopped.
+- **Fix:** `7e10c51` yields there, which lets the runtime cancel the task. There is no test of this race.

@@ -1,0 +1,125 @@
+# Failover
+
+Options without numbers were rejected by reasoning and not built. All timings come from the 32-core
+development VM while other builds and fault tests used it; each table gives the load average.
+
+## One gate instead of three
+
+A synchronous commit must be withheld from its client, from readers on every node, from the change feed and
+from checkpoints, also after a restart. Delaying only the reply is what MySQL and PostgreSQL do, and both
+expose unreplicated data. Here all four follow from replay, so a gate between the witness and replay covers
+them, and is simply open in asynchronous mode.
+
+Recovery then needs the quorum LSN. Replaying only to the checkpoint would hold up to a checkpoint interval in
+memory. The witness record had spare bytes, so the quorum LSN rides on a write that happens anyway.
+
+Two traps turned up while designing it:
+
+- A follower that stops reading when its pipeline is full never receives the quorum LSN that would drain it.
+  Frames that wait for a quorum therefore apply no back-pressure; the primary's own budget bounds them.
+- A `CONFLICT` or a duplicate logs nothing, so a deposed primary could answer it from outdated rows. Such a
+  reply now waits for a frame sequenced after it, an empty `barrier` if there is no other.
+
+## Reads on a deposed primary
+
+| Option | Problem |
+|---|---|
+| A lease | Safety would depend on clocks |
+| A quorum round trip per read | Reads would stop whenever commits do, and followers are stale anyway |
+| Step down on losing the quorum | Commits that could have finished become `UNKNOWN`, and the window only shrinks |
+| **Serve, and report the lag** | Chosen |
+
+Followers echo the primary's heartbeat time. The lag is the age of the newest time that a quorum has echoed,
+so `MAXLAG` is exact on a deposed primary and on its followers. The heartbeat also says whether the primary has
+a quorum. Without that, one follower that still hears a useless primary would block the election.
+
+## Membership changes must be joint
+
+The first plan was Raft's one-at-a-time change. It is unsafe with flexible quorums. With 5 voters and k = 2,
+add x: {primary, a, x} commits, and {b, c, d} elects under the old membership. So until a membership frame is
+committed, commits and elections satisfy all memberships since the last committed one. That allows any change:
+the first k voters at once, a replacement in one frame, a new k.
+
+The old membership need not *commit* the frame. It only has to be unable to elect someone without it, which can
+take fewer voters. That lets a primary replace its only follower. A unit test checks the intersections for all
+pairs of memberships over 6 nodes.
+
+Asynchronous clusters log their voters too, because concurrent promotions need a majority of something. The
+alternative, a list in each node file, has no order. The cost is one LSN per follower, which shifted the
+expected LSNs of four tests and of the tutorial.
+
+## Proving that a promotion is lossless
+
+n − k votes prove it. With k = 0 that means every node, so one dead follower would forbid a switchover. The
+second proof is the old primary's vote, as it holds all that it acknowledged. That is only true if no later
+primary existed, so each vote reports the candidates that its node has voted for, and they must all vote too.
+
+A forced promotion jumps by 2^40. Deriving the target from the term would allow only 8,191 terms, and deriving
+it from the log alone lets two promotions pick the same one. Voters store the target with their vote.
+
+## The survey is the pre-vote
+
+A follower without a primary asks all voters for their whole state. The same answers tell it where the primary
+is, which follower it can catch up from, whether it could win, and who should go first. The most advanced voter
+starts at once and each other waits its turn, so elections need no random timeout and rarely a log transfer.
+
+Votes are handled on the thread that receives frames. Handling them on the sender's thread would have needed
+the term and the log position under one lock, and the simulation would not have exercised that race.
+
+## Rejoin reopens the database
+
+Cutting the log under a running database would let a diverged follower keep serving, but the log, both writers
+and every cursor would have to be replaceable. Reopening costs one recovery, on the minority side only. The cut
+writes no existing block: it lowers the witness, removes later segments, and starts an empty one.
+
+## Measurements
+
+Five nodes on one disk under `waybill bench` (40,000 commits/s, 150,000 reads/s, no import), at load average
+52 to 72. The figure is the longest gap between acknowledgements of probes that wrote to every node each 3 ms.
+
+| Event | k | Gap, ms |
+|---|---|---|
+| Switchover | 0 | 26, 33, 36, 31 |
+| Switchover | 2 | 50, 48, 25, 27 |
+| SIGKILL of the primary | 2 | 798, 882, 782 |
+| SIGSTOP of the primary | 2 | 961, 980, 954 |
+
+Closed loop, 4 followers, no reads, 5 s per run, in thousands of commits/s:
+
+| Load average | k = 0 | k = 1 | k = 2 |
+|---|---|---|---|
+| 50 | 292 | 221 | 224 |
+| 67 to 73 | 143 | 96 | 126 |
+| 71 to 87 | 155 | 75 | 65 |
+| 93 to 101 | 90 | 146 | 101 |
+
+The quietest round gives 76%, below the target of 80%, and the others show mostly noise. CPU per commit in that
+round rose from 15.0 to 17.0 µs on the primary and from 4.1 to 5.3 µs on a follower, which syncs and reports
+each group instead of every 5 ms. Pacing the voters slightly is the obvious next experiment; it needs a quiet
+machine.
+
+With k = 0, the commit before this feature (`5a41acf`) and the one that adds it (`7e10c51`) used 16.8, 15.4, 14.9
+and 16.7, 14.5, 15.1 µs of primary CPU per commit, alternately, at load averages of 400 to 740.
+
+## What the simulation catches
+
+`waybill-simulation failover` adds promotions, membership changes, lost disks and partitions of the primary. Its
+model's history may only grow, so it runs no forced promotion; directed tests cover those, with a power loss at
+each I/O step. Ten planted bugs, each run until the first violation or for 150 s:
+
+| Planted bug | First failing seed |
+|---|---|
+| The term is forgotten at a restart | 0 |
+| Recovery takes the whole log as committed | 1 |
+| A commit waits for one follower too few | 4 |
+| A vote for a shorter log | 16 |
+| Syncs are reported to the old primary after a vote | 19 |
+| An election needs only a majority | 107 |
+| A membership change ignores the earlier membership | 138 |
+| Earlier terms commit by counting copies | None; now a unit test of the tracker |
+| No barrier | None; now a process test |
+| A copied directory keeps its vote | None; a directed test |
+
+The fifth survived at first, because the pre-vote makes sure that voters have already lost the primary. It took
+a new fault: a manual promotion of a node that alone is cut off from the primary. The real bugs that the
+simulation found are in `bugs.md`.
