@@ -48,9 +48,9 @@ def measure_system(cluster, options, round_index):
             needs_new_cluster = True
 
 
-def parse_options():
+def parse_options(description):
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add_option = parser.add_argument
     systems = list(DEFAULT_RATES)
@@ -83,26 +83,30 @@ def parse_options():
     return options
 
 
-def build_package(directory, package):
-    command = ["cargo", "build", "--quiet", "--release", "--locked", "--package", package]
-    subprocess.run([*command, "--target-dir", directory / "target"], cwd=directory, check=True)
-
-
-def main():
-    options = parse_options()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    sys.stdout.reconfigure(line_buffering=True)
-    build_package(DIRECTORY / "ledgerbench", "ledgerbench")
-    if "waybill" in options.systems:
-        build_package(REPOSITORY, "waybill-db")
+def create_settings(options):
     (options.work_directory / "data").mkdir(parents=True, exist_ok=True)
-    settings = Settings(
+    return Settings(
         options.work_directory,
         options.base_port,
         options.followers,
         options.node_cpus.split(),
         options.waybill,
     )
+
+
+def build_package(directory, package):
+    command = ["cargo", "build", "--quiet", "--release", "--locked", "--package", package]
+    subprocess.run([*command, "--target-dir", directory / "target"], cwd=directory, check=True)
+
+
+def main():
+    options = parse_options(__doc__)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    sys.stdout.reconfigure(line_buffering=True)
+    build_package(DIRECTORY / "ledgerbench", "ledgerbench")
+    if "waybill" in options.systems:
+        build_package(REPOSITORY, "waybill-db")
+    settings = create_settings(options)
     clusters = []
     for system in options.systems:
         if system == "waybill":
