@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,10 +32,13 @@ class Cluster:
 
 
 @contextmanager
-def run_cluster(data_directory: Path, follower_count: int) -> Iterator[Cluster]:
+def run_cluster(
+    data_directory: Path, follower_count: int, serve_options: Sequence[str | Path] = ()
+) -> Iterator[Cluster]:
     """Runs `waybill cluster`, which restarts a node that is killed."""
     command = [BINARY, "cluster", "--data-dir", data_directory, "--followers", str(follower_count)]
     command += ["--base-port", "0", "--memory-limit", "256MiB", "--log-retention", "64MiB"]
+    command += ["--", *serve_options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as supervisor:
         try:
             assert supervisor.stdout.readline().startswith("NODE")

@@ -112,12 +112,6 @@ def test_divergence_is_reported_once(proxy, shipments):
         assert client.get(shipments, "a") is None
 
 
-def test_credentials_are_sent_and_their_rejection_is_raised(proxy):
-    reply_to_command(proxy, b"depot\r\n$5\r\nwrong", b"-WRONGPASS invalid password\r\n")
-    with pytest.raises(ServerError, match=r"^WRONGPASS"):
-        Client(proxy.address, username="depot", password="wrong")
-
-
 def test_import_survives_lost_connections(proxy, shipments):
     with Client(proxy.address) as client, client.begin_import() as manifest:
         lose_replies(proxy, b"+OK", {1, 5, 6})

@@ -103,9 +103,12 @@ class Router:
         addresses = list(self._nodes)
         with ThreadPoolExecutor(len(addresses)) as executor:
             ranks = {address: executor.submit(self._fetch_rank, address) for address in addresses}
-        answered = [address for address in addresses if not ranks[address].exception()]
-        # If no node has answered, this raises the first one's error.
-        self._set_primary(max(answered or addresses, key=lambda address: ranks[address].result()))
+        errors = {address: error for address in addresses if (error := ranks[address].exception())}
+        answered = [address for address in addresses if address not in errors]
+        if not answered:
+            # A reply, such as `WRONGPASS`, says more than another node's refused connection.
+            raise max(errors.values(), key=lambda error: isinstance(error, ServerError))
+        self._set_primary(max(answered, key=lambda address: ranks[address].result()))
 
     def _fetch_rank(self, address: str) -> tuple[int, bool]:
         """Returns the node's term and whether it is a primary.

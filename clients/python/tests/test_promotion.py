@@ -1,0 +1,113 @@
+"""The client while another node becomes the primary."""
+
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from conftest import BINARY, Cluster, Shipment, run_cluster
+
+from waybill import Client, Scan, ServerError, Table, Transaction
+
+SHIPMENTS = Table("shipments", Shipment)
+NO_ELECTION = ["--election-timeout", "1h"]
+TIMEOUT_S = 120
+"""Only bounds a hung test."""
+
+
+def run_subcommand(address: str, *arguments: str) -> str:
+    command = [BINARY, *arguments, "--address", address]
+    return subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT_S} s"
+        time.sleep(0.01)
+
+
+def set_sync_followers(cluster: Cluster, count: int) -> None:
+    """Waits until all nodes are voters, and then sets the number of synchronous followers."""
+
+    def are_all_voters() -> bool:
+        voters = run_subcommand(cluster.addresses[0], "member", "list")
+        return all(address in voters for address in cluster.addresses)
+
+    wait_until(are_all_voters)
+    run_subcommand(cluster.addresses[0], "member", "sync-followers", str(count))
+
+
+@contextmanager
+def run_load(client: Client) -> Iterator[Callable[[], None]]:
+    """Increments a counter on four threads, and checks that each commit counts once.
+
+    Yields a function that waits for further commits.
+    """
+    lsns: list[int] = []
+    is_stopped = threading.Event()
+
+    def increment_counter() -> None:
+        while not is_stopped.is_set():
+            lsn = client.commit(Transaction().increment(SHIPMENTS, "a", "scan_count"))
+            lsns.append(lsn)
+            assert client.get(SHIPMENTS, "a").version >= lsn
+
+    def wait_for_commits() -> None:
+        expected_count = len(lsns) + 50
+        wait_until(lambda: len(lsns) >= expected_count or any(task.done() for task in tasks))
+
+    client.create_table(SHIPMENTS)
+    with ThreadPoolExecutor(4) as executor:
+        tasks = [executor.submit(increment_counter) for _ in range(4)]
+        try:
+            wait_for_commits()
+            yield wait_for_commits
+            wait_for_commits()
+        finally:
+            is_stopped.set()
+    for task in tasks:
+        task.result()
+    assert client.get(SHIPMENTS, "a").value.scan_count == len(lsns) == len(set(lsns))
+
+
+@pytest.mark.parametrize("sync_follower_count", [0, 1])
+def test_commits_count_once_across_switchovers(tmp_path, sync_follower_count):
+    with run_cluster(tmp_path / "data", 2, NO_ELECTION) as cluster:
+        set_sync_followers(cluster, sync_follower_count)
+        # The client learns the other addresses from `READONLY` replies.
+        with Client(cluster.addresses[0]) as client, run_load(client) as wait_for_commits:
+            for index in [1, 2, 0]:
+                run_subcommand(cluster.addresses[index], "promote")
+                wait_for_commits()
+
+
+def test_commits_count_once_across_an_election_beside_a_frozen_primary(tmp_path):
+    with run_cluster(tmp_path / "data", 2, ["--election-timeout", "2s"]) as cluster:
+        set_sync_followers(cluster, 1)
+        client = Client(cluster.addresses, request_timeout=1, retry_timeout=TIMEOUT_S)
+        with client, run_load(client) as wait_for_commits:
+            os.kill(cluster.pids[0], signal.SIGSTOP)
+            try:
+                wait_for_commits()
+            finally:
+                os.kill(cluster.pids[0], signal.SIGCONT)
+
+
+def test_switchover_aborts_an_open_import(tmp_path):
+    with run_cluster(tmp_path / "data", 1, NO_ELECTION) as cluster:
+        set_sync_followers(cluster, 0)
+        with Client(cluster.addresses) as client:
+            client.create_table(SHIPMENTS)
+            with client.begin_import() as manifest:
+                manifest.put(SHIPMENTS, "a", Shipment())
+                manifest.flush()
+                run_subcommand(cluster.addresses[1], "promote")
+                with pytest.raises(ServerError, match="is not open"):
+                    manifest.commit()
+            assert client.scan(Scan(SHIPMENTS, limit=1)) == []
