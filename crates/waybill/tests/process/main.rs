@@ -7,6 +7,7 @@ mod chains;
 mod change_feed;
 mod cluster_commands;
 mod failover;
+mod format_fixtures;
 mod harness;
 mod limits;
 mod load_commands;
