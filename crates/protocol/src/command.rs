@@ -245,7 +245,8 @@ impl<'a> Command<'a> {
             b"REPLICATE" => Self::Replicate,
             _ => {
                 return Err(Error::invalid(format_args!(
-                    "unknown command {}",
+                    "unknown command {}; read with READ GET table key, write with COMMIT id \
+                     operation, and see COMMAND DOCS for the rest",
                     Quoted(name.original)
                 )));
             }

@@ -9,7 +9,11 @@ fn pipelined_requests_keep_order_and_see_earlier_writes() {
     let exchanges = [
         ("table.create u n int", "3"),
         ("COMMIT a INCR u k n 1", "4"),
-        ("NONSENSE", "ERR unknown command \"NONSENSE\""),
+        (
+            "GET k",
+            "ERR unknown command \"GET\"; read with READ GET table key, write with COMMIT id \
+             operation, and see COMMAND DOCS for the rest",
+        ),
         ("COMMIT b INCR u k n 1", "5"),
         ("PING", "PONG"),
         ("READ GET u k GET u absent", "[5 [[k 5 [n 2]] null]]"),
