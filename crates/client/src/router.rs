@@ -250,7 +250,7 @@ impl Router {
         let nodes = self.topology.read().nodes.clone();
         let ask = async |index: usize| (self.get_rank(&nodes[index]).await, index);
         let mut answers: FuturesUnordered<_> = (0..nodes.len()).map(ask).collect();
-        let (mut best, mut first_error) = (None, None);
+        let (mut best, mut reported_error) = (None, None);
         let mut deadline = Instant::now() + 3 * self.options.connect_timeout;
         while let Ok(Some((answer, index))) = timeout_at(deadline, answers.next()).await {
             match answer {
@@ -258,14 +258,16 @@ impl Router {
                     best = best.max(Some((rank, index)));
                     deadline = deadline.min(Instant::now() + SEARCH_GRACE_PERIOD);
                 }
-                Err(error) => drop(first_error.get_or_insert(error)),
+                // A reply, such as `WRONGPASS`, says more than another node's refused connection.
+                Err(error @ Error::Server(_)) => reported_error = Some(error),
+                Err(error) => drop(reported_error.get_or_insert(error)),
             }
         }
         let primary = best.filter(|((_, is_primary), _)| *is_primary);
         let primary_address = primary.map(|(_, index)| nodes[index].address.clone());
         self.topology.write().last_search = Some((Instant::now(), primary_address));
         let Some((_, index)) = best else {
-            return Err(first_error.unwrap_or(Error::InvalidArgument("addresses is empty")));
+            return Err(reported_error.unwrap_or(Error::InvalidArgument("addresses is empty")));
         };
         self.set_primary(&nodes[index].address);
         Ok(())

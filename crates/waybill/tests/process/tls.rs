@@ -97,6 +97,17 @@ async fn client_refuses_unverified_node_and_explains_mismatch() {
     }
 }
 
+#[tokio::test]
+async fn client_reports_wrong_password_although_a_node_is_down() {
+    let secrets = Secrets::generate();
+    let (mut stopped_node, node) = (secrets.start_node(""), secrets.start_node(""));
+    stopped_node.kill();
+    let addresses = [&stopped_node.address, &node.address];
+    let result = Client::connect_with(addresses, &secrets.get_connector("wrong")).await;
+    let code = result.err().and_then(|error| error.get_code());
+    assert_eq!(code, Some(ErrorCode::WrongPassword));
+}
+
 #[test]
 fn tail_needs_read_role_and_backup_and_repair_need_admin_role() {
     let (secrets, directory) = (Secrets::generate(), tempdir().unwrap());
