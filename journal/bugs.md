@@ -130,3 +130,18 @@
 - **Symptom:** "A Tokio 1.x context was found, but it is being shutdown", and SIGABRT instead of the exit status.
 - **Cause:** after `block_in_place`, the task went on running on its thread although the runtime had stopped.
 - **Fix:** `7e10c51` yields there, which lets the runtime cancel the task. There is no test of this race.
+
+## Both clients hid a wrong password behind a node that was down
+
+- **Symptom:** with a wrong password and one listed node down, connecting failed with "connection refused".
+- **Cause:** when no node answered, the search for the primary reported the first error. The Python client's
+  passwords had only been tested against a fake, with one address.
+- **Fix:** an error reply takes precedence over a failed connection.
+- **Test:** `client_reports_wrong_password_although_a_node_is_down`, and `test_security.py`.
+
+## `waybill cluster` on a restored directory served an empty database
+
+- **Symptom:** `restore --data-dir DIR`, then `cluster --data-dir DIR`, started without any table. No data was lost.
+- **Cause:** `cluster` found no `DIR/primary`, and created a database there, inside the restored node.
+- **Fix:** it refuses a directory that is itself a node's.
+- **Test:** `cluster_creates_no_database_inside_the_directory_of_a_node`.

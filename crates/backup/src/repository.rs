@@ -88,6 +88,10 @@ impl Repository {
                     !location.contains("://"),
                     "{location} is neither a directory nor an s3:// URL"
                 );
+                ensure!(
+                    Path::new(location).is_dir(),
+                    "the repository {location} is not a directory"
+                );
                 let store = LocalFileSystem::new_with_prefix(location);
                 Arc::new(
                     store

@@ -11,12 +11,15 @@ mod process;
 use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use waybill_bench::Topology;
 use waybill_client::Connector;
+use waybill_replication::read_database_id;
+use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
 pub use self::node::SupervisedNode;
 pub use self::process::EarlyExit;
@@ -59,6 +62,13 @@ impl Cluster {
                 "base port {port} leaves no ports for {follower_count} followers"
             );
         }
+        let file_system: SharedFileSystem = Arc::new(OsFileSystem);
+        ensure!(
+            read_database_id(&file_system, &settings.directory).is_err(),
+            "{} is the data directory of one node; run `waybill serve` on it, or move it to \
+             DIR/primary and pass DIR",
+            settings.directory.display()
+        );
         let build_command = |name: String, index: u16| {
             let port = if base_port == 0 { 0 } else { base_port + index };
             let mut arguments = settings.serve_arguments.clone();

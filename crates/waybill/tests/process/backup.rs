@@ -4,7 +4,8 @@ use std::fs;
 use std::time::SystemTime;
 
 use crate::harness::{
-    Load, Node, Repository, assert_contains, check_repeatedly, flip_bit, run_command, wait_until,
+    Load, Node, Repository, assert_contains, build_command, check_repeatedly, flip_bit,
+    run_command, wait_until,
 };
 
 /// Returns the LSN and the `DB.DIGEST` reply of the current state.
@@ -137,6 +138,14 @@ fn restore_to_time_stops_before_first_later_commit() {
     }
     repository.assert_refuses(&before_backup, 1, "the log of that time is not archived");
     repository.assert_refuses(&format_now(), 1, "no archived commit is later");
+}
+
+#[test]
+fn restore_names_missing_repository() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = build_command("restore --list --repository absent");
+    let output = run_command(command.current_dir(&directory)).expect_status(1);
+    assert_contains(&output.stderr, "the repository absent is not a directory");
 }
 
 #[test]

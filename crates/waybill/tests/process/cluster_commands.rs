@@ -19,6 +19,15 @@ fn init_refuses_a_database_and_serve_refuses_an_empty_directory() {
 }
 
 #[test]
+fn cluster_creates_no_database_inside_the_directory_of_a_node() {
+    let directory = tempdir().unwrap();
+    run_in_directory("init", directory.path()).expect_status(0);
+    let output = run_in_directory("cluster --base-port 0", directory.path()).expect_status(1);
+    assert!(output.stderr.contains("DIR/primary"));
+    assert!(!directory.path().join("primary").exists());
+}
+
+#[test]
 fn cluster_restarts_a_killed_node_and_stops_on_sigint() {
     let directory = tempdir().unwrap();
     let mut cluster = TestCluster::start(directory.path(), 2);
