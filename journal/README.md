@@ -1,0 +1,34 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed. Its
+figures are those of the commit that was measured; [the manual](../README.md#documentation) has the
+current ones.
+
+| Area | Entry | Question |
+|---|---|---|
+| Log | [Witness](witness.md) | How is a torn tail told from corruption? |
+| | [Log I/O](log-io.md) | How are segments written and read? |
+| | [Disk scheduling](disk-scheduling.md) | How does bulk I/O stay out of the way of a sync? |
+| Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
+| | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
+| | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
+| Storage | [State store](state-store.md) | Our own files or RocksDB? |
+| | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
+| | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
+| | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |
+| Reads | [Warm read path](read-path.md) | Where does a cached read spend its time? |
+| | [Cold reads](cold-reads.md) | How do cache misses avoid delaying hits? |
+| | [Request shapes](shapes.md) | What is slow outside the ledger load? |
+| Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
+| | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
+| | [Scaling](scaling.md) | What broke with little memory and on separate machines? |
+| | [Backup](backup.md) | How are backup, restore and repair built on the log? |
+| Product | [Change feed](change-feed.md) | How does a feed page through an import? |
+| | [Import and export](import-export.md) | How is a file never applied twice? |
+| | [Security](security.md) | How are TLS, roles, monitoring and settings added? |
+| Testing | [Fault model](fault-model.md) | What may a disk do at a power loss? |
+| | [Simulation](simulation.md) | How does a whole cluster run from one seed? |
+| | [History checker](history-checker.md) | How is the binary checked from outside? |
+| | [Load generator](load-generator.md) | How is load generated and checked cheaply? |
+| | [Baseline](baseline.md) | What did the first complete version achieve? |
+| | [Bugs](bugs.md) | What did the tests find? |
