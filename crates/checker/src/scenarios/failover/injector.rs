@@ -79,6 +79,8 @@ pub struct Event {
     pub commit_rate: f64,
     /// The followers that were neither stopped nor deposed, and so must have served throughout.
     pub running_followers: Vec<usize>,
+    /// The nodes that saved and removed diverged frames, during which they may answer `LOADING`.
+    pub diverged_nodes: Vec<usize>,
 }
 
 pub struct Injector<'a> {
@@ -117,9 +119,14 @@ impl Injector<'_> {
                 "{kind:?} at {start:.6?}, term {term}, primary {primary}, followers {followers:?}"
             ))?;
         }
+        let old_directories = self.fetch_diverged_directories()?;
         let stopped = self.inject_fault(kind, primary, followers)?;
         self.wait_for_voters()?;
+        let directories = self.fetch_diverged_directories()?;
         Ok(Event {
+            diverged_nodes: (0..directories.len())
+                .filter(|&node| directories[node] != old_directories[node])
+                .collect(),
             kind,
             period: start..self.recorder.get_elapsed(),
             terms: term..=self.recorder.get_primary().0,
@@ -348,6 +355,12 @@ impl Injector<'_> {
             .iter()
             .map(|&address| Info::fetch(address))
             .collect()
+    }
+
+    fn fetch_diverged_directories(&self) -> Result<Vec<String>> {
+        let get_directory =
+            |info: Result<Info>| Ok(info?.get_text("diverged_directory").to_owned());
+        self.fetch_infos().into_iter().map(get_directory).collect()
     }
 
     /// Waits until a node other than `old_primary` has acknowledged a commit, and returns it.
