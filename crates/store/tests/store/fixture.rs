@@ -253,8 +253,20 @@ impl Fixture {
         names.filter(|name| name.ends_with(".sst")).collect()
     }
 
-    /// An idle store releases its spare files.
+    /// A busy store keeps its spare files within their budget, and an idle one releases them.
     pub fn run_until_idle(&mut self) {
+        self.run_compactions();
+        let files = self.file_system.list_files().into_iter();
+        let stored_bytes: u64 = files
+            .filter(|(path, _)| path.extension().is_some_and(|extension| extension == "sst"))
+            .map(|(_, length)| length)
+            .sum();
+        let referenced_files = self.store.get_checkpoint().get_files();
+        let referenced_bytes: u64 = referenced_files.iter().map(|file| file.length).sum();
+        assert!(
+            stored_bytes <= referenced_bytes + self.options.spare_bytes,
+            "stored_bytes={stored_bytes} referenced_bytes={referenced_bytes}"
+        );
         self.store.set_idle(true);
         self.run_compactions();
     }

@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Runs a small seeded share of the history checker on real processes. It fits on two cores.
+set -euo pipefail
+# shellcheck source=scripts/toolchain.sh
+source "$(dirname "$0")/toolchain.sh"
+
+install_toolchain
+cargo build --locked --package waybill-db --package waybill-checker
+binary_directory=${CARGO_TARGET_DIR:-target}/debug
+
+run_checker() {
+    "$binary_directory/waybill-checker" "$1" "$binary_directory/waybill" --seed 1 --scale 0.01 "${@:2}"
+}
+
+run_checker faults --fault-count 1 --round-seconds 15
+run_checker chain-crash
+run_checker failover
