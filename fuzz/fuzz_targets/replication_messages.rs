@@ -16,7 +16,7 @@ use waybill_fuzz::{
 };
 use waybill_replication::protocol::{Channel, PROTOCOL_VERSION};
 use waybill_replication::{
-    Follower, FollowerStep, NodeId, NodeOptions, NodeState, Sender, StageDriver,
+    NodeId, NodeOptions, NodeState, Sender, StageDriver, State, Supervisor, SupervisorStep,
     initialize_node_with_ids,
 };
 use waybill_store::IoMode;
@@ -105,24 +105,27 @@ fn start_node(follow: Option<&str>) -> Arc<NodeState> {
 
 fuzz_target!(|changes: Vec<Change>| {
     let (primary, follower_node) = (start_node(None), start_node(Some("primary")));
-    primary.poll_startup_check(Duration::ZERO);
+    let mut leader = Supervisor::new(primary.clone(), Duration::ZERO);
     let database = primary.get_database().unwrap();
-    run_stages(&database).unwrap();
+    while primary.get_status(Duration::ZERO).state != State::Serving {
+        leader.poll(Duration::ZERO).unwrap();
+        run_stages(&database).unwrap();
+    }
     let position = database.get_appended_position();
 
-    let mut follower = Follower::new(follower_node.clone(), "primary".to_owned());
+    let mut follower = Supervisor::new(follower_node.clone(), Duration::ZERO);
     let (mut sender, mut changes) = (None, changes.into_iter());
     for now in (0..ROUND_COUNT).map(|round| Duration::from_millis(60) * round) {
         loop {
             match follower.poll(now) {
-                Ok(FollowerStep::Connect(_)) => {
+                Ok(SupervisorStep::Connect(_)) => {
                     sender = Some(Sender::new(primary.clone(), now));
                     follower.finish_connect(now, Ok(()));
                 }
-                Ok(FollowerStep::Disconnect(_)) => sender = None,
-                Ok(FollowerStep::StartJob(job)) => follower.finish_job(now, job.run()),
-                Ok(FollowerStep::StartProbe(_)) => follower.finish_probe(now, false),
-                Ok(FollowerStep::Wait { .. }) => break,
+                Ok(SupervisorStep::Disconnect(_)) => sender = None,
+                Ok(SupervisorStep::StartJob(job)) => follower.finish_job(now, job.run()),
+                Ok(SupervisorStep::StartCall(call)) => follower.finish_call(now, call.id, None),
+                Ok(SupervisorStep::Wait(_)) => break,
                 // An inconsistent seed is detected when it is opened.
                 Err(error) => return assert!(error.is_corruption(), "{error}"),
             }
