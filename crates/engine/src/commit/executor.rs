@@ -6,7 +6,8 @@ use waybill_store::StagedView;
 use waybill_wal::Lsn;
 
 use super::Span;
-use super::batch::{BoundAction, CommitBatch, RowSlot, Transaction};
+use super::action::BoundAction;
+use super::batch::{CommitBatch, RowSlot, Transaction};
 use super::recent_writes::{RecentWrites, find_imported_row};
 use crate::catalog::Catalog;
 use crate::format::record::Record;

@@ -8,7 +8,7 @@ use waybill_protocol::{Arguments, Error, ErrorCode, Operation, RowAction};
 use waybill_store::TableId;
 use waybill_wal::{BatchBuilder, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
 
-use super::batch::encode_row;
+use super::action::encode_row;
 use super::import_rate::ImportRateLimiter;
 use super::{Completion, Outcome, Outcomes, SequencerInput};
 use crate::DatabaseOptions;

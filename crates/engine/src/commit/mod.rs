@@ -4,6 +4,7 @@
 //! sequencer reconciles those rows with newer writes, computes after-images and assigns LSNs, so a
 //! hot row costs no lock and no retry.
 
+mod action;
 mod batch;
 mod executor;
 mod import_rate;
