@@ -6,7 +6,7 @@ command, the demo and the process tests. Later versions are measured against it.
 All figures are from an otherwise idle 32-vCPU AMD EPYC VM with one virtio disk, three runs each,
 with a primary, four followers and the generator on that machine, and 2 million shipments.
 
-## The brief's load
+## The target load
 
 `ledgerbench --backend waybill run --write-rate 40000 --write-depth 16 --readers 64 --read-rate 150000
 --import-rows 1000000`, 15 s, with the CPU lists `0-9 10-13 14-17 18-21 22-25 26-31`. No run had an error

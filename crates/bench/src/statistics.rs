@@ -57,7 +57,7 @@ impl Failures {
 
 /// Latencies in milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the fields are the usual percentiles")]
 pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,

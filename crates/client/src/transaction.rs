@@ -11,7 +11,7 @@ pub struct Transaction {
 
 /// A comparison by the column's type. A null column or an absent row satisfies only `NotEqual`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
+#[expect(missing_docs, reason = "the variants are the usual operators")]
 pub enum Comparison {
     Equal,
     NotEqual,
