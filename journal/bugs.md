@@ -145,3 +145,10 @@
 - **Cause:** `cluster` found no `DIR/primary`, and created a database there, inside the restored node.
 - **Fix:** it refuses a directory that is itself a node's.
 - **Test:** `cluster_creates_no_database_inside_the_directory_of_a_node`.
+
+## An old copy of the primary never found the cluster again
+
+- **Symptom:** `Convergence` in `waybill-simulation failover`, seed 1491. The node waited for its followers forever.
+- **Cause:** it asked only the voters in its log for a later term, and that log preceded their enrollment.
+- **Fix:** during the start-up check it also asks its remembered followers, and a deposed primary starts its search
+  at the node that named the later term.

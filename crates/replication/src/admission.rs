@@ -148,7 +148,7 @@ impl NodeState {
                 is_upstream_outdated,
             } => {
                 if let CloseReason::StaleTerm { follower_term, .. } = reason {
-                    self.post_mail(Mail::Term(follower_term));
+                    self.post_mail(Mail::Term(follower.clone(), follower_term));
                 } else if is_upstream_outdated && role == Role::Primary {
                     self.refuse_service(&source, follower, &reason);
                 }

@@ -66,7 +66,7 @@ pub(crate) struct NodeRecord {
     pub upstream_id: Option<NodeId>,
     /// Whether the node was a primary, or its first upstream was. It then follows each successor.
     pub follows_primary: bool,
-    /// The last known primary or candidate, other than this node.
+    /// The last known primary or candidate, or else a node that should know it. Never this node.
     pub primary: Option<Peer>,
 }
 

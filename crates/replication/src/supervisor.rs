@@ -14,7 +14,8 @@ use crate::failover::{
 use crate::follower::Follower;
 use crate::protocol::{Action, Channel, MemberState, Message};
 use crate::{
-    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Role, SeedJob, SeedJobResult,
+    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, Role, SeedJob,
+    SeedJobResult,
 };
 
 /// What the caller of [`Supervisor::poll`] must do before it polls again.
@@ -95,7 +96,7 @@ impl Supervisor {
             match mail {
                 Mail::Command(command, reply) => self.handle_command(now, command, reply),
                 Mail::Request(action, reply) => self.handle_request(now, action, reply),
-                Mail::Term(term) => self.handle_term(now, term),
+                Mail::Term(peer, term) => self.handle_term(now, &peer, term),
             }
         }
         let deadline = self.poll_duty(now);
@@ -141,7 +142,7 @@ impl Supervisor {
             }
             CallId::Survey { round, started_at } => {
                 if let Some(Message::Response(state)) = &answer {
-                    self.handle_term(now, state.term);
+                    self.handle_term(now, &state.peer, state.term);
                     if !matches!(self.duty, Duty::Lead(_)) {
                         self.node.learn_commits(state);
                     }
@@ -193,15 +194,18 @@ impl Supervisor {
         self.follower.follow_preferred_upstream(now);
     }
 
-    /// Deposes a primary whose term is below `term`.
-    fn handle_term(&mut self, now: Duration, term: u64) {
+    /// Deposes a primary whose term is below the `term` of `peer`.
+    fn handle_term(&mut self, now: Duration, peer: &Peer, term: u64) {
         if matches!(self.duty, Duty::Lead(_)) && term > self.node.get_record().term {
             tracing::warn!(
                 term,
                 "a later term exists; this node is no longer the primary"
             );
             self.node.step_down(now);
-            self.node.try_update_record(|record| record.term = term);
+            // An old log may name no current voter, so the search for the primary starts at `peer`.
+            self.node.try_update_record(|record| {
+                (record.term, record.primary) = (term, Some(peer.clone()))
+            });
             self.resume_following(now);
         }
     }

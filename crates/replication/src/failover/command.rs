@@ -3,8 +3,8 @@
 use tokio::sync::oneshot;
 use waybill_wal::Lsn;
 
-use crate::NodeState;
 use crate::protocol::{Action, MemberState};
+use crate::{NodeState, Peer};
 
 /// Bounds the mail of a supervisor that is busy with its disk. Further mail is dropped.
 const MAX_MAIL_COUNT: usize = 256;
@@ -66,8 +66,8 @@ pub(crate) type AdminReply = oneshot::Sender<AdminResult>;
 pub(crate) enum Mail {
     Command(AdminCommand, AdminReply),
     Request(Action, oneshot::Sender<MemberState>),
-    /// A follower has seen this term.
-    Term(u64),
+    /// This follower has seen this term.
+    Term(Peer, u64),
 }
 
 impl NodeState {

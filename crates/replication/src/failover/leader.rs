@@ -168,12 +168,14 @@ impl Leader {
         if now >= self.next_survey_at {
             // A voter that is not streaming may have moved to a later term.
             self.next_survey_at = now + timings.fallback_delay;
-            let voters = self
-                .node
-                .create_membership(&self.database)
-                .voters
-                .into_iter();
-            let absent = voters.filter(|peer| !is_live(&self.followers, peer.node_id));
+            let mut peers = self.node.create_membership(&self.database).voters;
+            if self.tracker.is_none() {
+                // The start-up check can wait for followers that an old log does not name as voters.
+                peers.extend_from_slice(&self.node.get_record().followers);
+            }
+            let absent = peers
+                .into_iter()
+                .filter(|peer| !is_live(&self.followers, peer.node_id));
             survey.ask_nodes(
                 now,
                 Action::Describe,
