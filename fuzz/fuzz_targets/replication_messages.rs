@@ -16,11 +16,7 @@ use waybill_fuzz::{
 };
 use waybill_replication::protocol::{Channel, PROTOCOL_VERSION};
 use waybill_replication::{
-<<<<<<< HEAD
     NodeId, NodeOptions, NodeState, Sender, StageDriver, State, Supervisor, SupervisorStep,
-=======
-    NodeId, NodeOptions, NodeState, Sender, StageDriver, Supervisor, SupervisorStep,
->>>>>>> 09021e5 (Let an old copy of the primary find its successor)
     initialize_node_with_ids,
 };
 use waybill_store::IoMode;
@@ -109,13 +105,7 @@ fn start_node(follow: Option<&str>) -> Arc<NodeState> {
 
 fuzz_target!(|changes: Vec<Change>| {
     let (primary, follower_node) = (start_node(None), start_node(Some("primary")));
-<<<<<<< HEAD
     let mut leader = Supervisor::new(primary.clone(), Duration::ZERO);
-=======
-    Supervisor::new(primary.clone(), Duration::ZERO)
-        .poll(Duration::ZERO)
-        .unwrap();
->>>>>>> 09021e5 (Let an old copy of the primary find its successor)
     let database = primary.get_database().unwrap();
     while primary.get_status(Duration::ZERO).state != State::Serving {
         leader.poll(Duration::ZERO).unwrap();
