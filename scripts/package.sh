@@ -12,7 +12,7 @@ source "$(dirname "$0")/toolchain.sh"
 install_files() {
     local share=$1/share
     install -D --strip "$waybill" "$1/bin/waybill"
-    install -D --mode 644 --target-directory "$share/doc/waybill" README.md LICENSE
+    install -D --mode 644 --target-directory "$share/doc/waybill" README.md CHANGELOG.md LICENSE
     install -D --mode 644 --target-directory "$share/doc/waybill/docs" docs/*.*
     install -D --mode 644 --target-directory "$share/doc/waybill/deploy" deploy/{alerts.yml,waybill.*}
     mkdir -p "$share"/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
