@@ -49,6 +49,8 @@ pub enum FaultKind {
     DestroyWithOldFollowerDisk,
     /// Pauses the primary until it has a successor.
     Pause,
+    /// Holds the primary's syncs until it has a successor. Does nothing without FUSE.
+    HungDisk,
     /// Cuts off the primary until it has a successor.
     IsolatePrimary,
     /// Cuts off a follower, which should not change the term.
@@ -182,6 +184,16 @@ impl Injector<'_> {
             DestroyWithOldFollowerDisk => {
                 self.destroy_with_old_follower_disk(primary, followers)?;
                 return Ok(vec![first]);
+            }
+            HungDisk => {
+                let file_system = cluster.nodes[primary]
+                    .lock()
+                    .disk
+                    .get_file_system()
+                    .cloned();
+                if let Some(_hold) = file_system.map(|file_system| file_system.hold_syncs("")) {
+                    self.wait_for_successor(primary)?;
+                }
             }
             IsolatePrimary => {
                 cluster.partition_nodes(&[primary]);
