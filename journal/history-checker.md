@@ -108,7 +108,7 @@ while the machine was out of memory. Checking takes 10 to 25 µs per exchange on
 The unit tests mutate valid histories one defect at a time. End to end, `record` ran against a single
 node that was restarted from a one-second-old copy with `--trust-copied-directory`. It reported
 `Durability`, `RealTimeOrder`, `MonotonicReads`, `Serializability`, `ReadState` and `JustifiedError`.
-The planted bugs have not been run against this checker, nor has a real failover.
+The planted bugs have not been run against this checker. Failovers are in `verification.md`.
 
 ## Defects found in the database
 
@@ -135,7 +135,8 @@ The planted bugs have not been run against this checker, nor has a real failover
   `chain-crash`, `lagging-follower` and `faults`. At scale 1, allow 25 GB for `faults` and 55 GB for
   the other two.
 - `DIVERGED` was a violation at first. The docs define it also as the refusal of an outdated primary,
-  so it now counts as not applied. A node that halts for no injected reason still fails the run.
+  so it counts as not applied, but only while the runner has such a primary running. A node that halts
+  for no injected reason still fails the run.
 - `chain-crash` sent the `COMMIT` as soon as it held the syncs, so the commit frame could be in the
   held group and the crash came one sync late. It now waits until the writer is blocked.
 - `lagging-follower` expected a follower's own log to reach back 2.4 million commits, which failed

@@ -74,8 +74,12 @@ impl<'a> Availability<'a> {
             .collect()
     }
 
-    pub fn print_outages(&self) {
-        for Range { start, end } in self.list_pauses() {
+    /// Omits the pauses after `load_end`, when clients may have had nothing to commit.
+    pub fn print_outages(&self, load_end: Duration) {
+        for Range { start, end } in self
+            .list_pauses()
+            .take_while(|pause| pause.start < load_end)
+        {
             if end - start >= MIN_PRINTED_PAUSE {
                 println!(
                     "  commits paused for {:.0} ms at {start:.1?}",

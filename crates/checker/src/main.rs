@@ -110,14 +110,16 @@ fn main() -> Result<()> {
             seconds,
             history: path,
         } => {
+            let mut load_end = Duration::ZERO;
             let (history, result) =
                 load::record_history(addresses, load.seed, load.get_options(), |recorder| {
                     println!("the load is running; faults may begin");
                     recorder.sleep_while_running(Duration::from_secs(seconds));
+                    load_end = recorder.get_elapsed();
                     Ok(())
                 });
             path.map_or(Ok(()), |path| history::write_history(&path, &history))?;
-            Availability::new(&history).print_outages();
+            Availability::new(&history).print_outages(load_end);
             result.and(print_verdict(&history))
         }
         Command::Check { history } => print_verdict(&history::read_history(&history)?),
