@@ -16,7 +16,7 @@ pub(crate) const NODE_FILE_NAME: &str = "node";
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
-    version: 2,
+    version: 1,
 };
 
 /// The number of followers that a primary remembers. The oldest entry is evicted.
