@@ -12,6 +12,9 @@ use super::{
     run_in_directory, send_signal, wait_until,
 };
 
+/// A primary enrolls followers until it has this many voters.
+const AUTOMATIC_VOTER_COUNT: usize = 5;
+
 pub struct Node {
     process: Option<Child>,
     pub address: String,
@@ -42,7 +45,7 @@ impl Node {
         node
     }
 
-    /// Starts an empty follower, and waits until it serves.
+    /// Starts an empty follower, and waits until it serves and, if it can, votes.
     pub fn create_follower(upstream_address: &str) -> Self {
         Self::create_follower_on(Disk::create_plain(), upstream_address, "")
     }
@@ -50,7 +53,27 @@ impl Node {
     pub fn create_follower_on(disk: Disk, upstream_address: &str, arguments: &str) -> Self {
         let mut node = Self::new(disk, &format!("--follow {upstream_address} {arguments}"));
         node.start();
+        let upstream_role = Connection::connect(upstream_address).get_info("role");
+        if upstream_role == "primary" && !arguments.contains("--no-vote") {
+            node.wait_for_enrollment();
+        }
         node
+    }
+
+    /// Waits until this follower of a primary is a voter, or the voters are complete. On a slow
+    /// machine it serves earlier, and the membership frame would take an LSN during the test.
+    #[track_caller]
+    fn wait_for_enrollment(&self) {
+        let mut connection = self.connect();
+        let voter_suffix = format!(",node_id={}", connection.get_info("node_id"));
+        wait_until("the follower is a voter", || {
+            let info = connection.execute("INFO");
+            let mut voters = info
+                .lines()
+                .filter(|line| line.starts_with("voter") && line.contains("node_id="));
+            voters.clone().count() >= AUTOMATIC_VOTER_COUNT
+                || voters.any(|line| line.ends_with(&voter_suffix))
+        });
     }
 
     /// Returns a stopped node.
