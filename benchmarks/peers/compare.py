@@ -43,7 +43,8 @@ def measure_system(cluster, options, round_index):
                 writer.writerow(row_start + [format_field(row.get(name)) for name in COLUMNS])
         except (RuntimeError, OSError, subprocess.SubprocessError) as error:
             is_timeout = isinstance(error, subprocess.TimeoutExpired)
-            writer.writerow([*row_start, "timeout" if is_timeout else "error"])
+            row = {"variant": "timeout" if is_timeout else "error"}
+            writer.writerow(row_start + [row.get(name) for name in COLUMNS])
             print(f"{cluster.system}, {figure}: {str(error)[-200:]}", file=sys.stderr)
             needs_new_cluster = True
 

@@ -1,0 +1,52 @@
+# Comparing with the baseline and the peers
+
+## Problem
+
+The targets are multiples of PostgreSQL and Valkey figures from a noisy machine, and our own gains had
+been timed beside compilers. We needed alternating runs on a VM that runs nothing else, and had about
+40 minutes of it. The results are in `docs/performance.md` and `benchmarks/results/comparison.csv`.
+
+## Method
+
+| Question | Chosen | Cost |
+|---|---|---|
+| Generator | `waybill bench` for Waybill and the baseline, `ledgerbench` for the peers | Two generators; their CPU time is excluded |
+| Cluster | One per round, shared by the figures | A figure inherits the previous one's data and compactions |
+| Duration | 5 s closed loops and 20 s ledger loads; 3 s and 4 s for the peers | Bursts only, and unfair to PostgreSQL |
+| Disturbed runs | Kept and marked | Only one clean round of the ledger load per rate |
+
+There were three series, each on a new VM: the ledger load, import and idle latency against the
+baseline; the peaks and recovery against the baseline; and the peers, alternating with our ledger load.
+So our peak rates alternate with the baseline's, but not with the peers'.
+
+## Findings
+
+- Against the baseline, the peak with 16 in flight rose from 232,000 to 399,000 commits/s (medians), and
+  commit p99 at 100,000 offered commits/s fell from 2,800-11,000 ms to 24-293 ms.
+- Commit latency limits the ledger load, not throughput: the median is already 2.3 ms at 60,000
+  commits/s, 4.1 ms at 100,000 and 6.4 ms at 150,000, while the nodes write 0.7 to 1.2 GB/s to one disk.
+  One commit needs two durable writes on that disk. No profile was taken in these runs.
+- Three figures got worse: one commit in flight (76,000 to 51,000/s, with twice the written bytes),
+  restart (0.7 to 2.3 s) and reads (1.57 to 1.43 million/s). All follow the peak with 16 in flight, in
+  which the new version stores 1.7 times as much and defers more compaction. That may explain a part;
+  a new cluster per figure would tell, and was not run.
+- Host contention matters more than any setting. In a round whose CPUs waited 322 s for the host, Valkey
+  fell from 51,000-60,000 to 32,000 commits/s; with 303 s, our read p99 rose from 1.5 to 88 ms.
+
+## Wrong guesses and failures
+
+- We expected 0.3 ms for two durable writes, from back-to-back `fio` writes. At 100 pairs a second they
+  take 0.38 to 0.54 ms, so the script measures the limit at the same pace as the commits.
+- We expected Valkey to fail above 10,000 commits/s, as on the noisy machine. It passed 20,000 with a p99
+  of 5.3 and 6.8 ms, so its limit is unknown and ten times the best peer is at least 200,000.
+- We expected the disk to fall to 400 MB/s in the first round. The third round still wrote 1.2 GB/s. Each
+  round deletes its data on a file system mounted with `discard`, which may be the reason.
+- PostgreSQL reached under half of its earlier rate and wrote over 100 kB per commit. The script measures
+  directly after a checkpoint, where every first change of a page logs the whole page. The earlier, better
+  figures remain the ones to beat. With uniform commits and skewed reads, its reads also found no events.
+- PostgreSQL's primary exited when started after the kill, in both attempts. The log was not kept;
+  backends of the killed server that still held its shared memory are the likely cause.
+- Each round had one overall timeout, and the estimates behind it were too low. It cut off the peers'
+  import, restart and idle latency, all five attempts at the 60 s backlog (after roughly 25 s each, which
+  includes writing the backlog), and the soak. The first series also ran the ledger load before the peaks
+  by mistake, so the peaks needed a series of their own on a later commit.
