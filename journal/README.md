@@ -31,4 +31,5 @@ current ones.
 | | [History checker](history-checker.md) | How is the binary checked from outside? |
 | | [Load generator](load-generator.md) | How is load generated and checked cheaply? |
 | | [Baseline](baseline.md) | What did the first complete version achieve? |
+| | [Peer comparison](peer-comparison.md) | How do the baseline, PostgreSQL and Valkey compare? |
 | | [Bugs](bugs.md) | What did the tests find? |
