@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from pathlib import Path
 from uuid import uuid4
 
 import pytest
+import redis
 
 from waybill import Client, Table
 
@@ -31,9 +33,22 @@ class Cluster:
     pids: list[int]
 
 
+def wait_for_voters(addresses: list[str]) -> None:
+    """Waits for the membership frames, which a slow machine logs after the cluster is ready."""
+    deadline = time.monotonic() + 120
+    for address in addresses:
+        with redis.Redis.from_url(f"redis://{address}") as node:
+            while node.info()["voter_count"] < len(addresses):
+                assert time.monotonic() < deadline, f"timeout waiting for the voters of {address}"
+                time.sleep(0.01)
+
+
 @contextmanager
 def run_cluster(
-    data_directory: Path, follower_count: int, serve_options: Sequence[str | Path] = ()
+    data_directory: Path,
+    follower_count: int,
+    serve_options: Sequence[str | Path] = (),
+    waits_for_voters: bool = True,
 ) -> Iterator[Cluster]:
     """Runs `waybill cluster`, which restarts a node that is killed."""
     command = [BINARY, "cluster", "--data-dir", data_directory, "--followers", str(follower_count)]
@@ -44,7 +59,10 @@ def run_cluster(
             assert supervisor.stdout.readline().startswith("NODE")
             rows = [supervisor.stdout.readline().split() for _ in range(1 + follower_count)]
             assert any(line.startswith("cluster is ready") for line in supervisor.stdout)
-            yield Cluster([row[1] for row in rows], [int(row[2]) for row in rows])
+            addresses = [row[1] for row in rows]
+            if waits_for_voters:
+                wait_for_voters(addresses)
+            yield Cluster(addresses, [int(row[2]) for row in rows])
         finally:
             supervisor.terminate()
 

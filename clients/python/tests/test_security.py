@@ -38,7 +38,7 @@ def secured_cluster(secrets_directory) -> Iterator[Cluster]:
     file_names = {"--tls-cert": "node.pem", "--tls-key": "node.key", "--tls-ca": "ca.pem"}
     file_names |= {f"--{role}-password-file": role for role in ["admin", "write", "read"]}
     options = [f"{flag}={secrets_directory / name}" for flag, name in file_names.items()]
-    with run_cluster(secrets_directory / "data", 1, options) as cluster:
+    with run_cluster(secrets_directory / "data", 1, options, waits_for_voters=False) as cluster:
         yield cluster
 
 
