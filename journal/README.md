@@ -29,6 +29,7 @@ current ones.
 | Testing | [Fault model](fault-model.md) | What may a disk do at a power loss? |
 | | [Simulation](simulation.md) | How does a whole cluster run from one seed? |
 | | [History checker](history-checker.md) | How is the binary checked from outside? |
+| | [Verification](verification.md) | What did an independent check of failover and of the tests find? |
 | | [Load generator](load-generator.md) | How is load generated and checked cheaply? |
 | | [Baseline](baseline.md) | What did the first complete version achieve? |
 | | [Peer comparison](peer-comparison.md) | How do the baseline, PostgreSQL and Valkey compare? |

@@ -1,0 +1,134 @@
+# Independent verification
+
+The author of this entry (a model) wrote none of the database. It reviewed the changes that others
+made to fault tests, added failovers to [the history checker](history-checker.md), and checked the
+final code. `docs/failover.md` did not exist at the start, so the command-line usage came from the
+process tests and the module documentation.
+
+## Changes to fault tests
+
+| Change | As strict as before? | Action |
+|---|---|---|
+| The checker accepts `DIVERGED` | **No.** It accepted it from any node at any time | Now only while the runner has an outdated primary running |
+| `lagging-follower` sets the followers' retention (40ffa46) | Yes. It only keeps the frames that the check reads. The primary keeps its default | |
+| `chain-crash` waits 50 ms before the commit (2f62975) | Yes, and it hits the intended sync more often | None. It is still a sleep: on two busy cores, one import was absent after the "unwitnessed" crash, so that crash came early. Read the printed outcomes |
+| Simulation: a halt is allowed in a process that overlapped an outdated primary | Nearly. The allowance lasts as long as the process, but convergence requires every node to serve | |
+| Simulation: no copy of a running primary with frames that were lost | It removes a case. That is justified, since such a copy is a fork | Reported that `docs/replication.md` allows a copy of "any directory" |
+| Simulation: recovery is not preempted (bfb2710) | It removes interleavings, as its limits say. The same commit adds a check | |
+| Simulation: a full disk explains errors until the process ends | Nearly. Only an injected capacity produces that error, and liveness is still checked | |
+| The stall test has 9 clients, not 20 | For memory, yes: 9 requests of 8 MB exceed the asserted bound. It hides a slow drain, which is a documented limit | Ran it once with 20: passed in 45 s |
+| `is_running` waits for all threads (0b7b7ac) | Yes. The harness was wrong | |
+| The store tests make the store idle before they look for unreferenced files (02d79db) | **No.** Nothing bounded the spare files of a busy store | `run_until_idle` now asserts the budget first |
+| The full-disk test has no free space in its checkpoint stage (94f5d3e) | Yes, with one more stage | |
+| The harness waits for a follower's enrollment (5bb5ddd) | Yes. Only the setup changed | |
+| LSNs shifted by one in four process tests; 500 ms became 505; `declines_vote` in a seed test | Yes. All still compare exact values | |
+| The handshake table says "diverged" for "forked" in four rows | Yes. Those rows are in an older term, whose frames are now saved. Forks in the current term still halt | |
+| A follower with an outdated primary may answer (`outdated_disks.rs`) | For data, yes: any answer must be the newest row at its LSN. Catching up from a follower is a new feature | |
+| `--follow` on a primary's directory halts, and is no longer refused at the start | Slightly less: the test shows that the node is still the primary afterwards, not that no file changed | |
+
+## Promises of failover, and what checks each
+
+`waybill-checker failover` runs five nodes with `--sync-followers 2`. One compound fault follows
+another, and `FaultKind` describes all 18.
+
+| Promise | Check |
+|---|---|
+| No acknowledged commit is lost, and none is visible before its quorum | The history check. A crashed primary's bytes in transit are dropped too |
+| Resent ids apply once on the new primary | `ExactlyOnce` |
+| A deposed primary acknowledges nothing and gives no outdated `CONFLICT`; a term has one primary | Each node has a writer that never leaves it. `Durability`, `RealTimeOrder`, `JustifiedError` |
+| An old or empty disk neither votes nor answers too early | Faults after which only lagging followers and that disk can reach each other. `MonotonicReads` and the history check |
+| Writes resume with no operator, and every node rejoins as a voter | Required after each fault. The pause is measured between new highest acknowledged LSNs |
+| Followers serve throughout | No tracking read may fail on a follower that was left running, unless it saves diverged frames |
+| An isolated follower raises no term | The terms are printed, not asserted, because a starved machine also causes elections |
+
+Not checked here: `--accept-data-loss`, `waybill member`, values of k other than 0 and 2, the change
+feed, backups, TLS, and what `history-checker.md` lists.
+
+**Partitions.** After a failover any node dials any other, so each node advertises a proxy. All
+connections come from one IP address, so the proxy finds the process that owns the other end. Reading
+`/proc/net/tcp` for that took 0.3 s per connection once 37,000 sockets existed. It inflated the pauses of
+the first 48 destructions and stalled a run on two cores. One `sock_diag` query replaced it.
+
+**A weak first version.** A healed partition delivered the dead primary's buffered frames, so the
+"lagging" followers were complete by the time of the election. A crash now silences the node's connections.
+
+## Findings
+
+1. **A node on an old or empty disk served stale reads** (seeds 1, 2 and 3). With the primary gone, it
+   "caught up" with a lagging follower, and its reads went back by up to 15,667 LSNs. Fixed in 219404e;
+   the same faults pass since.
+2. **A primary that knew that it was outdated logged a granted vote.** No loss could be produced from
+   it. The failover's author explains that the node has a new id by then, so the vote does not count.
+3. **Split votes** after a healed partition cost a further election timeout. Retried sooner since 219404e.
+4. **A follower with diverged frames answers `LOADING` while it removes them.** Open, and documented.
+   It failed the read check in all of the first six rounds. The check now prints these intervals and
+   does not fail on them, if the node names a new `diverged_directory`. That is weaker than "followers
+   serve throughout", and **nobody else has reviewed this exemption**.
+5. **An outdated primary halts until the election.** The first version of the runner failed on that, but
+   it is the documented behavior. The runner now requires that all nodes serve again by themselves.
+6. **A re-seed on a saturated link is slow.** 390 MB took 58 s beside 40,000 commits/s, on links of 25 to
+   150 MB/s. It ended. The cluster has one voter less for that long.
+7. **A restarted asynchronous follower can serve before it has reached its live primary. Open at
+   d806794.** `waybill-simulation --seed 701329` and `--seed 703141` violate `Freshness`; that is 2 of
+   3,142 seeds. In the first, the follower is about 55 ms stale and reports its true LSN. The likely
+   cause, from reading only: `catch_up_without_primary` runs when a survey times out before the primary answers.
+
+## Results
+
+Release builds on a shared 32-core VM with a load average of 14 to 130, and nodes on FUSE unless stated.
+
+### 100 destroyed primaries
+
+Seeds 40 to 46 at 6894de3, and 61, 63 and 64 at d806794, which differs only in a format number. 78 ran at
+20,000 commits/s, 6 at 40,000 and 16 at 10,000, because a replacement's seed and the check grow with the
+load. **The histories had no violation:** 8.0 million commits, 2,044 imports, 31,710 commits with a lost
+reply, and 4.1 million reads. Seed 47 was stopped for lack of time and is not counted.
+
+| The primary and its disk are destroyed | Count | Pause in ms: least | Median | Most |
+|---|---|---|---|---|
+| Alone | 19 | 783 | 816 | 975 |
+| During an import | 19 | 782 | 809 | 836 |
+| With two lagging followers | 11 | 766 | 813 | 871 |
+| With an isolated follower | 10 | 934 | 996 | 1,802 |
+| After it was cut off with one follower | 11 | 957 | 1,015 | 1,588 |
+| As its paused predecessor resumes | 11 | 972 | 986 | 1,420 |
+| With three concurrent promotions | 11 | 356 | 467 | 1,289 |
+| With an old follower disk, and no quorum for over 3 s by design | 8 | 3,452 | 4,716 | 5,705 |
+
+Without the last row the median is 836 ms, the 90th percentile 1,031 ms, and none reached 2 s. A follower
+removed diverged frames 14 times, and was `LOADING` for 122 to 1,242 ms. No other read failed on a running
+follower. A primary with a hung disk cost 4.8 s, once.
+
+Earlier runs also lost nothing, on a machine with a load average of up to 585. At a7ea39e, 4 of 48 pauses
+exceeded 2 s, up to 3.5 s. At aaa60e6, 2 of 42 did, up to 2.2 s.
+
+### Switchovers
+
+At d806794, on plain directories, at 41,000 commits/s and about 145,000 reads/s. Five switchovers paused
+commits for 38 to 57 ms with k = 0, and for 46 to 68 ms with k = 2. The longest pause of a rolling restart
+was 90 and 58 ms. The clients resent or resolved every unanswered commit, and the histories had no
+violation. A switchover aborts open imports, which must be sent again.
+
+### Separate machines
+
+Five virtual machines and a client, with a 3 ms round trip and links of 25 to 150 MB/s, at commits from
+84c7105 to 6894de3. `waybill-checker record` offered 10,000 to 40,000 commits/s in eight runs. A script
+killed each primary and erased its directory 59 times, at least 53 of them with an import open, and one
+whole machine was destroyed. There were also 15 pauses and 12 partitions. 15.5 million commits had no
+violation. Commits resumed after at most 1.3 s, except once after 3.0 s, when a partition during a
+re-seed left neither side a quorum.
+
+The cost of k is in `docs/failover.md`. The runs lasted 5 s each, in the order 0, 1, 2, on one growing
+database at 84c7105, so the order favours k = 0. Processors and links vary between runs. At the peak the
+slowest follower lagged by up to 6.4 s, so those rates are not sustainable on these links.
+
+### The final code
+
+Checked at d806794. No database source changed between it and 2caa709.
+
+| Run | Result |
+|---|---|
+| `faults --scale 0.5 --seed 60`, asynchronous | 105 faults, 641,000 commits, no violation |
+| `failover --scale 0.5 --seed 61`, all 18 kinds; seeds 62 to 64 above | No violation |
+| `waybill-simulation failover --seed 700000 --seed-count 1500` | 34,055 crashes, no violation |
+| `waybill-simulation --seed 700000` and on | **Finding 7** |
