@@ -130,5 +130,6 @@ Checked at d806794. No database source changed between it and 2caa709.
 |---|---|
 | `faults --scale 0.5 --seed 60`, asynchronous | 105 faults, 641,000 commits, no violation |
 | `failover --scale 0.5 --seed 61`, all 18 kinds; seeds 62 to 64 above | No violation |
+| `large-log --scale 0.01` and `lagging-follower --scale 0.1`; not repeated at full size | Passed |
 | `waybill-simulation failover --seed 700000 --seed-count 1500` | 34,055 crashes, no violation |
 | `waybill-simulation --seed 700000` and on | **Finding 7** |
