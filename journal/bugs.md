@@ -152,3 +152,13 @@
 - **Cause:** it asked only the voters in its log for a later term, and that log preceded their enrollment.
 - **Fix:** during the start-up check it also asks its remembered followers, and a deposed primary starts its search
   at the node that named the later term.
+
+## A restarted follower served before it had caught up with a live primary
+
+- **Symptom:** the simulation's `Freshness` check failed for seeds 701329 and 703141, 2 of 3,142. A follower
+  served a state about 55 ms older than its own start. Its LSN was right, and nothing was lost.
+- **Cause:** its first survey ended after about 30 ms with an answer from a lagging follower only. It took the
+  primary for dead, and counted itself as caught up with that follower.
+- **Fix:** a follower stands in for the primary only one election timeout after the start. A primary that is
+  unreachable for longer than that is still indistinguishable from a dead one.
+- **Test:** `restarted_follower_does_not_mistake_a_slow_primary_for_a_dead_one`.

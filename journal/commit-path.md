@@ -55,3 +55,23 @@ against three; the effect on p99 was below the noise.
 Three I/O threads in place of eight cut their run queue wait from 12 s to 0.7 s, their CPU by 10% and
 read p99 from 2.2-3.7 to 1.7 ms (one run). Eight stay the default, because the peak rate needs six cores.
 
+## Work stealing against a runtime per thread
+
+Commit 4ff92cb serves connections on one work-stealing runtime; 5940cc7 removes it again. It alternated with
+d4e501f on the ledger load at 60,000 commits/s, three runs each. The two commits also differ in failover code.
+
+| | Commit p99, ms | Slowest commit, ms | Primary CPU per commit, µs | Follower, µs |
+|---|---|---|---|---|
+| A runtime per thread | 20.8, 8.3, 12.3 | 40, 31, 39 | 55, 60, 57 | 28, 24, 25 |
+| Work stealing | 27.1, 6.8, 7.8 | 68, 67, 63 | 52, 45, 45 | 28, 22, 21 |
+
+We expected the runtime per thread to be cheaper. At this rate it is not: work stealing saves about a fifth of
+the primary's CPU, presumably by waking fewer threads, but its slowest commit is worse. The decision is open.
+Work stealing has not been measured at peak or beside cold reads, whose threads it does not deprioritize.
+
+## Serial against parallel apply
+
+Since c215ce8, a step with a backlog inserts each table's rows on its own thread. Restarting with 300 MB of log
+took 1.60, 2.69, 2.79 and 3.28 s serially and 1.74, 2.59, 2.52 and 2.24 s in parallel, alternating, at a load
+average near 80. That is no proof of a gain; it needs a quiet machine. In the same runs, `wal verify` went from
+240-279 ms to 211-262 ms with four threads.

@@ -43,7 +43,7 @@ only while the cache does, or while their writes overwrite cached blocks.
 | The primary zero-fills new segments | 02d79db | Fact 3. `log-io.md` rejected this for all five nodes; for one it costs a fifth |
 | A follower keeps 256 MiB of log until somebody reads it | 02d79db | Fact 4: its segments are recycled within seconds, where 4 GiB on five nodes filled the cache |
 | Flushes get most of the turns | 62aac0e | See the second wrong guess |
-| Imports yield to commits | see `import_rate.rs` | The import set the p99 of its window |
+| Imports yield to commits | 9556deb | The import set the p99 of its window |
 
 ## What each change gained alone
 
@@ -64,6 +64,10 @@ follower's syncs, CPU lists, and 256 MiB of retention on the primary.
 
 ## Wrong guesses
 
+- **A slower import would fix p99** (9556deb). At 40,000 commits/s the import went from 1.3-1.6 s to 2.1-2.2 s
+  and p99 from 6.2-7.8 to 4.6-6.8 ms, but the slowest commit from 27-39 to 33-61 ms, and the ledger load at
+  60,000 still passes one run in three. Other commits lie between the two builds. Stalls of 30 ms and more
+  have another cause, which we have not found.
 - **Pacing alone would do it.** The first paced build was slower than the unpaced one at 200,000
   commits/s (146,000 and 93,000 against 199,000 and 125,000 in its two windows), and even 100,000/s
   collapsed in the second window. That led to fact 4.

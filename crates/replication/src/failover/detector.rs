@@ -19,7 +19,7 @@ pub(crate) struct FailureDetector {
     node: Arc<NodeState>,
     is_surveying: bool,
     next_poll_at: Duration,
-    /// No election starts before this time.
+    /// Before this time, no election starts and no follower stands in for the primary.
     quiet_until: Duration,
     /// Since when each survey has shown that this node could win an election.
     electable_since: Option<Duration>,
@@ -76,6 +76,9 @@ impl FailureDetector {
         self.is_surveying = false;
         match primary {
             Some(primary) => self.follow_primary(now, &own, primary, follower),
+            // One unanswered survey does not show that the primary is down, and a serving follower
+            // may lack commits that were acknowledged before this node started.
+            None if now < self.quiet_until => {}
             None => self.catch_up_without_primary(now, &own, answers, follower),
         }
         let is_election_possible = self.node.shared.lock().is_synchronous();
