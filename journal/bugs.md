@@ -162,3 +162,11 @@
 - **Fix:** a follower stands in for the primary only one election timeout after the start. A primary that is
   unreachable for longer than that is still indistinguishable from a dead one.
 - **Test:** `restarted_follower_does_not_mistake_a_slow_primary_for_a_dead_one`.
+
+## Open: `Freshness` fails for seed 707255
+
+After the fix above, seeds 700000 onward ran until this one. A restarted follower catches up with its relay at
+LSN 24 and serves, as documented. It then halts while the primary runs on an old disk, and returns to `serving`,
+still at LSN 24, when it reaches the primary itself. The check takes that return for a start and requires LSN 44.
+From the trace, the node served nothing older than before, so the check may be too broad. The alternative is that
+a follower must catch up again after a halt. Neither the check nor the code has been changed.
