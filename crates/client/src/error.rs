@@ -1,7 +1,9 @@
-//! Errors, and the codes of error replies.
+//! The errors of the client, and error replies.
 
 use std::io;
 use std::sync::Arc;
+
+use crate::ErrorCode;
 
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -81,53 +83,11 @@ impl Error {
     }
 }
 
-/// The first word of an error reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub enum ErrorCode {
-    /// `CONFLICT`: a condition of the commit failed.
-    Conflict,
-    /// `ERR`: the request is invalid or exceeds a limit.
-    Invalid,
-    /// `READONLY`: a write was sent to a follower.
-    ReadOnly,
-    /// `LOADING`: the node is recovering, catching up or re-seeding.
-    Loading,
-    /// `TRYAGAIN`: overload, low disk space, or a node that lags too much for this read.
-    TryAgain,
-    /// `DIVERGED`: a promotion or restore discarded the LSN that the read requires.
-    Diverged,
-    /// `TRUNCATED`: the change feed needs log that the node no longer retains.
-    Truncated,
-    /// `CORRUPT`: stored data failed its checksum.
-    Corrupt,
-    /// `UNKNOWN`: the commit may or may not have been applied.
-    Unknown,
-    /// `NOAUTH`: the connection has not authenticated.
-    NoAuth,
-    /// `WRONGPASS`: the password or the user name is wrong.
-    WrongPassword,
-    /// `NOPERM`: the role of the connection does not allow the command.
-    NoPermission,
-    /// A code that this release of the client does not know.
-    Other,
-}
-
-impl ErrorCode {
-    /// Returns whether the same request may succeed later or on another node.
-    pub fn is_transient(self) -> bool {
-        matches!(
-            self,
-            Self::ReadOnly | Self::Loading | Self::TryAgain | Self::Unknown
-        )
-    }
-}
-
 /// An error reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub struct ServerError {
-    /// The first word of `message`.
+    /// The first word of `message`. A code that this release does not know counts as `ERR`.
     pub code: ErrorCode,
     /// The complete reply.
     pub message: String,
@@ -137,21 +97,8 @@ impl ServerError {
     /// Parses the text of an error reply, without its type byte and line ending.
     pub fn parse(text: &[u8]) -> Self {
         let message = String::from_utf8_lossy(text).into_owned();
-        let code = match message.split(' ').next().unwrap_or_default() {
-            "CONFLICT" => ErrorCode::Conflict,
-            "ERR" => ErrorCode::Invalid,
-            "READONLY" => ErrorCode::ReadOnly,
-            "LOADING" => ErrorCode::Loading,
-            "TRYAGAIN" => ErrorCode::TryAgain,
-            "TRUNCATED" => ErrorCode::Truncated,
-            "DIVERGED" => ErrorCode::Diverged,
-            "CORRUPT" => ErrorCode::Corrupt,
-            "UNKNOWN" => ErrorCode::Unknown,
-            "NOAUTH" => ErrorCode::NoAuth,
-            "WRONGPASS" => ErrorCode::WrongPassword,
-            "NOPERM" => ErrorCode::NoPermission,
-            _ => ErrorCode::Other,
-        };
+        let code = message.split(' ').next().and_then(ErrorCode::parse);
+        let code = code.unwrap_or(ErrorCode::Invalid);
         Self { code, message }
     }
 
@@ -187,6 +134,6 @@ mod tests {
 
         let redirect = ServerError::parse(b"READONLY this node is a follower primary=[::1]:7400");
         assert_eq!(redirect.get_primary_address(), Some("[::1]:7400"));
-        assert_eq!(ServerError::parse(b"").code, ErrorCode::Other);
+        assert_eq!(ServerError::parse(b"").code, ErrorCode::Invalid);
     }
 }

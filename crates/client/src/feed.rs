@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 
 use crate::router::{Router, Target};
+use crate::schema::parse_column_type;
 use crate::{
     Client, ColumnType, Command, Error, ErrorCode, Lsn, Result, Row, TableDefinition, Value,
 };
@@ -145,7 +146,7 @@ fn parse_change(reply: Value) -> Result<Change> {
         b"add_column" => Change::AddColumn {
             table: table.into_string()?,
             column: take_field()?.into_string()?,
-            column_type: ColumnType::from_reply(take_field()?)?,
+            column_type: parse_column_type(take_field()?)?,
         },
         b"drop_table" => Change::DropTable {
             table: table.into_string()?,

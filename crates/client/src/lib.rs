@@ -54,20 +54,21 @@ mod transaction;
 mod value;
 
 pub use client::{Client, ClientOptions};
-pub use command::{Command, encode_command};
+pub use command::Command;
 pub use connection::{Connection, PendingReply};
-pub use error::{Error, ErrorCode, Result, ServerError};
+pub use error::{Error, Result, ServerError};
 pub use feed::{Change, ChangeFeed, FeedTransaction};
 pub use import::Import;
 pub use info::Info;
 pub use parser::ReplyParser;
 pub use query::{Query, ReadReply, Scan};
 pub use row::{ColumnValue, Columns, FromColumn, FromRow, Row};
-pub use schema::{ColumnType, TableDefinition};
+pub use schema::TableDefinition;
 pub use snapshot::{PagedScan, Snapshot};
-pub use transaction::{Comparison, ExpectedVersion, Transaction};
+pub use transaction::{ExpectedVersion, Transaction};
 pub use value::Value;
 pub use waybill_net::{Connector, LoadError, Password};
+pub use waybill_protocol::{ColumnType, Comparison, ErrorCode, encode_command};
 
 /// A log sequence number. It identifies a commit, and the state of the database after that commit.
 pub type Lsn = u64;

@@ -1,36 +1,12 @@
 //! Table definitions and the commands that change them.
 
 use crate::client::generate_commit_id;
-use crate::{Client, Command, Error, Lsn, Result, Value};
+use crate::{Client, ColumnType, Command, Error, Lsn, Result, Value};
 
-/// The type of a column. Every column is nullable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ColumnType {
-    /// A signed 64-bit integer.
-    Int,
-    /// UTF-8 text.
-    Text,
-    /// Arbitrary bytes.
-    Bytes,
-}
-
-impl ColumnType {
-    /// Returns the name of the type in the protocol.
-    pub fn get_keyword(self) -> &'static str {
-        match self {
-            Self::Int => "INT",
-            Self::Text => "TEXT",
-            Self::Bytes => "BYTES",
-        }
-    }
-
-    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
-        let keyword = reply.into_string()?;
-        [Self::Int, Self::Text, Self::Bytes]
-            .into_iter()
-            .find(|column_type| keyword.eq_ignore_ascii_case(column_type.get_keyword()))
-            .ok_or_else(|| Error::Protocol(format!("unknown column type {keyword}")))
-    }
+pub(crate) fn parse_column_type(reply: Value) -> Result<ColumnType> {
+    let keyword = reply.into_bytes()?;
+    ColumnType::parse(&keyword)
+        .ok_or_else(|| Error::Protocol(format!("unknown column type {}", keyword.escape_ascii())))
 }
 
 /// A table and its columns.
@@ -45,9 +21,9 @@ pub struct TableDefinition {
 impl TableDefinition {
     pub(crate) fn from_reply(reply: Value) -> Result<Self> {
         let [name, columns] = reply.into_tuple()?;
-        let columns = columns.into_pairs()?.map(|(name, column_type)| {
-            Ok((name.into_string()?, ColumnType::from_reply(column_type)?))
-        });
+        let columns = columns
+            .into_pairs()?
+            .map(|(name, column_type)| Ok((name.into_string()?, parse_column_type(column_type)?)));
         Ok(Self {
             name: name.into_string()?,
             columns: columns.collect::<Result<_>>()?,
@@ -69,7 +45,7 @@ impl Client {
         let mut command = Command::new("TABLE.CREATE");
         command.add(table);
         for (name, column_type) in columns {
-            command.add(name).add(column_type.get_keyword());
+            command.add(name).add(column_type.as_str());
         }
         if let Some(length) = key_prefix_length {
             command.add("KEYPREFIX").add_integer(length);
@@ -86,7 +62,7 @@ impl Client {
     ) -> Result<Lsn> {
         let mut command = Command::new("TABLE.ADDCOLUMN");
         command.add(table).add(column);
-        command.add(column_type.get_keyword());
+        command.add(column_type.as_str());
         self.observe_lsn_reply(self.execute_on_primary(&command).await?)
     }
 
@@ -98,7 +74,8 @@ impl Client {
         self.execute_commit(commit_id.as_bytes(), &command).await
     }
 
-    /// Returns the tables that the primary has. Later reads of this session see them.
+    /// Returns the tables that the primary has. Later reads of this session reflect them, and
+    /// every commit before this call. A client that knows only followers asks one of those.
     pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
         let command = Command::new("TABLE.LIST");
         let reply = self.execute_on_primary(&command).await?;

@@ -1,37 +1,12 @@
 //! The builder of a commit's operations.
 
-use crate::{ColumnValue, Columns, Command};
+use crate::{ColumnValue, Columns, Command, Comparison};
 
 /// Operations that apply in order, see each other, and take effect together or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transaction {
     pub(crate) operations: Command,
     operation_count: usize,
-}
-
-/// A comparison by the column's type. A null column or an absent row satisfies only `NotEqual`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "the variants are the usual operators")]
-pub enum Comparison {
-    Equal,
-    NotEqual,
-    Less,
-    LessOrEqual,
-    Greater,
-    GreaterOrEqual,
-}
-
-impl Comparison {
-    fn get_keyword(self) -> &'static str {
-        match self {
-            Self::Equal => "EQ",
-            Self::NotEqual => "NE",
-            Self::Less => "LT",
-            Self::LessOrEqual => "LE",
-            Self::Greater => "GT",
-            Self::GreaterOrEqual => "GE",
-        }
-    }
 }
 
 /// The state in which [`Transaction::check_version`] expects a row.
@@ -179,7 +154,7 @@ impl Transaction {
 
     fn add_condition(&mut self, condition: (&str, Comparison, ColumnValue)) -> &mut Self {
         let (column, comparison, value) = condition;
-        self.operations.add(column).add(comparison.get_keyword());
+        self.operations.add(column).add(comparison.as_str());
         self.add_value(value);
         self
     }

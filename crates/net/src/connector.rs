@@ -9,6 +9,7 @@ use rustls::{ClientConfig, ClientConnection};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use waybill_protocol::encode_request;
 
 use crate::tls::{add_receive_buffer, load_client_config};
 use crate::{LoadError, Password, Stream, create_closed_error, get_host};
@@ -72,8 +73,7 @@ impl Connector {
     /// For a caller that does its own I/O: returns the first request of a new connection, if any.
     pub fn encode_auth_request(&self) -> Option<Vec<u8>> {
         let secret = self.password.as_ref()?.expose_secret();
-        let header = format!("*2\r\n$4\r\nAUTH\r\n${}\r\n", secret.len());
-        Some([header.as_bytes(), secret, b"\r\n"].concat())
+        Some(encode_request(&[b"AUTH", secret]))
     }
 }
 

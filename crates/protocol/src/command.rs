@@ -2,52 +2,11 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
-
-use crate::limits::{MAX_COLUMN_COUNT, MAX_COMMIT_ID_BYTES, MAX_KEY_BYTES};
-use crate::{Arguments, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions};
-
-/// The type of a column. The variant order is part of the log format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ColumnType {
-    /// A signed 64-bit integer.
-    Integer,
-    /// UTF-8 text.
-    Text,
-    /// Arbitrary bytes.
-    Bytes,
-}
-
-impl ColumnType {
-    /// Returns the keyword of the type.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Integer => "INT",
-            Self::Text => "TEXT",
-            Self::Bytes => "BYTES",
-        }
-    }
-}
-
-/// A column definition.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Column {
-    /// The name, unique in its table.
-    pub name: String,
-    /// The type of its values.
-    pub column_type: ColumnType,
-}
-
-/// The arguments of `TABLE.CREATE`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableDefinition {
-    /// The table name.
-    pub name: String,
-    /// The columns, in definition order.
-    pub columns: Vec<Column>,
-    /// The argument of `KEYPREFIX`.
-    pub key_prefix_length: Option<u16>,
-}
+use crate::limits::MAX_COMMIT_ID_BYTES;
+use crate::{
+    Arguments, Column, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions,
+    TableDefinition,
+};
 
 /// The arguments of `AUTH`. The `Debug` output omits them.
 pub struct Credentials<'a> {
@@ -266,58 +225,6 @@ impl<'a> Arguments<'a> {
             )));
         }
         Ok((id != b"-").then_some(id))
-    }
-
-    fn take_column(&mut self) -> Result<Column, Error> {
-        let name = self.take_name("column")?;
-        let keyword = self.take_keyword("column type")?;
-        let column_type = match keyword.as_bytes() {
-            b"INT" => ColumnType::Integer,
-            b"TEXT" => ColumnType::Text,
-            b"BYTES" => ColumnType::Bytes,
-            _ => {
-                return Err(
-                    keyword.reject(&format!("INT, TEXT or BYTES as the type of column {name}"))
-                );
-            }
-        };
-        Ok(Column { name, column_type })
-    }
-
-    fn take_table_definition(&mut self) -> Result<TableDefinition, Error> {
-        let name = self.take_name("table")?;
-        let mut columns: Vec<Column> = Vec::new();
-        let mut key_prefix_length = None;
-        while !self.is_empty() {
-            if self.take_if_keyword("KEYPREFIX") {
-                let length: u16 = self.take_number("KEYPREFIX")?;
-                if !(1..=MAX_KEY_BYTES).contains(&length.into()) {
-                    return Err(Error::invalid(format_args!(
-                        "KEYPREFIX is {length}, expected 1 to {MAX_KEY_BYTES}"
-                    )));
-                }
-                key_prefix_length = Some(length);
-                break;
-            }
-            let column = self.take_column()?;
-            if columns.iter().any(|other| other.name == column.name) {
-                return Err(Error::invalid(format_args!(
-                    "column {} is defined twice",
-                    column.name
-                )));
-            }
-            if columns.len() == MAX_COLUMN_COUNT {
-                return Err(Error::invalid(format_args!(
-                    "a table has at most {MAX_COLUMN_COUNT} columns"
-                )));
-            }
-            columns.push(column);
-        }
-        Ok(TableDefinition {
-            name,
-            columns,
-            key_prefix_length,
-        })
     }
 
     fn take_hello(&mut self) -> Result<Hello<'a>, Error> {

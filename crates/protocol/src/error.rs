@@ -37,6 +37,19 @@ impl ErrorCode {
     /// Every code, at the index of its discriminant.
     pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 
+    /// Returns the code that [`Self::as_str`] spells as `word`.
+    pub fn parse(word: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|code| code.as_str() == word)
+    }
+
+    /// Returns whether the same request may succeed later or on another node.
+    pub fn is_transient(self) -> bool {
+        matches!(
+            self,
+            Self::ReadOnly | Self::Loading | Self::TryAgain | Self::Unknown
+        )
+    }
+
     /// Returns the code as it appears on the wire.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -9,12 +9,14 @@ mod operation;
 mod query;
 mod reply;
 mod request;
+mod schema;
 
 pub use arguments::{Arguments, OwnedArguments};
-pub use command::{Column, ColumnType, Command, Credentials, Hello, TableDefinition};
+pub use command::{Command, Credentials, Hello};
 pub use error::{Error, ErrorCode, Quoted};
 pub use feed::{FeedCursor, FeedRequest};
 pub use operation::{Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
-pub use request::{FramingError, Parsed, RequestParser, encode_request};
+pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
+pub use schema::{Column, ColumnType, TableDefinition};

@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+use strum::VariantArray;
+
 use crate::{Arguments, Error};
 
 /// One operation, with names and values as the client sent them.
@@ -58,8 +60,8 @@ pub struct Condition<'a> {
     pub value: &'a [u8],
 }
 
-/// A comparison operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A comparison by the column's type. A null column or an absent row satisfies only `NotEqual`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 #[expect(missing_docs, reason = "the variants are the usual operators")]
 pub enum Comparison {
     Equal,
@@ -71,6 +73,18 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    /// Returns the keyword of the operator.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Equal => "EQ",
+            Self::NotEqual => "NE",
+            Self::Less => "LT",
+            Self::LessOrEqual => "LE",
+            Self::Greater => "GT",
+            Self::GreaterOrEqual => "GE",
+        }
+    }
+
     /// Evaluates the operator. `ordering` is `None` for a null column or an absent row.
     pub fn is_satisfied_by(self, ordering: Option<Ordering>) -> bool {
         ordering.map_or(self == Self::NotEqual, |ordering| match self {
@@ -153,15 +167,9 @@ impl<'a> Arguments<'a> {
     fn take_condition(&mut self) -> Result<Condition<'a>, Error> {
         let column = self.take_bytes("column")?;
         let keyword = self.take_keyword("comparison")?;
-        let comparison = match keyword.as_bytes() {
-            b"EQ" => Comparison::Equal,
-            b"NE" => Comparison::NotEqual,
-            b"LT" => Comparison::Less,
-            b"LE" => Comparison::LessOrEqual,
-            b"GT" => Comparison::Greater,
-            b"GE" => Comparison::GreaterOrEqual,
-            _ => return Err(keyword.reject("EQ, NE, LT, LE, GT or GE")),
-        };
+        let comparison = (Comparison::VARIANTS.iter().copied())
+            .find(|comparison| comparison.as_str().as_bytes() == keyword.as_bytes())
+            .ok_or_else(|| keyword.reject("EQ, NE, LT, LE, GT or GE"))?;
         Ok(Condition {
             column,
             comparison,

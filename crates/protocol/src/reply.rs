@@ -28,6 +28,7 @@ pub struct ReplyWriter<'a> {
 
 impl<'a> ReplyWriter<'a> {
     /// Creates a writer that appends to `output`.
+    #[inline]
     pub fn new(output: &'a mut Vec<u8>, version: ProtocolVersion) -> Self {
         Self { output, version }
     }
@@ -181,6 +182,15 @@ mod tests {
             writer.write_null();
             writer.end_unsized_array(array, 2);
             assert_eq!(str::from_utf8(&output).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn encodes_lengths_of_every_digit_count() {
+        for length in [0, 9, 10, 99, 100, 999, 1000] {
+            let (text, mut output) = ("x".repeat(length), Vec::new());
+            ReplyWriter::new(&mut output, ProtocolVersion::Resp2).write_bytes(text.as_bytes());
+            assert_eq!(output, format!("${length}\r\n{text}\r\n").as_bytes());
         }
     }
 

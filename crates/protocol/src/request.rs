@@ -153,15 +153,22 @@ fn has_byte(input: &[u8], offset: usize, expected: u8) -> Result<bool, FramingEr
     }
 }
 
-/// Encodes a request.
-pub fn encode_request(arguments: &[impl AsRef<[u8]>]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    let mut writer = ReplyWriter::new(&mut bytes, ProtocolVersion::Resp2);
+/// Appends the command that consists of `arguments` to `output`.
+#[inline]
+pub fn encode_command(output: &mut Vec<u8>, arguments: &[&[u8]]) {
+    let mut writer = ReplyWriter::new(output, ProtocolVersion::Resp2);
     writer.begin_array(arguments.len());
     for argument in arguments {
-        writer.write_bytes(argument.as_ref());
+        writer.write_bytes(argument);
     }
-    bytes
+}
+
+/// As [`encode_command`], into a new buffer.
+pub fn encode_request(arguments: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let arguments: Vec<_> = arguments.iter().map(AsRef::as_ref).collect();
+    let mut output = Vec::new();
+    encode_command(&mut output, &arguments);
+    output
 }
 
 #[cfg(test)]

@@ -60,7 +60,7 @@ pub(super) fn bind_action(
         RowAction::Update(pairs) => BoundAction::Update(encode_row(table, pairs, arena)?),
         RowAction::Increment(name, delta) => {
             let (column_index, column) = table.find_column(name, 0)?;
-            if column.column_type != ColumnType::Integer {
+            if column.column_type != ColumnType::Int {
                 return Err(Error::invalid(format_args!(
                     "INCR needs an INT column, but column {} has type {}",
                     column.name,

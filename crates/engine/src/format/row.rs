@@ -22,7 +22,7 @@ impl<'a> Value<'a> {
     #[inline]
     pub(crate) fn parse(column: &Column, argument: &'a [u8]) -> Result<Self, Error> {
         let value = match column.column_type {
-            ColumnType::Integer => str::from_utf8(argument)
+            ColumnType::Int => str::from_utf8(argument)
                 .ok()
                 .and_then(|text| text.parse().ok())
                 .map(Self::Integer),
@@ -33,7 +33,7 @@ impl<'a> Value<'a> {
         };
         value.ok_or_else(|| {
             let expected = match column.column_type {
-                ColumnType::Integer => "a signed 64-bit integer",
+                ColumnType::Int => "a signed 64-bit integer",
                 _ => "valid UTF-8",
             };
             let (name, column_type) = (&column.name, column.column_type.as_str());

@@ -147,7 +147,7 @@ fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {
         } => {
             let columns = table.columns.iter();
             let fields = ChangeFields::CreateTable {
-                columns: (columns.map(|(name, column_type)| (&**name, column_type.get_keyword())))
+                columns: (columns.map(|(name, column_type)| (&**name, column_type.as_str())))
                     .collect(),
                 key_prefix_length: *key_prefix_length,
             };
@@ -158,7 +158,7 @@ fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {
             column,
             column_type,
         } => {
-            let column_type = column_type.get_keyword();
+            let column_type = column_type.as_str();
             (
                 table,
                 ChangeFields::AddColumn {
