@@ -11,10 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::{Database, EpochStart, Membership, NodeId, Peer};
+use waybill_engine::{Database, EpochStart, Peer};
 use waybill_wal::Lsn;
 
-use super::quorum::{Support, get_election_size};
+use super::proof::{Proof, choose_proof};
+use super::quorum::Support;
 use super::survey::Survey;
 use super::voter::{JUMP_LENGTH, get_log_rank};
 use super::{AdminError, AdminReply, PromoteOptions};
@@ -68,30 +69,6 @@ struct Plan {
     primary: Option<Peer>,
     /// The nodes whose votes are expected, including the candidate.
     supporters: Vec<MemberState>,
-}
-
-/// The votes that make the candidate the primary.
-#[derive(Clone)]
-enum Proof {
-    Lossless,
-    Exclusive,
-    /// The votes of exactly these nodes, which become the only voters.
-    Unanimous(Vec<NodeId>),
-}
-
-impl Proof {
-    fn is_met_by(&self, database: &Database, supporters: &[&MemberState]) -> bool {
-        let support = Support {
-            memberships: &database.get_memberships(),
-            log_term: get_log_rank(database).term,
-            supporters,
-        };
-        match self {
-            Self::Lossless => support.is_lossless(),
-            Self::Exclusive => support.is_exclusive(),
-            Self::Unanimous(node_ids) => node_ids.iter().all(|&node_id| support.includes(node_id)),
-        }
-    }
 }
 
 pub(crate) enum CampaignProgress {
@@ -362,7 +339,7 @@ impl Campaign {
                 supporters.len() - 1
             )));
         }
-        let proof = choose_proof(&support, options)?;
+        let proof = choose_proof(&support, options).map_err(Setback::Final)?;
         let highest_lsn = supporters
             .iter()
             .map(|state| state.jump_lsn)
@@ -444,60 +421,4 @@ impl Campaign {
 
 fn describe_rival(term: u64) -> Setback {
     Setback::Transient(format!("another node is a candidate in term {term}"))
-}
-
-fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Proof, Setback> {
-    let refuse = |problem: &str, flags: &str| {
-        let situation = support.memberships.last().map_or_else(
-            || "the log names no voters".to_owned(),
-            |logged| describe_voters(support, &logged.membership),
-        );
-        Err(Setback::Final(format!(
-            "{problem}: {situation}. Restore the missing nodes, or pass {flags}"
-        )))
-    };
-    if support.is_lossless() {
-        Ok(Proof::Lossless)
-    } else if !options.accepts_data_loss {
-        refuse(
-            "cannot prove that no acknowledged commit is lost",
-            "--accept-data-loss",
-        )
-    } else if support.is_exclusive() {
-        Ok(Proof::Exclusive)
-    } else if options.ignores_majority {
-        Ok(Proof::Unanimous(
-            support
-                .supporters
-                .iter()
-                .map(|state| state.peer.node_id)
-                .collect(),
-        ))
-    } else {
-        refuse(
-            "without a majority, the other voters could have a primary too",
-            "--without-majority once they are stopped for good",
-        )
-    }
-}
-
-fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
-    let missing = membership
-        .voters
-        .iter()
-        .filter(|peer| !support.includes(peer.node_id));
-    let missing: Vec<_> = missing.map(|peer| peer.address.as_str()).collect();
-    let requirement = match membership.is_synchronous() {
-        true => format!(
-            "{} voters, or a majority with the primary",
-            get_election_size(membership)
-        ),
-        false => "a majority with the primary, as replication is asynchronous".to_owned(),
-    };
-    format!(
-        "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}",
-        support.count_voters(membership),
-        membership.voters.len(),
-        missing.join(", ")
-    )
 }

@@ -16,6 +16,7 @@ mod command;
 mod detector;
 mod enrollment;
 mod leader;
+mod proof;
 mod quorum;
 mod rejoin;
 mod survey;

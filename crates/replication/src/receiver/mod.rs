@@ -5,6 +5,9 @@
 //!   is never a gap or a duplicate, whatever the connection delivers.
 //! - A message is handled only once it is complete. A lost connection leaves nothing behind.
 
+mod catch_up;
+mod hello;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,17 +19,13 @@ use waybill_wal::{FrameBatch, Lsn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::directory::remove_seed_directories;
-use crate::failover::has_vacancy;
 use crate::node_state::Phase;
 use crate::protocol::{
-    Channel, CloseReason, DecodeError, EpochIdentity, Heartbeat, Hello, History, Message, Purpose,
-    Report, SeedOffer, Timestamp,
+    Channel, CloseReason, DecodeError, Heartbeat, Message, Report, SeedOffer, Timestamp,
 };
 use crate::seed::{Seed, SeedFailure};
 use crate::{NodeId, NodeState, Peer, Role};
-
-/// A follower has caught up when it applies its upstream's quorum LSN this soon after learning it.
-const CATCH_UP_THRESHOLD: Duration = Duration::from_millis(250);
+pub(crate) use hello::create_hello;
 
 /// Why a connection ends.
 pub(crate) enum Interruption {
@@ -72,39 +71,6 @@ enum Stage {
     AwaitingOffer,
     CopyingFiles,
     Streaming,
-}
-
-/// Returns the first message of a connection.
-pub(crate) fn create_hello(
-    node: &NodeState,
-    now: Duration,
-    purpose: Purpose,
-    adopted_epoch_id: Option<u64>,
-) -> Message {
-    let record = node.get_record();
-    let history = node.get_database().zip(record.get_database_id());
-    let history = history.map(|(database, database_id)| {
-        let position = database.get_log().get_durable_position();
-        let epochs = database.get_epochs();
-        let epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= position.lsn);
-        let epoch = epoch.map(|epoch| EpochIdentity {
-            id: epoch.id,
-            term: epoch.term,
-        });
-        History {
-            database_id,
-            term: record.term,
-            position,
-            epoch,
-        }
-    });
-    Message::Hello(Hello {
-        follower: node.get_peer(),
-        sent_at: now.into(),
-        history,
-        purpose,
-        adopted_epoch_id,
-    })
 }
 
 impl Receiver {
@@ -448,47 +414,6 @@ impl Receiver {
 
     fn get_heartbeat_time(&self) -> Option<Timestamp> {
         self.last_heartbeat.map(|heartbeat| heartbeat.sent_at)
-    }
-
-    fn check_catch_up(&mut self, now: Duration, database: &Database) {
-        let applied_lsn = database.get_applied_lsn();
-        let reached = self.catch_up_target.take_if(|(lsn, _)| *lsn <= applied_lsn);
-        if self.caught_up_at.is_none()
-            && reached.is_some_and(|(_, received_at)| now <= received_at + CATCH_UP_THRESHOLD)
-        {
-            (self.caught_up_at, self.next_report_at) = (Some(now), now);
-        }
-        if let Some(caught_up_at) = self.caught_up_at
-            && matches!(self.node.shared.lock().phase, Phase::CatchingUp)
-            && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
-                || !self.expects_enrollment(database))
-            && self.node.may_start_serving(now)
-        {
-            self.node
-                .update_shared(|shared| shared.phase = Phase::Serving);
-            tracing::info!(upstream = self.address, applied_lsn, "caught up");
-        }
-    }
-
-    /// Returns whether the primary is about to make this node a voter. The node waits briefly for
-    /// that, so that an operator who sees it serving can count on its vote.
-    fn expects_enrollment(&self, database: &Database) -> bool {
-        let node_id = self.node.get_record().node_id;
-        self.offers_vote(database)
-            && database.get_memberships().last().is_some_and(|logged| {
-                logged.membership.find_voter(node_id).is_none() && has_vacancy(&logged.membership)
-            })
-    }
-
-    fn offers_vote(&self, database: &Database) -> bool {
-        // A primary that is not serving may be waiting for this very vote.
-        let is_needed = self.last_heartbeat.is_some_and(|heartbeat| {
-            !heartbeat.is_serving && database.get_applied_lsn() >= heartbeat.quorum_lsn
-        });
-        (self.caught_up_at.is_some() || is_needed)
-            && matches!(self.upstream, Some((_, Role::Primary)))
-            && self.is_preferred_upstream
-            && !self.node.options.declines_vote
     }
 
     fn send_report(&mut self, now: Duration, database: Option<&Database>) {

@@ -1,0 +1,89 @@
+//! Which votes a promotion needs, given the risks that the operator accepts.
+
+use waybill_engine::{Database, Membership, NodeId};
+
+use super::PromoteOptions;
+use super::quorum::{Support, get_election_size};
+use super::voter::get_log_rank;
+use crate::protocol::MemberState;
+
+/// The votes that make the candidate the primary.
+#[derive(Clone)]
+pub enum Proof {
+    Lossless,
+    Exclusive,
+    /// The votes of exactly these nodes, which become the only voters.
+    Unanimous(Vec<NodeId>),
+}
+
+impl Proof {
+    pub fn is_met_by(&self, database: &Database, supporters: &[&MemberState]) -> bool {
+        let support = Support {
+            memberships: &database.get_memberships(),
+            log_term: get_log_rank(database).term,
+            supporters,
+        };
+        match self {
+            Self::Lossless => support.is_lossless(),
+            Self::Exclusive => support.is_exclusive(),
+            Self::Unanimous(node_ids) => node_ids.iter().all(|&node_id| support.includes(node_id)),
+        }
+    }
+}
+
+/// Returns the strongest proof that `support` gives and `options` allow, or why there is none.
+pub fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Proof, String> {
+    let refuse = |problem: &str, flags: &str| {
+        let situation = support.memberships.last().map_or_else(
+            || "the log names no voters".to_owned(),
+            |logged| describe_voters(support, &logged.membership),
+        );
+        Err(format!(
+            "{problem}: {situation}. Restore the missing nodes, or pass {flags}"
+        ))
+    };
+    if support.is_lossless() {
+        Ok(Proof::Lossless)
+    } else if !options.accepts_data_loss {
+        refuse(
+            "cannot prove that no acknowledged commit is lost",
+            "--accept-data-loss",
+        )
+    } else if support.is_exclusive() {
+        Ok(Proof::Exclusive)
+    } else if options.ignores_majority {
+        Ok(Proof::Unanimous(
+            support
+                .supporters
+                .iter()
+                .map(|state| state.peer.node_id)
+                .collect(),
+        ))
+    } else {
+        refuse(
+            "without a majority, the other voters could have a primary too",
+            "--without-majority once they are stopped for good",
+        )
+    }
+}
+
+fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
+    let missing = membership
+        .voters
+        .iter()
+        .filter(|peer| !support.includes(peer.node_id));
+    let missing: Vec<_> = missing.map(|peer| peer.address.as_str()).collect();
+    let requirement = match membership.is_synchronous() {
+        true => format!(
+            "{} voters, or a majority with the primary",
+            get_election_size(membership)
+        ),
+        false => "a majority with the primary, as replication is asynchronous".to_owned(),
+    };
+    format!(
+        "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}",
+        support.count_voters(membership),
+        membership.voters.len(),
+        missing.join(", ")
+    )
+}

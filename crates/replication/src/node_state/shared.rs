@@ -1,0 +1,190 @@
+//! The volatile state of a node, and what it lets clients do.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use waybill_engine::{Database, Membership};
+use waybill_wal::Lsn;
+
+use crate::failover::QuorumTracker;
+use crate::lag::LagTracker;
+use crate::node_file::NodeRecord;
+use crate::startup_check::StartupCheck;
+use crate::{FollowerStatus, NodeOptions, Peer, Role, SeedProgress, Unavailable};
+
+pub(crate) struct Shared {
+    pub database: Option<Arc<Database>>,
+    pub role: Role,
+    /// Counts the changes of `role`. Each ends the streams to followers.
+    pub role_change_count: u64,
+    pub phase: Phase,
+    /// Present on a primary that has logged its epoch frame.
+    pub tracker: Option<Arc<QuorumTracker>>,
+    /// The last LSN of the log when `database` was opened.
+    pub recovered_lsn: Lsn,
+    /// When this node last granted a vote.
+    pub voted_at: Option<Duration>,
+    /// When a follower last heard from a primary that can commit.
+    pub primary_contact_at: Option<Duration>,
+    /// Whether this node is collecting votes. Its voters are already connecting to it.
+    pub is_campaigning: bool,
+    /// Where this process last saved diverged frames.
+    pub diverged_directory: Option<PathBuf>,
+    /// Why a primary refuses service, or why a follower has stopped streaming.
+    pub halt: Option<Unavailable>,
+    /// The nodes through which frames reach this one, primary first.
+    pub ancestors: Vec<Peer>,
+    pub lag: LagTracker,
+    pub upstream_address: Option<String>,
+    /// Why a follower is not connected.
+    pub connection_error: Option<String>,
+    pub transit_error: Option<String>,
+    pub transit_error_count: u64,
+    pub reseed_count: u64,
+    /// The connected followers, by the id of their [`Sender`](crate::Sender).
+    pub followers: BTreeMap<u64, FollowerStatus>,
+    pub next_sender_id: u64,
+    pub random: StdRng,
+}
+
+pub(crate) enum Phase {
+    Recovering,
+    WaitingForFollowers(StartupCheck),
+    /// The primary's epoch frame is not applied yet.
+    WaitingForQuorum {
+        /// Whether the node was serving reads when it was promoted.
+        is_readable: bool,
+    },
+    CatchingUp,
+    Reseeding(SeedProgress),
+    Serving,
+}
+
+/// The database for each kind of request, or why the node refuses it.
+pub(crate) struct Access {
+    pub readable: Result<Arc<Database>, Unavailable>,
+    pub writable: Result<Arc<Database>, Unavailable>,
+}
+
+impl Shared {
+    pub fn new(record: &NodeRecord, random: StdRng) -> Self {
+        Self {
+            database: None,
+            role: record.role,
+            role_change_count: 0,
+            phase: Phase::Recovering,
+            tracker: None,
+            recovered_lsn: 0,
+            voted_at: None,
+            primary_contact_at: None,
+            is_campaigning: false,
+            diverged_directory: None,
+            halt: None,
+            ancestors: match &record.primary {
+                Some(primary) if record.fallbacks.is_empty() => vec![primary.clone()],
+                _ => record.fallbacks.clone(),
+            },
+            lag: LagTracker::default(),
+            upstream_address: None,
+            connection_error: None,
+            transit_error: None,
+            transit_error_count: 0,
+            reseed_count: 0,
+            followers: BTreeMap::new(),
+            next_sender_id: 0,
+            random,
+        }
+    }
+
+    pub fn get_applied_lsn(&self) -> Lsn {
+        self.database
+            .as_deref()
+            .map_or(0, Database::get_applied_lsn)
+    }
+
+    pub fn is_synchronous(&self) -> bool {
+        self.database
+            .as_deref()
+            .is_some_and(Database::is_synchronous)
+    }
+
+    /// Forgets what belongs to the previous role.
+    pub fn set_role(&mut self, role: Role) {
+        self.role = role;
+        self.role_change_count += 1;
+        self.ancestors.clear();
+        self.is_campaigning = false;
+        (self.halt, self.connection_error, self.primary_contact_at) = (None, None, None);
+    }
+
+    pub fn get_membership(&self) -> Option<Membership> {
+        let memberships = self.database.as_ref()?.get_memberships();
+        memberships.last().map(|logged| logged.membership.clone())
+    }
+
+    pub fn derive_access(&self, options: &NodeOptions) -> Access {
+        let is_serving = matches!(
+            self.phase,
+            Phase::Serving | Phase::WaitingForQuorum { is_readable: true }
+        );
+        // The state of a halted follower is still that of the primary at some LSN.
+        let may_read = match self.role {
+            Role::Primary => is_serving && self.halt.is_none(),
+            Role::Follower => is_serving || options.allow_stale_reads,
+        };
+        let loading = Unavailable::Loading(self.describe_progress().unwrap_or_default());
+        let unavailable = self.halt.clone().unwrap_or(loading);
+        let readable = self
+            .database
+            .clone()
+            .filter(|_| may_read)
+            .ok_or_else(|| unavailable.clone());
+        let primary_address = self.get_primary_address(options);
+        let writable = match (self.role, &self.phase) {
+            (Role::Primary, Phase::Serving) => readable.clone(),
+            (Role::Primary, _) => Err(unavailable),
+            (Role::Follower, _) if primary_address == options.advertise_address => {
+                Err(Unavailable::Loading("the primary is changing".to_owned()))
+            }
+            (Role::Follower, _) => Err(Unavailable::ReadOnly { primary_address }),
+        };
+        Access { readable, writable }
+    }
+
+    /// A follower that has never been connected knows only its configured upstream.
+    pub fn get_primary_address(&self, options: &NodeOptions) -> String {
+        (self.ancestors.first().map(|primary| &primary.address))
+            .or(options
+                .follow
+                .as_ref()
+                .filter(|_| self.role == Role::Follower))
+            .unwrap_or(&options.advertise_address)
+            .clone()
+    }
+
+    pub fn describe_progress(&self) -> Option<String> {
+        Some(match &self.phase {
+            Phase::Serving => return None,
+            Phase::Recovering => "recovering from the checkpoint and the log".to_owned(),
+            Phase::WaitingForFollowers(check) => check.describe_wait(),
+            Phase::WaitingForQuorum { .. } => match self.get_membership() {
+                Some(membership) if membership.is_synchronous() => format!(
+                    "waiting for {} followers to sync the epoch frame",
+                    membership.sync_follower_count
+                ),
+                _ => "logging the epoch frame".to_owned(),
+            },
+            Phase::CatchingUp => match &self.upstream_address {
+                Some(address) => format!("catching up with {address}"),
+                None => "waiting for an upstream to catch up with".to_owned(),
+            },
+            Phase::Reseeding(progress) => format!(
+                "re-seeding: copied {} of {} checkpoint bytes",
+                progress.copied_bytes, progress.total_bytes
+            ),
+        })
+    }
+}

@@ -1,0 +1,56 @@
+//! Decides when a follower has caught up with its upstream, and so may serve and offer its vote.
+
+use std::time::Duration;
+
+use waybill_engine::Database;
+
+use super::Receiver;
+use crate::Role;
+use crate::failover::has_vacancy;
+use crate::node_state::Phase;
+
+/// A follower has caught up when it applies its upstream's quorum LSN this soon after learning it.
+const CATCH_UP_THRESHOLD: Duration = Duration::from_millis(250);
+
+impl Receiver {
+    pub(super) fn check_catch_up(&mut self, now: Duration, database: &Database) {
+        let applied_lsn = database.get_applied_lsn();
+        let reached = self.catch_up_target.take_if(|(lsn, _)| *lsn <= applied_lsn);
+        if self.caught_up_at.is_none()
+            && reached.is_some_and(|(_, received_at)| now <= received_at + CATCH_UP_THRESHOLD)
+        {
+            (self.caught_up_at, self.next_report_at) = (Some(now), now);
+        }
+        if let Some(caught_up_at) = self.caught_up_at
+            && matches!(self.node.shared.lock().phase, Phase::CatchingUp)
+            && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
+                || !self.expects_enrollment(database))
+            && self.node.may_start_serving(now)
+        {
+            self.node
+                .update_shared(|shared| shared.phase = Phase::Serving);
+            tracing::info!(upstream = self.address, applied_lsn, "caught up");
+        }
+    }
+
+    /// Returns whether the primary is about to make this node a voter. The node waits briefly for
+    /// that, so that an operator who sees it serving can count on its vote.
+    fn expects_enrollment(&self, database: &Database) -> bool {
+        let node_id = self.node.get_record().node_id;
+        self.offers_vote(database)
+            && database.get_memberships().last().is_some_and(|logged| {
+                logged.membership.find_voter(node_id).is_none() && has_vacancy(&logged.membership)
+            })
+    }
+
+    pub(super) fn offers_vote(&self, database: &Database) -> bool {
+        // A primary that is not serving may be waiting for this very vote.
+        let is_needed = self.last_heartbeat.is_some_and(|heartbeat| {
+            !heartbeat.is_serving && database.get_applied_lsn() >= heartbeat.quorum_lsn
+        });
+        (self.caught_up_at.is_some() || is_needed)
+            && matches!(self.upstream, Some((_, Role::Primary)))
+            && self.is_preferred_upstream
+            && !self.node.options.declines_vote
+    }
+}
