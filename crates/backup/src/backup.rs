@@ -19,6 +19,7 @@ use waybill_wal::{DatabaseId, Lsn};
 use crate::checkpoint_upload::CheckpointUpload;
 use crate::log_upload::LogUpload;
 use crate::repository::Head;
+use crate::retention::remove_old_objects;
 use crate::{Repository, Sources};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -287,10 +288,7 @@ impl Backup<'_> {
         self.report.table_bytes += new_bytes;
         tracing::info!(lsn, new_bytes, "stored a checkpoint");
         if let Some(count) = self.options.kept_checkpoint_count {
-            let result = self
-                .repository
-                .remove_old_objects(&mut head, count.get())
-                .await;
+            let result = remove_old_objects(self.repository, &mut head, count.get()).await;
             self.head = Some(head);
             result?;
         }

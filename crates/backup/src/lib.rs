@@ -19,6 +19,7 @@ mod log_upload;
 mod repair;
 mod repository;
 mod restore;
+mod retention;
 
 pub use backup::{BackupOptions, BackupReport, run_backup};
 pub use inventory::RestorableRange;

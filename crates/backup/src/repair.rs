@@ -102,12 +102,12 @@ pub async fn repair_node(
     }
     let log_directory = directory.join(LOG_DIRECTORY_NAME);
     let salvager = LogSalvager::open(file_system, &log_directory)?;
-    let own_checkpoint = report_damage(verify_store(
+    let own_checkpoint = log_corruption(verify_store(
         file_system,
         &directory.join(STORE_DIRECTORY_NAME),
     ))?;
     if let Some(pin) = &own_checkpoint
-        && report_damage(verify_log(file_system, &log_directory, pin))?.is_some()
+        && log_corruption(verify_log(file_system, &log_directory, pin))?.is_some()
     {
         return Ok(RepairReport::Intact);
     }
@@ -147,7 +147,7 @@ pub async fn repair_node(
 }
 
 /// Logs corruption and returns `None` for it. Any other error says nothing about the data.
-fn report_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+fn log_corruption<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
     match result {
         Err(error) if error.is_corruption() => {
             tracing::warn!("{error}");

@@ -167,10 +167,13 @@ impl Repository {
         let path = join_path(LOG, object.format_name());
         let bytes = self.get_object(&path).await?.bytes().await?;
         let batch = FrameBatch::verify(object.previous, bytes);
-        let batch = batch.map_err(|error| self.report_damage(&path, error))?;
+        let batch = batch.map_err(|error| self.create_corruption_error(&path, error))?;
         match batch.get_last().lsn {
             lsn if lsn == object.last_lsn => Ok(batch),
-            lsn => Err(self.report_damage(&path, format_args!("the object ends at LSN {lsn}"))),
+            lsn => {
+                Err(self
+                    .create_corruption_error(&path, format_args!("the object ends at LSN {lsn}")))
+            }
         }
     }
 
@@ -182,7 +185,7 @@ impl Repository {
     pub(crate) async fn read_checkpoint(&self, object: &CheckpointObject) -> Result<Checkpoint> {
         let path = join_path(CHECKPOINTS, object.format_name());
         let bytes = self.get_object(&path).await?.bytes().await?;
-        Checkpoint::decode(&bytes).map_err(|error| self.rename_damage(&path, error))
+        Checkpoint::decode(&bytes).map_err(|error| self.set_error_path(&path, error))
     }
 
     pub(crate) async fn write_checkpoint(
@@ -213,7 +216,7 @@ impl Repository {
         let path = join_path(TABLES, format_table_name(file));
         let object = self.get_object(&path).await?;
         if object.meta.size != file.length {
-            return Err(self.report_damage(
+            return Err(self.create_corruption_error(
                 &path,
                 format_args!("the object has {} bytes", object.meta.size),
             ));
@@ -226,12 +229,12 @@ impl Repository {
     }
 
     /// Makes an error about a downloaded copy of `file` name the object.
-    pub(crate) fn rename_table_damage(
+    pub(crate) fn set_table_error_path(
         &self,
         file: &CheckpointFile,
         error: StorageError,
     ) -> anyhow::Error {
-        self.rename_damage(&join_path(TABLES, format_table_name(file)), error)
+        self.set_error_path(&join_path(TABLES, format_table_name(file)), error)
     }
 
     pub(crate) async fn write_table(
@@ -257,48 +260,30 @@ impl Repository {
         Ok(())
     }
 
-    /// Removes all but the newest `checkpoint_count` checkpoints, and the objects that only they
-    /// needed. Dependents go first, so an interruption leaves only unused objects behind.
-    pub(crate) async fn remove_old_objects(
+    /// Removes dependents first, so that an interruption leaves only unused objects behind.
+    pub(crate) async fn remove_unused_objects(
         &self,
-        head: &mut Head,
-        checkpoint_count: usize,
+        checkpoints: &[CheckpointObject],
+        log_objects: &[LogObject],
+        table_names: HashSet<String>,
     ) -> Result<()> {
-        let inventory = self.read_inventory().await?;
-        let mut checkpoints = inventory.rank_checkpoints(head.position.lsn);
-        let kept = checkpoints.split_off(checkpoints.len().saturating_sub(checkpoint_count));
-        let Some(start_lsn) = kept.iter().map(|it| it.replay_after_lsn).min() else {
-            return Ok(());
-        };
-        let mut unused_tables = self.list_table_names().await?;
-        for object in &kept {
-            for file in self.read_checkpoint(object).await?.get_files() {
-                unused_tables.remove(&format_table_name(&file));
-            }
+        let checkpoint_names = checkpoints.iter().map(CheckpointObject::format_name);
+        let log_names = log_objects.iter().map(LogObject::format_name);
+        for (prefix, names) in [
+            (CHECKPOINTS, checkpoint_names.collect::<Vec<_>>()),
+            (LOG, log_names.collect()),
+            (TABLES, table_names.into_iter().collect()),
+        ] {
+            let paths = stream::iter(names).map(move |name| Ok(join_path(prefix, name)));
+            let removed = self.store.delete_stream(paths.boxed());
+            removed.try_for_each(async |_| Ok(())).await?;
         }
-        head.start_lsn = head.start_lsn.max(start_lsn);
-        self.write_head(head).await?;
-        let old_log = inventory
-            .log_objects
-            .iter()
-            .filter(|it| it.last_lsn <= start_lsn);
-        self.remove_objects(
-            CHECKPOINTS,
-            checkpoints
-                .iter()
-                .map(CheckpointObject::format_name)
-                .collect(),
-        )
-        .await?;
-        self.remove_objects(LOG, old_log.map(LogObject::format_name).collect())
-            .await?;
-        self.remove_objects(TABLES, unused_tables.into_iter().collect())
-            .await
+        Ok(())
     }
 
     /// Describes damage that concerns the log as a whole.
-    pub(crate) fn report_log_damage(&self, reason: impl ToString) -> anyhow::Error {
-        self.report_damage(&LOG.into(), reason)
+    pub(crate) fn create_log_corruption_error(&self, reason: impl ToString) -> anyhow::Error {
+        self.create_corruption_error(&LOG.into(), reason)
     }
 
     async fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
@@ -315,12 +300,6 @@ impl Repository {
         self.put_object(&name.into(), bytes).await
     }
 
-    async fn remove_objects(&self, prefix: &'static str, names: Vec<String>) -> Result<()> {
-        let paths = stream::iter(names).map(move |name| Ok(join_path(prefix, name)));
-        let removed = self.store.delete_stream(paths.boxed());
-        Ok(removed.try_for_each(async |_| Ok(())).await?)
-    }
-
     async fn list_objects<T>(
         &self,
         prefix: &str,
@@ -335,7 +314,7 @@ impl Repository {
     async fn get_object(&self, path: &ObjectPath) -> Result<GetResult> {
         match self.store.get(path).await {
             Err(object_store::Error::NotFound { .. }) => {
-                Err(self.report_damage(path, "the object is missing"))
+                Err(self.create_corruption_error(path, "the object is missing"))
             }
             result => Ok(result?),
         }
@@ -350,11 +329,11 @@ impl Repository {
         Path::new(&self.location).join(path.as_ref())
     }
 
-    fn report_damage(&self, path: &ObjectPath, reason: impl ToString) -> anyhow::Error {
+    fn create_corruption_error(&self, path: &ObjectPath, reason: impl ToString) -> anyhow::Error {
         StorageError::corrupt(&self.get_display_path(path), 0, reason.to_string()).into()
     }
 
-    fn rename_damage(&self, object: &ObjectPath, mut error: StorageError) -> anyhow::Error {
+    fn set_error_path(&self, object: &ObjectPath, mut error: StorageError) -> anyhow::Error {
         if let StorageError::Corrupt { path, .. } = &mut error {
             *path = self.get_display_path(object);
         }

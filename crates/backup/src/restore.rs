@@ -83,7 +83,7 @@ pub async fn restore_database(
     let Some((checkpoint, path)) = plan_restore(&inventory, lsn) else {
         let ranges = describe_ranges(&inventory);
         if lsn == head.position.lsn {
-            return Err(repository.report_log_damage(format_args!(
+            return Err(repository.create_log_corruption_error(format_args!(
                 "the backup ends at LSN {lsn}, but a log object or checkpoint before it is missing; {ranges}"
             )));
         }
@@ -154,7 +154,7 @@ async fn find_lsn_at_time(
     inventory: &Inventory,
     time_us: u64,
 ) -> Result<Lsn> {
-    let refuse = |reason| {
+    let describe_refusal = |reason| {
         format!(
             "cannot restore {}: {reason}; {}",
             format_unix_us(time_us),
@@ -165,14 +165,16 @@ async fn find_lsn_at_time(
         .log_objects
         .iter()
         .find(|it| it.commit_time_us > time_us))
-    .with_context(|| refuse("no archived commit is later, so the backup may end before it"))?;
+    .with_context(|| {
+        describe_refusal("no archived commit is later, so the backup may end before it")
+    })?;
     let batch = repository.read_frames(object).await?;
     let commits: Vec<_> = (batch.iter())
         .filter_map(|frame| Some((frame.lsn, get_commit_time(&frame)?)))
         .collect();
     let index = commits.iter().position(|commit| commit.1 > time_us);
-    let index =
-        index.ok_or_else(|| repository.report_log_damage("an object has the wrong name"))?;
+    let index = index
+        .ok_or_else(|| repository.create_log_corruption_error("an object has the wrong name"))?;
     let lsn = commits[index].0 - 1;
     // Unless something on the path is earlier, the time may lie in a gap before the path.
     let path = inventory.trace_path(lsn);
@@ -181,7 +183,7 @@ async fn find_lsn_at_time(
         .chain(checkpoints.iter().map(|it| it.upload_time_us));
     ensure!(
         index > 0 || path.get_start_lsn() == 0 || times.any(|time| (1..=time_us).contains(&time)),
-        refuse("the log of that time is not archived")
+        describe_refusal("the log of that time is not archived")
     );
     Ok(lsn)
 }
@@ -211,7 +213,7 @@ impl Restore<'_> {
                 .read_table(listing, |chunk| Ok(file.append_bytes(&chunk)?)))
             .await?;
             let verified = directory.verify_file(file).await;
-            verified.map_err(|error| self.repository.rename_table_damage(listing, error))?;
+            verified.map_err(|error| self.repository.set_table_error_path(listing, error))?;
             anyhow::Ok(())
         });
         (downloads

@@ -15,6 +15,10 @@ use crate::budget::MemoryBudget;
 use crate::security::Security;
 use crate::snapshots::Snapshots;
 
+const MAX_CONCURRENT_DIGEST_COUNT: usize = 2;
+const MAX_CONCURRENT_FEED_PAGE_COUNT: usize = 4;
+const SNAPSHOT_EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
+
 pub struct ServerContext {
     pub node: Arc<Node>,
     pub options: ServeOptions,
@@ -45,8 +49,8 @@ impl ServerContext {
             security,
             budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
             snapshots: Snapshots::default(),
-            feed_permits: Arc::new(Semaphore::new(4)),
-            digest_permits: Arc::new(Semaphore::new(2)),
+            feed_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_FEED_PAGE_COUNT)),
+            digest_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT)),
             connection_count: AtomicUsize::new(0),
             last_connection_id: AtomicU64::new(0),
             start_time: Instant::now(),
@@ -62,10 +66,10 @@ impl ServerContext {
         self.node.get_writable().map_err(convert_unavailable)
     }
 
-    /// Closes idle snapshots, and the oldest one while snapshots keep too much memory alive.
+    /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.
     pub async fn expire_snapshots(&self) -> Infallible {
         loop {
-            tokio::time::sleep(Duration::from_millis(250)).await;
+            tokio::time::sleep(SNAPSHOT_EXPIRY_INTERVAL).await;
             let is_memory_low = || {
                 let database = self.node.get_database();
                 database.is_some_and(|database| {

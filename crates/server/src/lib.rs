@@ -5,6 +5,7 @@
 //! cold read delays no other connection.
 
 mod budget;
+mod command_docs;
 mod connection;
 mod context;
 mod counters;

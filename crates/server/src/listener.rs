@@ -8,9 +8,9 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 
-use crate::ServerError;
 use waybill_engine::ThreadClass;
 
+use crate::ServerError;
 use crate::connection::serve_connection;
 use crate::context::ServerContext;
 use crate::security::Security;

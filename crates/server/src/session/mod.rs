@@ -18,9 +18,10 @@ use waybill_engine::{CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, Hello, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
+use crate::command_docs::write_command_docs;
 use crate::context::ServerContext;
 use crate::counters;
-use crate::info::{format_info, write_command_docs};
+use crate::info::format_info;
 use crate::security::Role;
 use crate::transport::Transport;
 
@@ -170,7 +171,7 @@ impl<'a> Session<'a> {
                 let info = format_info(self.context);
                 self.get_writer().write_bytes(info.as_bytes());
             }
-            Command::Hello(hello) => self.negotiate(hello).await?,
+            Command::Hello(hello) => self.negotiate_protocol(hello).await?,
             Command::Authenticate(credentials) => {
                 self.authenticate(&credentials)?;
                 self.get_writer().write_status("OK");
@@ -217,7 +218,7 @@ impl<'a> Session<'a> {
         Ok(Disposition::Continue)
     }
 
-    async fn negotiate(&mut self, hello: Hello<'_>) -> Result<(), Failure> {
+    async fn negotiate_protocol(&mut self, hello: Hello<'_>) -> Result<(), Failure> {
         if let Some(credentials) = &hello.credentials {
             self.authenticate(credentials)?;
         } else if !self.is_authenticated() {

@@ -1,0 +1,81 @@
+//! The reply to `COMMAND DOCS`, from which `valkey-cli` takes its help.
+
+use waybill_protocol::ReplyWriter;
+
+/// The name and summary of each command.
+const COMMANDS: [(&str, &str); 27] = [
+    (
+        "table.create",
+        "table column type ... [KEYPREFIX n]: creates a table",
+    ),
+    (
+        "table.addcolumn",
+        "table column type: adds a nullable column",
+    ),
+    ("table.drop", "id table: drops a table"),
+    ("table.list", "lists the tables and their columns"),
+    (
+        "commit",
+        "id operation ...: applies the operations atomically and returns the commit LSN",
+    ),
+    (
+        "commit.resolve",
+        "id: returns the LSN of a commit, or makes sure that it never commits",
+    ),
+    ("import.begin", "opens an import and returns its id"),
+    (
+        "import.part",
+        "import_id part_index operation ...: adds rows to an import",
+    ),
+    ("import.abort", "import_id: discards an import"),
+    (
+        "read",
+        "[MINLSN lsn [TIMEOUT ms]] [MAXLAG ms] [SNAPSHOT id] query ...: reads at one LSN",
+    ),
+    (
+        "snapshot.open",
+        "[MINLSN lsn]: pins the current state for later reads",
+    ),
+    ("snapshot.close", "snapshot_id: releases a snapshot"),
+    (
+        "feed.read",
+        "cursor [LIMIT n] [WAIT ms]: returns the transactions that committed after a cursor",
+    ),
+    ("db.digest", "[AT lsn]: hashes all stored data"),
+    ("db.checkpoint", "writes a checkpoint and returns its LSN"),
+    (
+        "cluster.promote",
+        "[ACCEPTLOSS [NOMAJORITY]]: makes this node the primary",
+    ),
+    ("cluster.add", "node: makes a follower a voter"),
+    ("cluster.remove", "node: removes a voter"),
+    (
+        "cluster.sync",
+        "count: sets the number of followers that must sync a commit",
+    ),
+    ("info", "describes the node"),
+    (
+        "hello",
+        "[2|3] [AUTH user password]: selects the protocol version",
+    ),
+    ("auth", "[user] password: authenticates the connection"),
+    ("ping", "[message]: checks the connection"),
+    ("echo", "message: returns the message"),
+    ("quit", "closes the connection"),
+    (
+        "client",
+        "SETNAME name | SETINFO attribute value: accepted for compatibility",
+    ),
+    ("command", "DOCS: lists the commands"),
+];
+
+pub fn write_command_docs(writer: &mut ReplyWriter<'_>) {
+    writer.begin_map(COMMANDS.len());
+    for (name, summary) in COMMANDS {
+        writer.write_bytes(name.as_bytes());
+        writer.begin_map(3);
+        for text in ["summary", summary, "since", "0.1.0", "group", "waybill"] {
+            writer.write_bytes(text.as_bytes());
+        }
+    }
+}
