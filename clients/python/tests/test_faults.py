@@ -3,6 +3,7 @@
 import itertools
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -54,6 +55,28 @@ def test_rejection_after_a_lost_reply_is_final(proxy, shipments):
         client.commit(Transaction().put(shipments, "a", Shipment()))
         with pytest.raises(ServerError, match=r"^ERR"):
             client.commit(update, shipments.name)
+
+
+def test_reads_return_to_a_failed_follower_only_once_it_answers_a_probe(cluster, shipments):
+    requests = []
+
+    def count_requests(name: bytes) -> int:
+        return sum(b"\r\n%s\r\n" % name in chunk for chunk in requests)
+
+    def intercept_request(chunk: bytes) -> bytes | None:
+        requests.append(chunk)
+        is_down = count_requests(b"READ") == 1 and count_requests(b"INFO") < 4
+        is_setup = b"HELLO" in chunk or b"CLIENT" in chunk
+        return b"-LOADING test\r\n" if is_down and not is_setup else None
+
+    with Proxy(cluster.addresses[1]) as proxy:
+        proxy.intercept_request = intercept_request
+        with Client([cluster.addresses[0], proxy.address]) as client:
+            while count_requests(b"READ") < 2:
+                assert client.get(shipments, "a") is None
+                time.sleep(0.01)
+    # One search, two failed probes and a successful one.
+    assert count_requests(b"INFO") >= 4
 
 
 def test_unknown_outcome_can_be_resolved(proxy, client, shipments):

@@ -99,6 +99,21 @@ def test_commits_count_once_across_an_election_beside_a_frozen_primary(tmp_path)
                 os.kill(cluster.pids[0], signal.SIGCONT)
 
 
+def test_commit_leaves_a_frozen_primary_before_its_request_timeout(tmp_path):
+    with run_cluster(tmp_path / "data", 2, ["--election-timeout", "2s"]) as cluster:
+        set_sync_followers(cluster, 1)
+        # An attempt that timed out would leave no time for another.
+        with Client(
+            cluster.addresses, request_timeout=TIMEOUT_S, retry_timeout=TIMEOUT_S
+        ) as client:
+            first_lsn = client.create_table(SHIPMENTS)
+            os.kill(cluster.pids[0], signal.SIGSTOP)
+            try:
+                assert client.commit(Transaction().delete(SHIPMENTS, "a")) > first_lsn
+            finally:
+                os.kill(cluster.pids[0], signal.SIGCONT)
+
+
 def test_switchover_aborts_an_open_import(tmp_path):
     with run_cluster(tmp_path / "data", 1, NO_ELECTION) as cluster:
         set_sync_followers(cluster, 0)

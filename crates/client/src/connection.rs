@@ -9,12 +9,13 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
-use waybill_net::Refusal;
+use waybill_net::{Refusal, create_closed_error};
 
 use crate::{
     Command, Connector, Error, Info, ReplyParser, Result, ServerError, Value, encode_command,
@@ -121,6 +122,17 @@ impl Connection {
         self.get_failure()
     }
 
+    /// Waits for `operation`, which uses this connection. A timeout closes the connection, because
+    /// all later replies on it are queued behind the missing one.
+    pub(crate) async fn wait_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let result = tokio::time::timeout(timeout, operation).await;
+        result.unwrap_or_else(|_| Err(self.close(create_timeout_error(timeout))))
+    }
+
     async fn queue_request(&self, request: Vec<u8>) -> Result<PendingReply> {
         let (sender, receiver) = oneshot::channel();
         let result = self.0.requests.send((request, sender)).await;
@@ -157,6 +169,13 @@ impl Future for PendingReply {
     }
 }
 
+pub(crate) fn create_timeout_error(timeout: Duration) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::TimedOut,
+        format!("timeout after {timeout:?}"),
+    )
+}
+
 async fn run_io_loop(
     stream: impl AsyncRead + AsyncWrite,
     queue: &mut mpsc::Receiver<Request>,
@@ -183,8 +202,7 @@ async fn run_io_loop(
             }
             result = reader.read_buf(&mut input) => {
                 if result? == 0 {
-                    let message = "the node closed the connection";
-                    return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+                    return Err(create_closed_error());
                 }
                 while let Some(reply) = parser.parse_reply(&mut input).map_err(io::Error::other)? {
                     let Some(reply_sender) = unanswered.pop_front() else {
@@ -194,14 +212,14 @@ async fn run_io_loop(
                     let _ = reply_sender.send(reply);
                 }
             }
-            result = send_some(&mut writer, &mut output), if has_output => has_output = result?,
+            result = send_output(&mut writer, &mut output), if has_output => has_output = result?,
         }
     }
 }
 
 /// Sends a part of `output`, and returns whether output remains, there or in the buffer of a TLS
 /// stream. Cancellation loses no bytes.
-async fn send_some(
+async fn send_output(
     writer: &mut (impl AsyncWrite + Unpin),
     output: &mut BytesMut,
 ) -> io::Result<bool> {
@@ -214,8 +232,6 @@ async fn send_some(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::io::{BufWriter, duplex};
 
     use super::*;

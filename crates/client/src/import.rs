@@ -150,7 +150,7 @@ impl Import {
 
     async fn send_part(&mut self, command: Command) {
         let (router, connection) = (self.client.get_router(), &self.connection);
-        let reply = router.limit_wait(connection, connection.send_command(&command));
+        let reply = router.wait_for_reply(connection, connection.send_command(&command));
         let reply = reply.await;
         self.unacknowledged.push_back((command, reply));
     }
@@ -160,7 +160,7 @@ impl Import {
             return Ok(());
         };
         let router = self.client.get_router();
-        let reply = router.limit_wait(&self.connection, async { reply?.await });
+        let reply = router.wait_for_reply(&self.connection, async { reply?.await });
         match reply.await {
             Err(error) if error.is_transient() => {}
             result => return result.map(drop),

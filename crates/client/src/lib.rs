@@ -44,6 +44,7 @@ mod error;
 mod feed;
 mod import;
 mod info;
+mod node;
 mod parser;
 mod query;
 mod router;

@@ -10,18 +10,17 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::{Mutex, RwLock};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::node::Node;
 use crate::{ClientOptions, Command, Connection, Error, ErrorCode, Result, Value};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
-/// How long reads avoid a node after it has failed one.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
 /// While a write is unanswered, the nodes are asked this often whether the primary was replaced.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
-/// Once a node has answered a search, the others get this much longer.
+/// Once a search has a sufficient answer, the other nodes get this much longer.
 const SEARCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 
 /// The kind of node that a request needs.
@@ -32,49 +31,21 @@ pub(crate) enum Target {
     Reader,
 }
 
+/// The answer after which a search waits only for `SEARCH_GRACE_PERIOD`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SufficientAnswer {
+    /// For the first search. A follower would answer `TABLE.LIST` instead of naming the primary.
+    Primary,
+    /// For a search after a failure, which a frozen primary must not prolong.
+    Any,
+}
+
 /// The result of all attempts of a request.
 pub(crate) struct Outcome {
     /// The reply and the connection that delivered it, or the last error.
     pub result: Result<(Value, Connection)>,
     /// Whether an attempt that failed may have taken effect, or may still do so.
     pub is_ambiguous: bool,
-}
-
-#[derive(Debug)]
-struct Node {
-    address: String,
-    /// Locked while connecting, so that concurrent requests share one new connection.
-    connection: tokio::sync::Mutex<Option<Connection>>,
-    suspended_until: Mutex<Instant>,
-}
-
-impl Node {
-    fn new(address: &str) -> Arc<Self> {
-        Arc::new(Self {
-            address: address.to_owned(),
-            connection: tokio::sync::Mutex::default(),
-            suspended_until: Mutex::new(Instant::now()),
-        })
-    }
-
-    async fn get_connection(&self, options: &ClientOptions) -> Result<Connection> {
-        let connect_timeout = options.connect_timeout;
-        let connect = async {
-            let mut slot = self.connection.lock().await;
-            match &*slot {
-                Some(connection) if !connection.is_closed() => Ok(connection.clone()),
-                _ => Ok(slot
-                    .insert(Connection::connect_with(&self.address, &options.connector).await?)
-                    .clone()),
-            }
-        };
-        timeout(connect_timeout, connect).await.unwrap_or_else(|_| {
-            Err(Error::Connect {
-                address: self.address.clone(),
-                cause: Arc::new(describe_timeout(connect_timeout)),
-            })
-        })
-    }
 }
 
 #[derive(Debug)]
@@ -100,7 +71,7 @@ impl Router {
     /// Fails if no node of `addresses` answers.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
         let router = Self::new(addresses.iter(), 0, options);
-        router.find_primary().await?;
+        router.find_primary(SufficientAnswer::Primary).await?;
         Ok(router)
     }
 
@@ -159,19 +130,18 @@ impl Router {
         }
     }
 
-    /// Waits for `operation`, which uses `connection`. A timeout closes the connection, because
-    /// all later replies on it are queued behind the missing one.
-    pub async fn limit_wait<T>(
+    /// Waits for `operation`, which uses `connection`, for at most the request timeout.
+    pub async fn wait_for_reply<T>(
         &self,
         connection: &Connection,
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        wait_or_close(connection, self.options.request_timeout, operation).await
+        (connection.wait_with_timeout(self.options.request_timeout, operation)).await
     }
 
     async fn execute_on_node(&self, node: &Node, command: &Command) -> Result<(Value, Connection)> {
         let connection = node.get_connection(&self.options).await?;
-        let reply = self.limit_wait(&connection, connection.execute_command(command));
+        let reply = self.wait_for_reply(&connection, connection.execute_command(command));
         Ok((reply.await?, connection))
     }
 
@@ -183,15 +153,11 @@ impl Router {
             sleep(SEARCH_INTERVAL).await;
             let _guard = self.search_lock.lock().await;
             let is_recent = |(time, _): &(Instant, _)| time.elapsed() < SEARCH_INTERVAL;
-            if !self
-                .topology
-                .read()
-                .last_search
-                .as_ref()
-                .is_some_and(is_recent)
-            {
+            let has_recent_search =
+                (self.topology.read().last_search.as_ref()).is_some_and(is_recent);
+            if !has_recent_search {
                 // Boxed to keep the future of each request small.
-                let _ = Box::pin(self.find_primary()).await;
+                let _ = Box::pin(self.find_primary(SufficientAnswer::Any)).await;
             }
             if let Some((time, Some(address))) = &self.topology.read().last_search
                 && *time > start_time
@@ -199,9 +165,7 @@ impl Router {
             {
                 let describe_cause =
                     || io::Error::other(format!("{address} has become the primary"));
-                if let Ok(Some(connection)) = node.connection.try_lock().as_deref() {
-                    connection.close(describe_cause());
-                }
+                node.close_connection(describe_cause());
                 return Error::Disconnected {
                     address: node.address.clone(),
                     cause: Arc::new(describe_cause()),
@@ -216,8 +180,7 @@ impl Router {
         if target == Target::Primary {
             return primary.clone();
         }
-        let now = Instant::now();
-        let is_available = |node: &Node| *node.suspended_until.lock() <= now;
+        let is_available = |node: &Arc<Node>| node.check_availability(&self.options);
         let nodes = topology.nodes.iter();
         let mut followers = nodes.filter(|node| !Arc::ptr_eq(node, primary) && is_available(node));
         let read_index = self.read_count.fetch_add(1, Ordering::Relaxed);
@@ -231,7 +194,7 @@ impl Router {
 
     async fn handle_failure(&self, target: Target, node: &Node, error: &Error) {
         if target == Target::Reader {
-            *node.suspended_until.lock() = Instant::now() + SUSPENSION_DURATION;
+            node.suspend();
         } else if let Error::Server(error) = error
             && let Some(address) = error.get_primary_address()
         {
@@ -240,15 +203,15 @@ impl Router {
             && let Ok(_guard) = self.search_lock.try_lock()
         {
             // One search serves all failed requests. If it fails, the next attempt reports why.
-            let _ = self.find_primary().await;
+            let _ = self.find_primary(SufficientAnswer::Any).await;
         }
     }
 
     /// Asks every known node for its role and chooses the primary with the highest term. If only
     /// followers answer, it chooses one of them, whose `READONLY` reply then names the primary.
-    async fn find_primary(&self) -> Result<()> {
+    async fn find_primary(&self, sufficient: SufficientAnswer) -> Result<()> {
         let nodes = self.topology.read().nodes.clone();
-        let ask = async |index: usize| (self.get_rank(&nodes[index]).await, index);
+        let ask = async |index: usize| (nodes[index].fetch_rank(&self.options).await, index);
         let mut answers: FuturesUnordered<_> = (0..nodes.len()).map(ask).collect();
         let (mut best, mut reported_error) = (None, None);
         let mut deadline = Instant::now() + 3 * self.options.connect_timeout;
@@ -256,14 +219,16 @@ impl Router {
             match answer {
                 Ok(rank) => {
                     best = best.max(Some((rank, index)));
-                    deadline = deadline.min(Instant::now() + SEARCH_GRACE_PERIOD);
+                    if rank.is_primary || sufficient == SufficientAnswer::Any {
+                        deadline = deadline.min(Instant::now() + SEARCH_GRACE_PERIOD);
+                    }
                 }
                 // A reply, such as `WRONGPASS`, says more than another node's refused connection.
                 Err(error @ Error::Server(_)) => reported_error = Some(error),
                 Err(error) => drop(reported_error.get_or_insert(error)),
             }
         }
-        let primary = best.filter(|((_, is_primary), _)| *is_primary);
+        let primary = best.filter(|(rank, _)| rank.is_primary);
         let primary_address = primary.map(|(_, index)| nodes[index].address.clone());
         self.topology.write().last_search = Some((Instant::now(), primary_address));
         let Some((_, index)) = best else {
@@ -271,18 +236,6 @@ impl Router {
         };
         self.set_primary(&nodes[index].address);
         Ok(())
-    }
-
-    /// Returns the term of `node` and whether it is a primary. A follower in a newer term ranks
-    /// above a replaced primary.
-    async fn get_rank(&self, node: &Node) -> Result<(u64, bool)> {
-        // A separate connection keeps `INFO` from waiting behind slow requests.
-        let limit = self.options.connect_timeout;
-        let connection = Node::new(&node.address)
-            .get_connection(&self.options)
-            .await?;
-        let info = wait_or_close(&connection, limit, connection.get_info()).await?;
-        Ok((info.get_u64("term").unwrap_or(0), info.is_primary()))
     }
 
     fn set_primary(&self, address: &str) {
@@ -293,17 +246,4 @@ impl Router {
             topology.nodes.len() - 1
         });
     }
-}
-
-async fn wait_or_close<T>(
-    connection: &Connection,
-    limit: Duration,
-    operation: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let result = timeout(limit, operation).await;
-    result.unwrap_or_else(|_| Err(connection.close(describe_timeout(limit))))
-}
-
-fn describe_timeout(limit: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("timeout after {limit:?}"))
 }

@@ -61,7 +61,7 @@ impl Snapshot {
     async fn execute(&self, command: &Command) -> Result<Value> {
         let reply = self.connection.execute_command(command);
         let router = self.client.get_router();
-        router.limit_wait(&self.connection, reply).await
+        router.wait_for_reply(&self.connection, reply).await
     }
 }
 

@@ -12,7 +12,7 @@ use waybill_client::{
     Client, ClientOptions, Error, ErrorCode, ReplyParser, Row, Transaction, Value,
 };
 
-/// In a script: close the connection instead of replying.
+/// In a script, or as a role: close the connection instead of replying.
 const DISCONNECT: &str = "";
 const EMPTY_READ: &str = "*2\r\n:9\r\n*1\r\n$-1";
 
@@ -21,16 +21,22 @@ const EMPTY_READ: &str = "*2\r\n:9\r\n*1\r\n$-1";
 struct MockNode {
     address: String,
     role: &'static str,
+    reply_delay: Duration,
     replies: Arc<Mutex<VecDeque<String>>>,
     requests: Arc<Mutex<Vec<String>>>,
 }
 
 impl MockNode {
     async fn start(role: &'static str, replies: &[&str]) -> Self {
+        Self::start_with_delay(role, replies, Duration::ZERO).await
+    }
+
+    async fn start_with_delay(role: &'static str, replies: &[&str], reply_delay: Duration) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let node = Self {
             address: listener.local_addr().unwrap().to_string(),
             role,
+            reply_delay,
             replies: Arc::new(Mutex::new(replies.iter().map(|&r| r.into()).collect())),
             requests: Arc::default(),
         };
@@ -50,6 +56,7 @@ impl MockNode {
                 let reply = self
                     .get_reply(request)
                     .filter(|reply| reply != DISCONNECT)?;
+                tokio::time::sleep(self.reply_delay).await;
                 stream.write_all((reply + "\r\n").as_bytes()).await.ok()?;
             }
         }
@@ -60,7 +67,7 @@ impl MockNode {
         let words = request.into_array().unwrap().into_iter();
         let words: Vec<_> = words.map(|word| word.into_string().unwrap()).collect();
         if words == ["INFO"] {
-            return Some(format!("+role:{}", self.role));
+            return (self.role != DISCONNECT).then(|| format!("+role:{}", self.role));
         }
         self.requests.lock().push(words.join(" "));
         self.replies.lock().pop_front()
@@ -148,6 +155,37 @@ async fn read_falls_back_to_the_primary() {
     assert_eq!(client.unwrap().get::<Row>("t", "k").await.unwrap(), None);
     assert_eq!(primary.get_requests(), ["READ GET t k"]);
     assert!(!follower.get_requests().is_empty());
+}
+
+#[tokio::test]
+async fn reads_return_to_a_failed_follower_only_once_it_answers_a_probe() {
+    let primary = MockNode::start("primary", &[EMPTY_READ; 10_000]).await;
+    let silent = MockNode::start(DISCONNECT, &[]).await;
+    let recovered = MockNode::start("follower", &[DISCONNECT, EMPTY_READ]).await;
+    let addresses = [&primary.address, &silent.address, &recovered.address];
+    let client = Client::connect(addresses).await.unwrap();
+    while recovered.get_requests().len() < 4 {
+        client.get::<Row>("t", "k").await.unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(silent.get_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn tables_come_from_a_primary_that_answers_later_than_its_follower() {
+    let delay = Duration::from_millis(150);
+    let primary = MockNode::start_with_delay("primary", &["*2\r\n:9\r\n*0"], delay).await;
+    let follower = MockNode::start("follower", &["*2\r\n:5\r\n*0"]).await;
+    let options = ClientOptions {
+        connect_timeout: Duration::from_secs(60),
+        ..ClientOptions::default()
+    };
+    let addresses = [&follower.address, &primary.address];
+    let client = Client::connect_with_options(addresses, options)
+        .await
+        .unwrap();
+    client.list_tables().await.unwrap();
+    assert_eq!(client.get_session_lsn(), 9);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 """Connections to one node. The only module that uses redis-py, whose own retries are off."""
 
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from typing import Any
 from urllib.parse import urlsplit
@@ -13,6 +14,9 @@ from redis.retry import Retry
 from waybill.errors import ConflictError, ConnectError, DisconnectedError, ServerError
 
 Command = Sequence[bytes]
+
+POLL_INTERVAL_S = 0.2
+"""How often a request that is unanswered checks whether to keep waiting."""
 
 
 def _convert_error_reply(error: redis.RedisError) -> ServerError | None:
@@ -53,6 +57,18 @@ class Connection:
         except redis.RedisError as error:
             raise self._describe_failure(error) from error
 
+    def wait_for_reply(self, check_node: Callable[[], None]) -> None:
+        """Waits until a reply begins. Meanwhile it calls `check_node`, which may raise."""
+        timeout = self._connection.socket_timeout
+        start = time.monotonic()
+        try:
+            while not self._connection.can_read(min(POLL_INTERVAL_S, timeout or POLL_INTERVAL_S)):
+                if timeout is not None and time.monotonic() - start >= timeout:
+                    raise redis.TimeoutError(f"timeout after {timeout} s")
+                check_node()
+        except redis.RedisError as error:
+            raise self._describe_failure(error) from error
+
     def receive_reply(self) -> Any:
         try:
             reply = self._connection.read_response()
@@ -82,8 +98,8 @@ class Node:
         if not parts.hostname or not parts.port:
             raise ValueError(f"expected an address of the form HOST:PORT, got {address!r}")
         self.address = address
-        self.suspended_until = 0.0
-        """The monotonic time until which reads avoid this node."""
+        self.next_probe_time: float | None = None
+        """While this monotonic time is set, reads avoid the node."""
         self._redis = redis.Redis(
             host=parts.hostname,
             port=parts.port,
@@ -96,10 +112,14 @@ class Node:
     def open_connection(self) -> Connection:
         return Connection(self.address, self._redis.connection_pool)
 
-    def execute_command(self, command: Command) -> Any:
-        """Sends `command` once and returns its reply."""
+    def execute_command(
+        self, command: Command, check_node: Callable[[], None] | None = None
+    ) -> Any:
+        """Sends `command` once and returns its reply. See `Connection.wait_for_reply`."""
         with closing(self.open_connection()) as connection:
             connection.send_command(command)
+            if check_node:
+                connection.wait_for_reply(check_node)
             return connection.receive_reply()
 
     def close(self) -> None:

@@ -9,18 +9,21 @@ import random
 import threading
 import time
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 from contextlib import closing, suppress
 from enum import Enum, auto
+from functools import partial
 from typing import Any
 
-from waybill.connection import Command, Node
-from waybill.errors import ServerError, WaybillError
+from waybill.connection import POLL_INTERVAL_S, Command, Node
+from waybill.errors import DisconnectedError, ServerError, WaybillError
 
 MIN_BACKOFF_S = 0.002
 MAX_BACKOFF_S = 0.25
-SUSPENSION_S = 1.0
-"""How long reads avoid a node after it has failed one."""
+PROBE_INTERVAL_S = 1.0
+"""The time between a node's failure and the first probe, and between two probes."""
+SEARCH_GRACE_PERIOD_S = 0.1
+"""Once a node has answered a search after a failure, the others get this much longer."""
 
 
 class Target(Enum):
@@ -45,7 +48,9 @@ class Router:
         self._read_indexes = itertools.count()
         self._nodes_lock = threading.Lock()
         self._search_lock = threading.Lock()
-        self._find_primary()
+        self._last_search: tuple[float, str | None] = (0.0, None)
+        """When a search last ended, and the primary that it found, if it found one."""
+        self._find_primary(grace_period=None)
 
     def execute(self, target: Target, command: Command) -> tuple[Any, Node]:
         """Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
@@ -57,8 +62,12 @@ class Router:
         is_ambiguous = False
         while True:
             node = self._primary if target is Target.PRIMARY else self._choose_reader()
+            check_node = partial(self._check_primary, node, time.monotonic())
             try:
-                return node.execute_command(command), node
+                reply = node.execute_command(
+                    command, check_node if target is Target.PRIMARY else None
+                )
+                return reply, node
             except WaybillError as error:
                 is_ambiguous = error.is_ambiguous = is_ambiguous or error.is_ambiguous
                 if not error.is_transient:
@@ -75,40 +84,77 @@ class Router:
             node.close()
 
     def _choose_reader(self) -> Node:
-        now = time.monotonic()
         nodes = list(self._nodes.values())
-        available = [node for node in nodes if node.suspended_until <= now]
+        available = [node for node in nodes if self._check_availability(node)]
         candidates = [node for node in available if node is not self._primary] or available or nodes
         return candidates[next(self._read_indexes) % len(candidates)]
+
+    def _check_availability(self, node: Node) -> bool:
+        """Returns whether reads may use `node`. If not, starts a probe when one is due.
+
+        A frozen node accepts connections, and would hold each read for the whole request timeout.
+        """
+        probe_time = node.next_probe_time
+        if probe_time is not None and probe_time <= (now := time.monotonic()):
+            node.next_probe_time = now + PROBE_INTERVAL_S
+            threading.Thread(target=self._probe_node, args=[node], daemon=True).start()
+        return probe_time is None
+
+    def _probe_node(self, node: Node) -> None:
+        with suppress(WaybillError):
+            self._fetch_rank(node.address)
+            node.next_probe_time = None
 
     def _handle_failure(self, target: Target, node: Node, error: WaybillError) -> None:
         is_overloaded = isinstance(error, ServerError) and error.code == "TRYAGAIN"
         if target is Target.READER:
-            node.suspended_until = time.monotonic() + SUSPENSION_S
+            node.next_probe_time = node.next_probe_time or time.monotonic() + PROBE_INTERVAL_S
         elif isinstance(error, ServerError) and (address := error.primary_address):
             self._set_primary(address)
-        # One search serves all failed requests. If it fails, the next attempt reports why.
-        elif not is_overloaded and self._search_lock.acquire(blocking=False):
+        elif not is_overloaded:
+            self._search_again()
+
+    def _check_primary(self, node: Node, start_time: float) -> None:
+        """Raises if a search since `start_time` has found a primary other than `node`.
+
+        A primary that is frozen or cut off closes no connection and sends no error.
+        """
+        if time.monotonic() - self._last_search[0] >= POLL_INTERVAL_S:
+            self._search_again()
+        search_time, address = self._last_search
+        if search_time > start_time and address not in (None, node.address):
+            raise DisconnectedError(f"{address} has replaced {node.address} as the primary")
+
+    def _search_again(self) -> None:
+        """One search serves all waiting requests. If it fails, the next attempt reports why."""
+        if self._search_lock.acquire(blocking=False):
             try:
                 with suppress(WaybillError):
-                    self._find_primary()
+                    self._find_primary(SEARCH_GRACE_PERIOD_S)
             finally:
                 self._search_lock.release()
 
-    def _find_primary(self) -> None:
+    def _find_primary(self, grace_period: float | None) -> None:
         """Asks every known node for its role and chooses the primary with the highest term.
 
         If only followers answer, it chooses one, whose `READONLY` reply then names the primary.
+        After the first answer, the others get `grace_period` seconds, or all the time with `None`.
         """
-        addresses = list(self._nodes)
-        with ThreadPoolExecutor(len(addresses)) as executor:
-            ranks = {address: executor.submit(self._fetch_rank, address) for address in addresses}
-        errors = {address: error for address in addresses if (error := ranks[address].exception())}
-        answered = [address for address in addresses if address not in errors]
-        if not answered:
+        nodes = self._nodes
+        executor = ThreadPoolExecutor(len(nodes))
+        addresses = {executor.submit(self._fetch_rank, address): address for address in nodes}
+        executor.shutdown(wait=False)
+        if all(future.exception() for future in as_completed(addresses)):
+            self._last_search = (time.monotonic(), None)
+            errors = [error for future in addresses if (error := future.exception())]
             # A reply, such as `WRONGPASS`, says more than another node's refused connection.
-            raise max(errors.values(), key=lambda error: isinstance(error, ServerError))
-        self._set_primary(max(answered, key=lambda address: ranks[address].result()))
+            raise max(errors, key=lambda error: isinstance(error, ServerError))
+        answers = [
+            future for future in wait(addresses, grace_period).done if not future.exception()
+        ]
+        (_, is_primary), address = max((future.result(), addresses[future]) for future in answers)
+        self._set_primary(address)
+        self._last_search = (time.monotonic(), address if is_primary else None)
 
     def _fetch_rank(self, address: str) -> tuple[int, bool]:
         """Returns the node's term and whether it is a primary.
