@@ -44,9 +44,12 @@ impl Format {
 }
 
 async fn find_table(client: &Client, name: &str) -> Result<TableDefinition> {
-    let mut tables = client.list_tables().await?.into_iter();
-    let table = tables.find(|table| table.name == name);
-    table.with_context(|| format!("no such table {name:?}; create it with TABLE.CREATE"))
+    let tables = client.list_tables().await?;
+    let table = tables.iter().find(|table| table.name == name).cloned();
+    table.with_context(|| {
+        let names: Vec<_> = tables.iter().map(|table| &table.name).collect();
+        format!("no such table {name:?}; the tables are {names:?}, and TABLE.CREATE adds one")
+    })
 }
 
 /// Returns the default name of the field that holds the key: `key`, with as many leading

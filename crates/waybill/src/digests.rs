@@ -11,7 +11,7 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 use waybill_client::{Command, Connection, Connector, ErrorCode, Lsn};
 
-use crate::discovery::fetch_info;
+use crate::request::fetch_info;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -2,17 +2,15 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::Args;
 use futures_util::future::join_all;
-use tokio::time::timeout;
 use waybill_backup::Sources;
 use waybill_bench::Topology;
-use waybill_client::{Client, Connection, Connector, Info, Password};
+use waybill_client::{Client, Connector, Info, Password};
 
-const INFO_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::request::fetch_info;
 
 /// Selects the nodes on which a subcommand works.
 #[derive(Args)]
@@ -147,16 +145,4 @@ fn get_peer_addresses(info: &Info) -> impl Iterator<Item = &str> {
     let primary = info.get("primary_address");
     let primary = primary.filter(|address| !address.is_empty() && !info.is_primary());
     primary.into_iter().chain(info.get_follower_addresses())
-}
-
-/// Sends `INFO` to `address` on a new connection.
-pub async fn fetch_info(address: &str, connector: &Connector) -> Result<Info> {
-    let fetch = async {
-        Connection::connect_with(address, connector)
-            .await?
-            .get_info()
-            .await
-    };
-    let result = timeout(INFO_TIMEOUT, fetch).await.ok();
-    Ok(result.with_context(|| format!("{address} did not answer within {INFO_TIMEOUT:?}"))??)
 }

@@ -5,6 +5,7 @@ mod digests;
 mod discovery;
 mod exit_status;
 mod logging;
+mod request;
 mod runtime;
 mod settings;
 mod supervisor;

@@ -32,15 +32,19 @@ impl Destination {
             return Ok((Self::Stream, File::options().write(true).open(path)?));
         }
         // A file that is replaced keeps its permissions, and a symbolic link to it remains one.
-        let (path, permissions) = match path.metadata() {
-            Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
-            Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+        let (path, kept_permissions) = match path.metadata() {
+            Ok(metadata) => (path.canonicalize()?, Some(metadata.permissions())),
+            Err(_) => (std::path::absolute(path)?, None),
         };
         let (file, temporary) = tempfile::Builder::new()
             .prefix(".waybill-export-")
-            .permissions(permissions)
+            .permissions((kept_permissions.clone()).unwrap_or(Permissions::from_mode(0o666)))
             .tempfile_in(get_directory(&path))?
             .into_parts();
+        if let Some(permissions) = kept_permissions {
+            // The umask has removed some of them.
+            file.set_permissions(permissions)?;
+        }
         Ok((Self::File { temporary, path }, file))
     }
 
@@ -57,4 +61,18 @@ impl Destination {
 
 fn get_directory(absolute_path: &Path) -> &Path {
     absolute_path.parent().unwrap_or(absolute_path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_file_keeps_permissions_that_the_umask_would_remove() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        std::fs::set_permissions(&path, Permissions::from_mode(0o666)).unwrap();
+        let (destination, file) = Destination::open(&path).unwrap();
+        destination.publish(file).unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o666);
+    }
 }

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use waybill_client::{Command, Connector, Info};
 
-use super::promote::execute_once;
-use crate::discovery::{AddressOptions, fetch_info};
+use crate::discovery::AddressOptions;
+use crate::request::{execute_cluster_command, fetch_info};
 use crate::table::print_table;
 
 #[derive(Args)]
@@ -53,7 +53,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let connector = nodes.load_connector()?;
     let (address, mut info) = find_newest_node(&nodes, &connector).await?;
     if let Some((name, argument)) = change {
-        execute_once(&address, &connector, Command::new(name).add(argument)).await?;
+        execute_cluster_command(&address, &connector, Command::new(name).add(argument)).await?;
         info = fetch_info(&address, &connector).await?;
     }
     print_voters(&info)?;

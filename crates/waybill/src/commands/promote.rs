@@ -2,17 +2,13 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use tokio::time::timeout;
-use waybill_client::{Command, Connection, Connector, Value};
+use waybill_client::Command;
 
 use crate::discovery::CredentialOptions;
-
-/// The node gives up sooner, unless it is still fetching a log.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+use crate::request::execute_cluster_command;
 
 #[derive(Args)]
 pub struct Options {
@@ -41,7 +37,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
     }
     let (address, connector) = (&options.address, options.credentials.load_connector()?);
-    let [term, lsn, may_lose_commits] = execute_once(address, &connector, &command)
+    let [term, lsn, may_lose_commits] = execute_cluster_command(address, &connector, &command)
         .await?
         .into_tuple()?;
     let (term, lsn) = (term.into_u64()?, lsn.into_u64()?);
@@ -54,22 +50,4 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         "{address} is the primary of term {term}: {outcome}"
     )?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Sends `command` to `address`, and never resends it.
-pub async fn execute_once(
-    address: &str,
-    connector: &Connector,
-    command: &Command,
-) -> Result<Value> {
-    let execute = async {
-        Connection::connect_with(address, connector)
-            .await?
-            .execute_command(command)
-            .await
-    };
-    let result = timeout(REPLY_TIMEOUT, execute).await.ok();
-    Ok(result.with_context(|| {
-        format!("{address} did not answer within {REPLY_TIMEOUT:?}; check `waybill status`")
-    })??)
 }

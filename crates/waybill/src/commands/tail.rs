@@ -14,6 +14,8 @@ use waybill_transfer::format_text;
 use crate::discovery::AddressOptions;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// With `--once`, only a follower that lacks the newest commit is worth waiting for.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct Options {
@@ -71,14 +73,14 @@ enum ChangeFields<'a> {
 
 pub async fn run(options: Options) -> Result<ExitCode> {
     let client = options.nodes.connect_client().await?;
-    let snapshot = client.open_snapshot().await?;
-    let newest_lsn = snapshot.get_lsn();
-    snapshot.close().await?;
+    // Unlike a read, this asks the primary. A follower may lack the newest commits.
+    client.list_tables().await?;
+    let newest_lsn = client.get_session_lsn();
 
     let mut feed = client.open_feed(options.after.unwrap_or(newest_lsn));
     let mut output = BufWriter::new(io::stdout().lock());
     let timeout = if options.once {
-        Duration::ZERO
+        CATCH_UP_TIMEOUT
     } else {
         WAIT_TIMEOUT
     };

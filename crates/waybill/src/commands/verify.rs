@@ -16,9 +16,9 @@ use crate::table::print_table;
 pub struct Options {
     #[command(flatten)]
     nodes: AddressOptions,
-    /// Seconds to wait for all nodes to reach one LSN. The hashing itself has no time limit.
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
-    timeout: u32,
+    /// How long to wait for all nodes to reach one LSN. The hashing itself has no time limit.
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
@@ -26,8 +26,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let nodes = options.nodes.discover_nodes(&connector).await.into_iter();
     let addresses = nodes.map(|node| node.info.map(|_| node.address));
     let addresses = addresses.collect::<Result<Vec<_>>>()?;
-    let timeout = Duration::from_secs(options.timeout.into());
-    let digests = collect_digests(&addresses, &connector, timeout).await?;
+    let digests = collect_digests(&addresses, &connector, options.timeout).await?;
 
     let rows = addresses.iter().zip(&digests.values);
     let rows = rows.map(|(address, digest)| [address.clone(), digest.clone()]);

@@ -15,6 +15,8 @@ use waybill_store::read_checkpoint;
 use waybill_vfs::{OsFileSystem, SharedFileSystem, StorageError};
 use waybill_wal::{LogScanner, Lsn, ScannedFrame};
 
+const VERIFY_THREAD_COUNT: usize = 4;
+
 #[derive(Args)]
 pub struct Options {
     #[command(subcommand)]
@@ -26,7 +28,7 @@ enum Command {
     /// Print one line per frame.
     Dump {
         /// The node's directory.
-        #[arg(long = "data-dir", value_name = "DIR")]
+        #[arg(long = "data-dir", env = "WAYBILL_DATA_DIR", value_name = "DIR")]
         data_directory: PathBuf,
         /// The first frame to print.
         #[arg(long, default_value_t = 0, value_name = "LSN")]
@@ -38,7 +40,7 @@ enum Command {
     /// Check every retained frame, and tell a torn tail from corruption as recovery would.
     Verify {
         /// The node's directory.
-        #[arg(long = "data-dir", value_name = "DIR")]
+        #[arg(long = "data-dir", env = "WAYBILL_DATA_DIR", value_name = "DIR")]
         data_directory: PathBuf,
     },
 }
@@ -155,7 +157,7 @@ fn verify_log(file_system: &SharedFileSystem, directory: &Path) -> Result<()> {
         return Err(report_corruption(reason).into());
     }
     let start_lsn = scanner.get_report().last.lsn;
-    let report = scanner.verify_in_parallel(4)?;
+    let report = scanner.verify_in_parallel(VERIFY_THREAD_COUNT)?;
     let (first_lsn, last_lsn) = (start_lsn + 1, report.last.lsn);
     // The log alone does not show that its oldest segments are missing.
     let checkpoint_lsn = read_checkpoint(file_system, &directory.join(STORE_DIRECTORY_NAME))?.lsn;

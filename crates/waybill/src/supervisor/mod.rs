@@ -25,7 +25,7 @@ pub use self::node::SupervisedNode;
 pub use self::process::EarlyExit;
 use self::process::NodeCommand;
 use crate::commands::init::create_database;
-use crate::discovery::fetch_info;
+use crate::request::fetch_info;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FOLLOWER_NAME_PREFIX: &str = "follower-";

@@ -10,7 +10,7 @@ use serde_json::json;
 use waybill_client::{Change, Client, FeedTransaction, Row, Scan};
 
 use crate::harness::{
-    Connection, Load, Node, assert_contains, build_command, generate_puts, run_command,
+    Connection, Load, Node, Proxy, assert_contains, build_command, generate_puts, run_command,
 };
 
 /// The tables that the changes so far produce.
@@ -225,6 +225,27 @@ fn invalid_cursors_leave_node_serving() {
         .map(|offset| connection.execute(&format!("FEED.READ {lsn}-3-{offset} LIMIT 5")));
     assert!(replies.filter(|reply| reply.starts_with("ERR ")).count() > 100);
     assert_eq!(connection.get_info("last_error"), "");
+}
+
+#[test]
+fn tail_once_waits_for_a_lagging_follower() {
+    let primary = Node::create_primary("");
+    let proxy = Proxy::start(&primary.address);
+    let follower = Node::create_follower(&proxy.address);
+    follower.assert_same_data(&primary);
+    proxy.pause();
+    let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+    let addresses = format!("{},{}", primary.address, follower.address);
+    let arguments = format!("tail --after 0 --once --no-discovery --address {addresses}");
+    let mut tail = build_command(&arguments)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
+    assert_contains(&lines.next().unwrap().unwrap(), "create_table");
+    proxy.resume();
+    assert_contains(&lines.last().unwrap().unwrap(), &format!(r#""lsn":{lsn},"#));
+    assert!(tail.wait().unwrap().success());
 }
 
 #[test]
