@@ -170,3 +170,27 @@ LSN 24 and serves, as documented. It then halts while the primary runs on an old
 still at LSN 24, when it reaches the primary itself. The check takes that return for a start and requires LSN 44.
 From the trace, the node served nothing older than before, so the check may be too broad. The alternative is that
 a follower must catch up again after a halt. Neither the check nor the code has been changed.
+
+## Command-line tools took a follower's position for the primary's
+
+- **Symptom:** found by reading. `waybill tail --once` could exit with status 0 before an acknowledged commit, and an
+  export could omit one.
+- **Cause:** `tail` took its end from a snapshot on a follower. The export asks the primary with `TABLE.LIST`, but the
+  client's first search gave up 100 ms after any answer, and a follower answers that command without a redirect.
+- **Fix:** `tail` asks the primary, and the first search waits until a primary has answered or all nodes have.
+- **Tests:** `tail_once_waits_for_a_lagging_follower`, `tables_come_from_a_primary_that_answers_later_than_its_follower`.
+
+## A frozen node kept stalling the clients
+
+- **Symptom:** found by reading. One second after a read had timed out, both clients sent reads to that node again. Its
+  kernel accepts connections, so every caller soon waited another 10 s. The Python client also left a frozen primary
+  only after that timeout.
+- **Fix:** a node gets reads again once it has answered a probe that no caller waits for. The Python client searches
+  while a write is unanswered, as the Rust client does.
+- **Tests:** `reads_return_to_a_failed_follower_only_once_it_answers_a_probe` in both clients, and
+  `test_commit_leaves_a_frozen_primary_before_its_request_timeout`.
+
+## An export removed permissions from the file that it replaced
+
+The temporary file was created with the old mode, less the umask, so a group lost its write access. The mode is now set
+explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
