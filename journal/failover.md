@@ -66,11 +66,29 @@ starts at once and each other waits its turn, so elections need no random timeou
 Votes are handled on the thread that receives frames. Handling them on the sender's thread would have needed
 the term and the log position under one lock, and the simulation would not have exercised that race.
 
-## Rejoin reopens the database
+## Rejoin cuts the open log
 
-Cutting the log under a running database would let a diverged follower keep serving, but the log, both writers
-and every cursor would have to be replaceable. Reopening costs one recovery, on the minority side only. The cut
-writes no existing block: it lowers the witness, removes later segments, and starts an empty one.
+The first version closed the database, cut the log and recovered. That seemed cheap, as only the minority side pays.
+But in 100 failovers a follower answered `LOADING` 14 times, for 122 to 1,242 ms, although it had never applied
+the frames that it removed.
+
+| Option | Problem |
+|---|---|
+| Serve the old database until the reopened one has passed it | Twice the memory. The new store recycles table files that old views still read. `MINLSN` waits on a database that never advances |
+| Hold reads until the reopening ends | Trades errors for a second of latency, and still ends snapshots |
+| **Cut the log under the running database** | Chosen. Uncommitted frames are only in the log and in the quorum gate |
+
+The cut writes no existing block: it lowers the witness, removes later segments, and starts an empty one. The
+steps on disk are those of the closed cut, so they need no second crash argument. The work was in memory:
+
+- A cursor past the cut would continue with the new frames at the same LSN. The log lists its cuts, and such a
+  cursor reports truncation. Ending every cursor would have given change feed readers a false `TRUNCATED`.
+- A relay could compare a follower with the old frames and then send it the new quorum LSN, which would commit
+  that follower's diverged frames. A cut therefore ends all streams, like a change of role.
+- A diverged membership frame can have replaced the gate's earlier ones, so the gate is rebuilt from the replay
+  state instead of being trimmed.
+
+Frames that were applied, which takes `--accept-data-loss`, still need the recovery: there is no undo.
 
 ## Measurements
 

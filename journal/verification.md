@@ -60,10 +60,9 @@ the first 48 destructions and stalled a run on two cores. One `sock_diag` query 
 2. **A primary that knew that it was outdated logged a granted vote.** No loss could be produced from
    it. The failover's author explains that the node has a new id by then, so the vote does not count.
 3. **Split votes** after a healed partition cost a further election timeout. Retried sooner since 219404e.
-4. **A follower with diverged frames answers `LOADING` while it removes them.** Open, and documented.
-   It failed the read check in all of the first six rounds. The check now prints these intervals and
-   does not fail on them, if the node names a new `diverged_directory`. That is weaker than "followers
-   serve throughout", and **nobody else has reviewed this exemption**.
+4. **A follower with diverged frames answers `LOADING` while it removes them.**
+   It failed the read check in all of the first six rounds, and the runs below exempted these intervals.
+   [Fixed since](failover.md#rejoin-cuts-the-open-log), and the exemption is gone.
 5. **An outdated primary halts until the election.** The first version of the runner failed on that, but
    it is the documented behavior. The runner now requires that all nodes serve again by themselves.
 6. **A re-seed on a saturated link is slow.** 390 MB took 58 s beside 40,000 commits/s, on links of 25 to

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;
 use waybill_wal::{
-    FRAME_HEADER_BYTES, FrameBatch, LogPosition, LogWriter, Lsn, MAX_PAYLOAD_BYTES, OpenedLog,
+    FRAME_HEADER_BYTES, FrameBatch, Log, LogPosition, LogWriter, Lsn, MAX_PAYLOAD_BYTES, OpenedLog,
     SyncedGroup, WitnessWriter,
 };
 
@@ -151,6 +151,20 @@ impl Pipeline {
         let initial_count = witnessed.len();
         witnessed.extend(std::iter::from_fn(|| gate.release()));
         witnessed.len() > initial_count
+    }
+
+    /// Makes `position` the end of `log` and of all queues. See [`Database::discard_frames`].
+    pub fn rewind(&self, log: &Arc<Log>, position: LogPosition) -> Result<(), StorageError> {
+        let (mut writer, mut witness) = (self.writer.lock(), self.witness.lock());
+        log.cut(position, &mut writer, &mut witness.0)?;
+        let applier = self.applier.lock();
+        self.appended.lock().position = position;
+        let mut gate = self.gate.lock();
+        let released = std::mem::take(&mut *self.witnessed.lock());
+        *gate = gate.rewind(applier.replayer.get_state(), &released, position.lsn);
+        self.unapplied_bytes.store(gate.get_held_bytes(), SeqCst);
+        self.release_frames(&mut gate);
+        Ok(())
     }
 
     /// Drops all unanswered and future requests, which reports their outcome as unknown.

@@ -108,6 +108,19 @@ impl QuorumGate {
         (!committed.is_empty()).then_some(committed)
     }
 
+    /// Returns the gate as it would be if the log ended at `lsn`, which must not be below the quorum
+    /// LSN. `released` are the frames between `state` and the held ones; they are held again.
+    pub fn rewind(&self, state: &ReplayState, released: &VecDeque<FrameBatch>, lsn: Lsn) -> Self {
+        let mut gate = Self::new(state, self.quorum_lsn);
+        let batches = released.iter().chain(&self.held);
+        for batch in batches.take_while(|batch| batch.get_previous().lsn < lsn) {
+            let (kept, _) = batch.split_after(lsn);
+            gate.record_frames(&kept);
+            gate.held.push_back(kept);
+        }
+        gate
+    }
+
     pub fn get_held_bytes(&self) -> u64 {
         (self.held.iter())
             .map(|batch| batch.get_length() as u64)

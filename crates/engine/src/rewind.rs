@@ -12,6 +12,25 @@ use crate::{Database, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
 const COPY_BATCH_BYTES: usize = 4 << 20;
 
 impl Database {
+    /// Makes `position` the end of the log while reads continue. All appended frames must be
+    /// durable, and none after `position` committed. An error stops the database.
+    pub fn discard_frames(&self, position: LogPosition) -> Result<(), StorageError> {
+        assert_eq!(
+            self.log.get_durable_position(),
+            self.get_appended_position(),
+            "frames are still being written"
+        );
+        let quorum_lsn = self.get_quorum_lsn();
+        assert!(
+            quorum_lsn <= position.lsn,
+            "LSN {quorum_lsn} is committed, after {position}"
+        );
+        (self.pipeline.rewind(&self.log, position)).inspect_err(|error| self.fail(error))?;
+        self.durable_lsn.send_replace(position.lsn);
+        self.signals.apply.notify();
+        Ok(())
+    }
+
     /// Writes the durable frames after `after_lsn` to a new log in `directory`.
     pub fn copy_log_suffix(
         &self,

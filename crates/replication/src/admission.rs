@@ -36,7 +36,7 @@ pub(crate) struct Source {
     pub is_fetch: bool,
     /// Whether the peer is a backup or a repair, which is not listed among the followers.
     pub is_copy: bool,
-    role_change_count: u64,
+    stream_generation: u64,
 }
 
 /// The outcome of [`NodeState::admit_follower`].
@@ -116,7 +116,7 @@ impl NodeState {
                     .as_ref()
                     .map_or(record.term, |tracker| tracker.term),
                 tracker: shared.tracker.clone(),
-                role_change_count: shared.role_change_count,
+                stream_generation: shared.stream_generation,
                 is_fetch,
                 is_copy: false,
             };
@@ -157,8 +157,8 @@ impl NodeState {
         };
         {
             let mut shared = self.shared.lock();
-            if shared.role_change_count != source.role_change_count {
-                return postpone("the upstream is changing its role");
+            if shared.stream_generation != source.stream_generation {
+                return postpone("the upstream is changing its role or its log");
             }
             if let (Some(halt), Role::Primary) = (&shared.halt, role) {
                 return reject(&format!("the upstream is halted: {halt}"));
@@ -186,9 +186,9 @@ impl NodeState {
     /// it gets against its own witness, and a backup checks in each heartbeat that the node serves.
     fn admit_copy(&self, request: CopyRequest) -> Result<Admission, StorageError> {
         let record = self.get_record();
-        let (database, role_change_count) = {
+        let (database, stream_generation) = {
             let shared = self.shared.lock();
-            (shared.database.clone(), shared.role_change_count)
+            (shared.database.clone(), shared.stream_generation)
         };
         let (Some(database), Some(database_id)) = (database, record.get_database_id()) else {
             return Ok(Admission::Postponed(
@@ -221,7 +221,7 @@ impl NodeState {
             tracker: None,
             is_fetch: true,
             is_copy: true,
-            role_change_count,
+            stream_generation,
         };
         Ok(Admission::Accepted {
             source,
@@ -246,7 +246,7 @@ impl NodeState {
                 _ => false,
             };
         (is_current || (source.is_fetch && source.tracker.is_none()))
-            && shared.role_change_count == source.role_change_count
+            && shared.stream_generation == source.stream_generation
             && (shared.database.as_ref())
                 .is_some_and(|current| Arc::ptr_eq(current, &source.database))
     }

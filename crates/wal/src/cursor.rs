@@ -1,12 +1,14 @@
 //! Reads the witnessed frames of an open log, from memory or from disk.
 //!
 //! A cursor pins nothing: truncation may remove or recycle a segment during a read. The running
-//! checksum rejects the new contents, and the failure is then reported as truncation.
+//! checksum rejects the new contents, and the failure is then reported as truncation. So is a
+//! cut that has discarded a frame which the cursor returned.
 
 use std::sync::Arc;
 
 use waybill_vfs::StorageError;
 
+use crate::log::LogState;
 use crate::reader::SegmentReader;
 use crate::segment::Segment;
 use crate::{FrameBatch, Log, LogPosition, Lsn, Result};
@@ -32,12 +34,14 @@ pub struct LogCursor {
     position: LogPosition,
     /// Present only while the cursor is behind the memory tail; then it is at `position`.
     reader: Option<SegmentReader>,
+    /// The number of cuts that `position` is known to have survived.
+    cut_count: usize,
 }
 
 impl LogCursor {
     pub(crate) fn open(log: &Arc<Log>, after_lsn: Lsn) -> Result<Option<Self>> {
         let state = log.state.lock();
-        let durable = state.durable;
+        let (durable, cut_count) = (state.durable, state.cut_lsns.len());
         let Some((segment, _)) = state.find_segment(after_lsn) else {
             return Ok(None);
         };
@@ -57,7 +61,7 @@ impl LogCursor {
         } else {
             match open_reader(log, &segment, after_lsn) {
                 Ok(opened) => reader.insert(opened).get_position(),
-                Err(_) if is_truncated(log, after_lsn) => return Ok(None),
+                Err(_) if is_discarded(log, cut_count, after_lsn) => return Ok(None),
                 Err(error) => return Err(error),
             }
         };
@@ -65,15 +69,18 @@ impl LogCursor {
             log: log.clone(),
             position,
             reader,
+            cut_count,
         }))
     }
 
     /// Returns a cursor at the start of `log`.
     pub(crate) fn open_at_start(log: &Arc<Log>) -> Self {
+        let state = log.state.lock();
         Self {
             log: log.clone(),
-            position: log.get_start_position(),
+            position: state.get_start_position(),
             reader: None,
+            cut_count: state.cut_lsns.len(),
         }
     }
 
@@ -87,6 +94,7 @@ impl LogCursor {
         let lsn = self.position.lsn;
         let mut batches = {
             let state = self.log.state.lock();
+            self.cut_count = self.check_cuts(&state).ok()?;
             if state.durable.lsn == lsn {
                 vec![FrameBatch::empty(self.position)]
             } else {
@@ -114,15 +122,20 @@ impl LogCursor {
         let previous = self.position;
         let (segment, last_lsn) = {
             let state = self.log.state.lock();
+            self.cut_count = self.check_cuts(&state)?;
             let found = state.find_segment(previous.lsn);
             let (segment, last_lsn) = found.ok_or(CursorError::Truncated)?;
             (segment.clone(), last_lsn)
         };
+        // During a cut, the file of the last segment does not exist yet.
+        if last_lsn == previous.lsn {
+            return Ok(FrameBatch::empty(previous));
+        }
         let mut bytes = Vec::new();
         let max_bytes = max_bytes.min(MAX_COPIED_BYTES);
         // The frames before a failure are returned first; the next call meets the failure again.
         match self.copy_frames(&segment, last_lsn, max_bytes, &mut bytes) {
-            Err(_) if bytes.is_empty() && is_truncated(&self.log, previous.lsn) => {
+            Err(_) if bytes.is_empty() && is_discarded(&self.log, self.cut_count, previous.lsn) => {
                 Err(CursorError::Truncated)
             }
             Err(error) if bytes.is_empty() => Err(error.into()),
@@ -131,6 +144,15 @@ impl LogCursor {
                 let last = self.position;
                 Ok(FrameBatch::from_verified(previous, last, bytes.into()))
             }
+        }
+    }
+
+    /// Returns the number of cuts, unless one of them has discarded the frame at `position`.
+    fn check_cuts(&self, state: &LogState) -> Result<usize, CursorError> {
+        let new_cut_lsns = &state.cut_lsns[self.cut_count..];
+        match new_cut_lsns.iter().any(|&lsn| lsn < self.position.lsn) {
+            true => Err(CursorError::Truncated),
+            false => Ok(state.cut_lsns.len()),
         }
     }
 
@@ -174,7 +196,10 @@ fn open_reader(log: &Log, segment: &Arc<Segment>, lsn: Lsn) -> Result<SegmentRea
     Ok(reader)
 }
 
-/// Returns whether the frame after `lsn` is no longer retained.
-fn is_truncated(log: &Log, lsn: Lsn) -> bool {
-    lsn < log.get_start_position().lsn
+/// Returns whether a truncation, or a cut after the first `cut_count`, has discarded the frame
+/// after `lsn`.
+fn is_discarded(log: &Log, cut_count: usize, lsn: Lsn) -> bool {
+    let state = log.state.lock();
+    lsn < state.get_start_position().lsn
+        || (state.cut_lsns[cut_count..].iter()).any(|&cut_lsn| cut_lsn <= lsn)
 }

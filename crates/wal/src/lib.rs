@@ -16,6 +16,7 @@
 
 mod batch;
 mod cursor;
+mod cut;
 mod frame;
 mod log;
 mod options;
@@ -34,11 +35,12 @@ mod writer;
 
 pub use batch::{BatchBuilder, FrameBatch, Frames};
 pub use cursor::{CursorError, LogCursor};
+pub use cut::cut_log;
 pub use frame::{FRAME_HEADER_BYTES, Frame, FrameError, FrameKind, MAX_PAYLOAD_BYTES};
 pub use log::Log;
 pub use options::LogOptions;
 pub use position::{DatabaseId, LogPosition, Lsn};
-pub use recovery::{OpenedLog, create_log, cut_log, open_log};
+pub use recovery::{OpenedLog, create_log, open_log};
 pub use salvager::LogSalvager;
 pub use scanner::{LogScanner, RecoveryReport, ScannedFrame, TornTail};
 pub use scrubber::LogScrubber;

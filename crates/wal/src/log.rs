@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
-use crate::segment::{BLOCK_BYTES, Location, Segment, align_down, align_up};
+use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
 use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
@@ -28,7 +28,7 @@ pub struct Log {
     pub(crate) options: LogOptions,
     pub(crate) state: Mutex<LogState>,
     /// Truncated segments whose files may still exist. Held throughout a truncation.
-    truncated_segments: Mutex<VecDeque<Arc<Segment>>>,
+    pub(crate) truncated_segments: Mutex<VecDeque<Arc<Segment>>>,
     spares: SparePool,
     written_bytes: AtomicU64,
 }
@@ -41,6 +41,8 @@ pub(crate) struct LogState {
     /// The end of the durable frames, on the scale of [`Segment::base_offset`].
     durable_offset: u64,
     pub cache: TailCache,
+    /// The LSN at which each [`Log::cut`] since the opening ended the log.
+    pub cut_lsns: Vec<Lsn>,
 }
 
 impl LogState {
@@ -55,6 +57,20 @@ impl LogState {
         let last_lsn = (segments.get(next_index)).map_or(Lsn::MAX, |next| next.header.previous.lsn);
         let segment = &segments[next_index.checked_sub(1)?];
         Some((segment, last_lsn.min(self.durable.lsn)))
+    }
+
+    /// Forgets the frames after `header.previous`, and adds the empty segment that follows it.
+    pub fn cut(&mut self, path: PathBuf, header: SegmentHeader) {
+        let (lsn, mut base_offset) = (header.previous.lsn, self.durable_offset);
+        let is_discarded = |segment: &mut Arc<Segment>| segment.header.previous.lsn >= lsn;
+        while let Some(segment) = self.segments.pop_back_if(is_discarded) {
+            base_offset = segment.base_offset;
+        }
+        let segment = Segment::new(path, header, base_offset);
+        self.segments.push_back(Arc::new(segment));
+        (self.durable, self.durable_offset) = (header.previous, base_offset + BLOCK_BYTES);
+        self.cache.evict_through(Lsn::MAX);
+        self.cut_lsns.push(lsn);
     }
 
     /// Returns a lower bound of the offset of the first retained frame after `lsn`.
@@ -90,6 +106,7 @@ impl Log {
                 durable_offset: last_segment.base_offset + align_up(end.offset),
                 segments: segments.into(),
                 cache: TailCache::new(options.tail_cache_bytes),
+                cut_lsns: Vec::new(),
             }),
             truncated_segments: Mutex::default(),
             spares,

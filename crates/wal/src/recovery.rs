@@ -78,46 +78,6 @@ pub fn create_log(
     witness.replace_file(file_system, directory)
 }
 
-/// Discards the frames after `position`, which must be a position of the closed log in `directory`.
-/// After an interruption, the log ends somewhere between `position` and its previous end.
-///
-/// No existing segment is written: a new, empty one marks the end of its predecessor.
-pub fn cut_log(
-    file_system: &SharedFileSystem,
-    directory: &Path,
-    position: LogPosition,
-) -> Result<()> {
-    let file_system = &**file_system;
-    let (
-        Witness {
-            database_id,
-            quorum_lsn,
-            ..
-        },
-        _,
-    ) = Witness::read(file_system, directory)?;
-    let witness = Witness {
-        database_id,
-        position,
-        quorum_lsn: quorum_lsn.min(position.lsn),
-    };
-    witness.replace_file(file_system, directory)?;
-    let last_path = directory.join(format_segment_name(position.lsn));
-    let paths = list_segments(file_system, directory)?;
-    for path in paths.iter().rev().take_while(|path| **path > last_path) {
-        file_system.remove_file(path).context("remove", path)?;
-        file_system
-            .sync_directory(directory)
-            .context("sync", directory)?;
-    }
-    let header = SegmentHeader {
-        database_id,
-        previous: position,
-        is_recycled: false,
-    };
-    replace_file(file_system, &last_path, &header.encode())
-}
-
 /// Returns whether `directory` holds a witness, or a segment with more than a header.
 fn contains_log(file_system: &dyn FileSystem, directory: &Path) -> Result<bool> {
     for path in list_segments(file_system, directory)? {

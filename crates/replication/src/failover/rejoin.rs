@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Frames are removed only after a complete copy of them is durable in `DIR/diverged/`.
 //! - Frames that this node has applied are removed only if the new history jumps past their LSNs.
+//! - Removing frames that were never committed changes no state, so reads continue meanwhile.
 
 use std::path::PathBuf;
 
@@ -58,7 +59,8 @@ impl NodeState {
         let has_jump = new_epochs
             .iter()
             .any(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);
-        if database.get_quorum_lsn() > fork_lsn && !has_jump {
+        let has_committed_suffix = database.get_quorum_lsn() > fork_lsn;
+        if has_committed_suffix && !has_jump {
             return Ok(Rejoin::Refused(format!(
                 "forked history: the upstream lacks the committed frames after LSN {fork_lsn}, although no promotion has accepted their loss"
             )));
@@ -76,10 +78,18 @@ impl NodeState {
             }
         };
         tracing::warn!(fork_lsn, last_lsn = last.lsn, directory = %path.display(), "saved diverged frames");
+        self.shared.lock().diverged_directory = Some(path);
+        if let Some(fork) = fork.filter(|_| !has_committed_suffix) {
+            database.discard_frames(fork)?;
+            let mut shared = self.shared.lock();
+            shared.recovered_lsn = shared.recovered_lsn.min(fork_lsn);
+            // A follower that was compared with the old frames must not get the new quorum LSN.
+            shared.stream_generation += 1;
+            return Ok(Rejoin::Rewound);
+        }
         let fork = fork.filter(|_| database.pin_checkpoint().position.lsn <= fork_lsn);
         drop(database);
         self.update_shared(|shared| {
-            shared.diverged_directory = Some(path);
             (shared.phase, shared.lag) = (Phase::CatchingUp, LagTracker::default());
         });
         let mut is_rewound = false;

@@ -18,8 +18,8 @@ use crate::{FollowerStatus, NodeOptions, Peer, Role, SeedProgress, Unavailable};
 pub(crate) struct Shared {
     pub database: Option<Arc<Database>>,
     pub role: Role,
-    /// Counts the changes of `role`. Each ends the streams to followers.
-    pub role_change_count: u64,
+    /// Counts the changes of `role` and the cuts of the log. Each ends the streams to followers.
+    pub stream_generation: u64,
     pub phase: Phase,
     /// Present on a primary that has logged its epoch frame.
     pub tracker: Option<Arc<QuorumTracker>>,
@@ -74,7 +74,7 @@ impl Shared {
         Self {
             database: None,
             role: record.role,
-            role_change_count: 0,
+            stream_generation: 0,
             phase: Phase::Recovering,
             tracker: None,
             recovered_lsn: 0,
@@ -114,7 +114,7 @@ impl Shared {
     /// Forgets what belongs to the previous role.
     pub fn set_role(&mut self, role: Role) {
         self.role = role;
-        self.role_change_count += 1;
+        self.stream_generation += 1;
         self.ancestors.clear();
         self.is_campaigning = false;
         (self.halt, self.connection_error, self.primary_contact_at) = (None, None, None);

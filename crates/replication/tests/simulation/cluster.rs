@@ -1,6 +1,5 @@
 //! Runs the state machines of several nodes on one thread, with a virtual clock and network.
 
-use std::collections::VecDeque;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -8,18 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::Buf;
-use waybill_engine::{Clock, Database, Outcome, Stage};
+use waybill_engine::{Database, Outcome};
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::protocol::Channel;
 use waybill_replication::{
-    AdminCommand, AdminResult, Call, NodeError, NodeId, NodeOptions, NodeState, NodeStatus,
-    SeedJob, Sender, SenderStep, StageDriver, State, Supervisor, SupervisorStep,
+    AdminCommand, AdminResult, NodeError, NodeId, NodeState, NodeStatus, State,
     initialize_node_with_ids,
 };
-use waybill_store::IoMode;
 use waybill_wal::DatabaseId;
 
+use crate::machine::{Machine, run_stages};
 use crate::support::{
     CREATE_TABLE, DATA_DIRECTORY, create_options, format_put, get_digest, submit_command,
 };
@@ -32,58 +28,6 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     elapsed_us: Arc<AtomicU64>,
     start_count: u64,
-}
-
-pub struct Machine {
-    pub disk: FaultFileSystem,
-    pub options: NodeOptions,
-    /// Faults of the bytes that this machine receives from its upstream.
-    pub link: Link,
-    /// Whether seed jobs are left unfinished.
-    pub holds_jobs: bool,
-    /// The error with which the last process exited.
-    pub failure: Option<NodeError>,
-    clock: Arc<VirtualClock>,
-    state: Option<Arc<NodeState>>,
-    supervisor: Option<Supervisor>,
-    jobs: VecDeque<SeedJob>,
-    connection: Option<Connection>,
-    calls: Vec<(Call, Connection)>,
-}
-
-#[derive(Default)]
-pub struct Link {
-    /// The bytes delivered over all connections.
-    pub delivered_bytes: u64,
-    /// The connection breaks once, when `delivered_bytes` reaches this value.
-    pub cut_offset: Option<u64>,
-    /// A bit flips in the byte at this value of `delivered_bytes`.
-    pub flip_offset: Option<u64>,
-    pub bytes_per_tick: Option<u64>,
-    /// Neither direction delivers anything, and no connection opens.
-    pub is_silent: bool,
-}
-
-struct Connection {
-    upstream_index: usize,
-    /// `None` once the upstream's process has ended.
-    sender: Option<Sender>,
-}
-
-/// Each machine's clock has a different origin.
-struct VirtualClock {
-    elapsed_us: Arc<AtomicU64>,
-    origin: Duration,
-}
-
-impl Clock for VirtualClock {
-    fn get_monotonic_time(&self) -> Duration {
-        self.origin + Duration::from_micros(self.elapsed_us.load(Relaxed))
-    }
-
-    fn get_unix_time(&self) -> Duration {
-        self.get_monotonic_time()
-    }
 }
 
 /// Returns a disk with a new database.
@@ -114,23 +58,10 @@ impl Cluster {
     pub fn add_machine(&mut self, disk: FaultFileSystem, upstream_index: Option<usize>) -> usize {
         let index = self.machines.len();
         let follow = upstream_index.map(|index| index.to_string());
+        let options = create_options(&index.to_string(), follow.as_deref());
         let origin = Duration::from_secs(1000 * (index as u64 * 3 % 5));
-        self.machines.push(Machine {
-            disk,
-            options: create_options(&index.to_string(), follow.as_deref()),
-            link: Link::default(),
-            holds_jobs: false,
-            failure: None,
-            clock: Arc::new(VirtualClock {
-                elapsed_us: self.elapsed_us.clone(),
-                origin,
-            }),
-            state: None,
-            supervisor: None,
-            jobs: VecDeque::new(),
-            connection: None,
-            calls: Vec::new(),
-        });
+        let machine = Machine::new(disk, options, self.elapsed_us.clone(), origin);
+        self.machines.push(machine);
         index
     }
 
@@ -151,38 +82,25 @@ impl Cluster {
 
     pub fn start_node(&mut self, index: usize) -> Result<(), NodeError> {
         self.start_count += 1;
-        let machine = &mut self.machines[index];
-        let state = NodeState::open(
-            machine.disk.to_shared(),
-            machine.options.clone(),
-            machine.clock.clone(),
-            StageDriver::Caller,
-            self.start_count,
-        )?;
-        state.recover()?;
-        machine.supervisor = Some(Supervisor::new(
-            state.clone(),
-            machine.clock.get_monotonic_time(),
-        ));
-        machine.state = Some(state);
-        machine.failure = None;
-        Ok(())
+        self.machines[index].start(self.start_count)
     }
 
     /// Cuts the power of a machine. Its peers see their connections close.
     pub fn crash_node(&mut self, index: usize) {
-        let machine = &mut self.machines[index];
-        machine.disk = machine.disk.simulate_power_loss();
-        (machine.state, machine.supervisor, machine.connection) = (None, None, None);
-        machine.calls.clear();
-        machine.jobs.clear();
+        self.machines[index].crash();
+        self.close_connections_to(index);
+    }
+
+    /// Cuts a running machine off from all others, or reconnects it.
+    pub fn set_reachable(&mut self, index: usize, is_reachable: bool) {
+        self.machines[index].link.is_silent = !is_reachable;
+        self.machines[index].is_listening = is_reachable;
+        self.close_connections_to(index);
+    }
+
+    fn close_connections_to(&mut self, index: usize) {
         for machine in &mut self.machines {
-            let calls = machine.calls.iter_mut().map(|(_, connection)| connection);
-            for connection in machine.connection.iter_mut().chain(calls) {
-                connection
-                    .sender
-                    .take_if(|_| connection.upstream_index == index);
-            }
+            machine.close_connections_to(index);
         }
     }
 
@@ -205,7 +123,7 @@ impl Cluster {
 
     pub fn get_status(&self, index: usize) -> NodeStatus {
         self.get_node(index)
-            .get_status(self.machines[index].clock.get_monotonic_time())
+            .get_status(self.machines[index].get_time())
     }
 
     pub fn get_last_error(&self, index: usize) -> String {
@@ -227,6 +145,13 @@ impl Cluster {
         let database = self.get_node(PRIMARY).get_writable().unwrap();
         let outcomes = submit_command(&database, command);
         run_to_completion(&database, outcomes).remove(0).unwrap()
+    }
+
+    /// Logs a write on a synchronous primary, without waiting for its quorum.
+    pub fn log_command(&self, command: &str) {
+        let database = self.get_node(PRIMARY).get_writable().unwrap();
+        drop(submit_command(&database, command));
+        run_stages(&database);
     }
 
     pub fn commit_rows(&self, key_prefix: &str, row_count: usize, value_length: usize) {
@@ -270,6 +195,16 @@ impl Cluster {
         self.wait_until(|cluster| cluster.get_status(index).state == state)
     }
 
+    /// Waits until a node accepts writes, and returns its index.
+    #[track_caller]
+    pub fn wait_for_primary(&mut self) -> usize {
+        let is_writable = |machine: &Machine| {
+            (machine.state.as_ref()).is_some_and(|node| node.get_writable().is_ok())
+        };
+        self.wait_until(|cluster| cluster.machines.iter().any(is_writable));
+        self.machines.iter().position(is_writable).unwrap()
+    }
+
     /// Returns whether a follower is serving and has replayed the primary's whole log.
     pub fn has_converged(&self, index: usize) -> bool {
         let primary_position = self.get_database(PRIMARY).get_appended_position();
@@ -291,197 +226,13 @@ impl Cluster {
 
     pub fn run_tick(&mut self) {
         self.elapsed_us.fetch_add(TICK.as_micros() as u64, Relaxed);
-        let upstreams: Vec<_> = (self.machines.iter())
-            .map(|machine| (machine.state.clone(), machine.clock.get_monotonic_time()))
-            .collect();
+        let upstreams: Vec<_> = (self.machines.iter()).map(Machine::get_listener).collect();
         for machine in &mut self.machines {
             if machine.failure.is_none() {
                 machine.failure = machine.run_tick(&upstreams).err();
             }
         }
     }
-}
-
-/// The node and the current time of each machine.
-type Upstreams = [(Option<Arc<NodeState>>, Duration)];
-
-impl Machine {
-    fn run_tick(&mut self, upstreams: &Upstreams) -> Result<(), NodeError> {
-        let Some(state) = self.state.clone() else {
-            return Ok(());
-        };
-        let now = self.clock.get_monotonic_time();
-
-        if let Some(supervisor) = &mut self.supervisor {
-            if let Some(job) = self.jobs.pop_back_if(|_| !self.holds_jobs) {
-                supervisor.finish_job(now, job.run());
-            }
-            let can_receive = self.poll_supervisor(now, upstreams)?;
-            self.exchange_bytes(now, upstreams, can_receive)?;
-        }
-        if let Some(database) = state.get_database() {
-            run_stages(&database);
-            if let Some(error) = database.subscribe_failure().borrow().clone() {
-                return Err(error.into());
-            }
-        }
-        Ok(())
-    }
-
-    /// Polls until the follower waits, and returns whether it can receive.
-    fn poll_supervisor(&mut self, now: Duration, upstreams: &Upstreams) -> Result<bool, NodeError> {
-        let supervisor = self.supervisor.as_mut().unwrap();
-        let connect = |address: String| {
-            let upstream_index: usize = address.parse().unwrap();
-            let (state, upstream_now) = upstreams[upstream_index].clone();
-            let sender = Some(Sender::new(
-                state.filter(|_| !self.link.is_silent)?,
-                upstream_now,
-            ));
-            Some(Connection {
-                upstream_index,
-                sender,
-            })
-        };
-        loop {
-            match supervisor.poll(now)? {
-                SupervisorStep::Wait(wait) => return Ok(wait.can_receive),
-                SupervisorStep::Connect(address) => {
-                    self.connection = connect(address);
-                    let result = self
-                        .connection
-                        .as_ref()
-                        .map(drop)
-                        .ok_or("refused".to_owned());
-                    supervisor.finish_connect(now, result);
-                }
-                SupervisorStep::Disconnect(mut channel) => {
-                    let mut connection = self.connection.take().unwrap();
-                    if !self.link.is_silent {
-                        connection.exchange_bytes(upstreams, &mut channel, &mut Link::default());
-                    }
-                }
-                SupervisorStep::StartJob(job) => self.jobs.push_back(job),
-                SupervisorStep::StartCall(call) => match connect(call.address.clone()) {
-                    Some(connection) => self.calls.push((call, connection)),
-                    None => supervisor.finish_call(now, call.id, None),
-                },
-            }
-        }
-    }
-
-    fn exchange_bytes(
-        &mut self,
-        now: Duration,
-        upstreams: &Upstreams,
-        can_receive: bool,
-    ) -> Result<(), NodeError> {
-        let supervisor = self.supervisor.as_mut().unwrap();
-        self.calls.retain_mut(|(call, connection)| {
-            let is_open =
-                connection.exchange_bytes(upstreams, &mut call.channel, &mut Link::default());
-            let answer = call.take_answer().unwrap();
-            let is_running = is_open && answer.is_none();
-            if !is_running {
-                supervisor.finish_call(now, call.id, answer);
-            }
-            is_running
-        });
-        let (Some(connection), Some(channel)) = (&mut self.connection, supervisor.get_channel())
-        else {
-            return Ok(());
-        };
-        let mut paused_link = Link {
-            bytes_per_tick: Some(0),
-            is_silent: self.link.is_silent,
-            ..Link::default()
-        };
-        let link = if can_receive {
-            &mut self.link
-        } else {
-            &mut paused_link
-        };
-        let is_open = connection.exchange_bytes(upstreams, channel, link);
-        self.poll_supervisor(now, upstreams)?;
-        if !is_open
-            && self
-                .connection
-                .as_ref()
-                .is_some_and(|connection| connection.sender.is_none())
-        {
-            self.supervisor
-                .as_mut()
-                .unwrap()
-                .handle_connection_error(now, "closed".to_owned());
-        }
-        Ok(())
-    }
-}
-
-impl Connection {
-    /// Runs the sender for one tick. Returns whether the follower sees the connection as open.
-    fn exchange_bytes(
-        &mut self,
-        upstreams: &Upstreams,
-        follower: &mut Channel,
-        link: &mut Link,
-    ) -> bool {
-        let Some(sender) = &mut self.sender else {
-            return link.is_silent;
-        };
-        if !link.is_silent {
-            let length = follower.output.remaining();
-            sender
-                .channel
-                .input
-                .push_bytes(&follower.output.copy_to_bytes(length));
-        }
-        let step = sender.poll(upstreams[self.upstream_index].1, IoMode::Blocking);
-        let limits = [
-            link.bytes_per_tick,
-            link.cut_offset.map(|offset| offset - link.delivered_bytes),
-        ];
-        let length = limits
-            .into_iter()
-            .flatten()
-            .fold(sender.channel.output.remaining() as u64, u64::min);
-        if !link.is_silent {
-            let mut bytes = sender
-                .channel
-                .output
-                .copy_to_bytes(length as usize)
-                .to_vec();
-            if let Some(offset) = link
-                .flip_offset
-                .take_if(|offset| *offset < link.delivered_bytes + length)
-            {
-                bytes[(offset - link.delivered_bytes) as usize] ^= 1 << (offset % 8);
-            }
-            follower.input.push_bytes(&bytes);
-            link.delivered_bytes += length;
-        }
-        let is_cut = link
-            .cut_offset
-            .take_if(|offset| *offset == link.delivered_bytes)
-            .is_some();
-        if is_cut || step == SenderStep::Close {
-            self.sender = None;
-        }
-        self.sender.is_some() || link.is_silent
-    }
-}
-
-/// Runs all stages until none has work. The scrub is left out so that only a sender finds damage.
-fn run_stages(database: &Database) {
-    let run_all = || {
-        let stages = Stage::ALL
-            .into_iter()
-            .filter(|stage| *stage != Stage::Scrub);
-        stages
-            .filter(|stage| matches!(database.run_stage(*stage), Ok(true)))
-            .count()
-    };
-    while run_all() > 0 {}
 }
 
 fn run_to_completion<T>(database: &Database, future: impl Future<Output = T>) -> T {

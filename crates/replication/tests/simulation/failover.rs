@@ -1,21 +1,19 @@
 //! Failover under a virtual clock, and promotions that discard commits, which the model of
 //! `waybill-simulation` does not allow.
 
-use std::path::Path;
 use std::time::Duration;
 
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
-use waybill_wal::LogScanner;
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::support::{DATA_DIRECTORY, get_digest};
+use crate::support::get_digest;
 
-const FORCE: AdminCommand = AdminCommand::Promote(PromoteOptions {
+pub const FORCE: AdminCommand = AdminCommand::Promote(PromoteOptions {
     accepts_data_loss: true,
     ignores_majority: false,
 });
 
-fn create_cluster(follower_count: usize, sync_follower_count: usize) -> Cluster {
+pub fn create_cluster(follower_count: usize, sync_follower_count: usize) -> Cluster {
     let mut cluster = Cluster::new();
     for _ in 0..follower_count {
         cluster.add_follower(PRIMARY);
@@ -30,7 +28,7 @@ fn create_cluster(follower_count: usize, sync_follower_count: usize) -> Cluster 
     cluster
 }
 
-fn has_same_data(cluster: &Cluster, index: usize, other_index: usize) -> bool {
+pub fn has_same_data(cluster: &Cluster, index: usize, other_index: usize) -> bool {
     cluster.get_status(index).state == State::Serving
         && cluster.get_database(index).get_applied_lsn()
             == cluster.get_database(other_index).get_applied_lsn()
@@ -134,85 +132,6 @@ fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
     cluster.restart_node(2, None);
     cluster.wait_until(|cluster| has_same_data(cluster, 2, 3));
     assert_eq!(cluster.get_status(2).term, 1);
-}
-
-#[test]
-fn power_loss_at_every_step_of_rejoin_keeps_each_diverged_frame() {
-    for is_checkpointed in [false, true] {
-        let mut cluster = create_cluster(1, 0);
-        cluster.machines[PRIMARY]
-            .options
-            .database
-            .log_retention_bytes = 1 << 30;
-        cluster.restart_node(PRIMARY, None);
-        cluster.wait_for_state(PRIMARY, State::Serving);
-        cluster.wait_for_convergence(1);
-        let fork_lsn = cluster.get_database(1).get_applied_lsn();
-        cluster.commit_rows("lost", 20, 4000);
-        if is_checkpointed {
-            cluster.take_checkpoint(PRIMARY);
-        }
-        let last = cluster.get_database(PRIMARY).get_appended_position();
-        cluster.crash_node(PRIMARY);
-        let old_disk = cluster.machines[PRIMARY].disk.clone_disk();
-        assert!(
-            cluster
-                .run_admin_command(1, FORCE)
-                .unwrap()
-                .may_lose_commits
-        );
-
-        for step_offset in 0.. {
-            cluster.restart_node(PRIMARY, Some(old_disk.clone_disk()));
-            let disk = cluster.machines[PRIMARY].disk.clone();
-            disk.fail_from_step(disk.get_step_count() + step_offset);
-            cluster.wait_until(|cluster| {
-                disk.get_injected_failure_count() > 0 || has_same_data(cluster, PRIMARY, 1)
-            });
-            let has_failed = disk.get_injected_failure_count() > 0;
-            cluster.restart_node(PRIMARY, None);
-            cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, 1));
-
-            let name = format!(
-                "diverged/{}-{}-{:016x}/wal",
-                fork_lsn + 1,
-                last.lsn,
-                last.checksum
-            );
-            let file_system = cluster.machines[PRIMARY].disk.to_shared();
-            let scanner =
-                LogScanner::open(&file_system, &Path::new(DATA_DIRECTORY).join(name), 0).unwrap();
-            let report = scanner.verify_to_end().unwrap();
-            assert_eq!(
-                (report.last, report.frame_count),
-                (last, 20),
-                "step_offset={step_offset}"
-            );
-            if !has_failed {
-                assert!(step_offset > 30, "the rejoin took only {step_offset} steps");
-                break;
-            }
-        }
-    }
-}
-
-#[test]
-fn node_whose_diverged_frames_are_truncated_halts_and_keeps_its_data() {
-    let mut cluster = create_cluster(1, 0);
-    cluster.commit_rows("lost", 40, 4000);
-    cluster.take_checkpoint(PRIMARY);
-    let digest = get_digest(&cluster.get_database(PRIMARY));
-    cluster.crash_node(PRIMARY);
-    cluster.run_admin_command(1, FORCE).unwrap();
-    cluster.start_node(PRIMARY).unwrap();
-    cluster.wait_for_state(PRIMARY, State::Halted);
-    cluster.run_for(Duration::from_secs(2));
-    assert!(
-        cluster
-            .get_last_error(PRIMARY)
-            .contains("move the data directory away")
-    );
-    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
 
 #[test]

@@ -4,7 +4,9 @@ mod cascading;
 mod cluster;
 mod directories;
 mod failover;
+mod machine;
 mod outdated_disks;
+mod rejoin;
 mod seeding;
 mod streaming;
 #[path = "../support/mod.rs"]

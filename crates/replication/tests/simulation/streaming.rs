@@ -6,6 +6,7 @@ use waybill_engine::Outcome;
 use waybill_replication::{State, StreamState, UNKNOWN_LAG, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY};
+use crate::machine::Link;
 use crate::support::{format_put, get_digest};
 
 /// Logs a commit between the frames of an import, so that a fault can hit inside a chain.
@@ -24,7 +25,7 @@ fn write_interleaved_chain(cluster: &Cluster, key_prefix: u64) {
 fn inject_fault_at_every_byte(
     cluster: &mut Cluster,
     follower: usize,
-    inject_fault: impl Fn(&mut crate::cluster::Link, u64),
+    inject_fault: impl Fn(&mut Link, u64),
 ) -> u64 {
     let initial_bytes = cluster.machines[follower].link.delivered_bytes;
     write_interleaved_chain(cluster, 9999);

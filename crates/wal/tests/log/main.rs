@@ -3,6 +3,7 @@
 mod corruption;
 mod crashes;
 mod cursors;
+mod cuts;
 mod frames;
 mod harness;
 mod torn_tails;

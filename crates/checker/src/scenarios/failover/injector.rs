@@ -81,7 +81,7 @@ pub struct Event {
     pub commit_rate: f64,
     /// The followers that were neither stopped nor deposed, and so must have served throughout.
     pub running_followers: Vec<usize>,
-    /// The nodes that saved and removed diverged frames, during which they may answer `LOADING`.
+    /// The nodes that saved and removed diverged frames.
     pub diverged_nodes: Vec<usize>,
 }
 

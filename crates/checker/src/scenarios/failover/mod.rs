@@ -2,8 +2,8 @@
 //!
 //! The history check shows that no acknowledged commit was lost and that resent ids applied once.
 //! In addition, commits must resume without an operator, every node must rejoin as a voter, and the
-//! followers that were left running must answer every tracking read, except while they remove
-//! diverged frames. Pauses are only reported, because they depend on the machine.
+//! followers that were left running must answer every tracking read. Pauses are only reported,
+//! because they depend on the machine.
 
 mod injector;
 
@@ -109,26 +109,14 @@ impl Summary {
         );
         for &node in &event.running_followers {
             let reads = availability.list_failed_reads(node, period);
-            let (Some(first), Some(last)) = (
-                reads.iter().min_by_key(|read| read.sent_ns),
-                reads.iter().map(|read| read.received_ns).max(),
-            ) else {
-                continue;
-            };
-            let is_loading = reads
-                .iter()
-                .all(|read| read.get_error_code() == Some(b"LOADING"));
-            if is_loading && event.diverged_nodes.contains(&node) {
-                let duration_ms = (last - first.sent_ns) / 1_000_000;
-                println!(
-                    "    node {node} removed diverged frames and was LOADING for {duration_ms} ms"
-                );
-            } else {
+            if let Some(first) = reads.iter().min_by_key(|read| read.sent_ns) {
                 self.failed_read_count += reads.len();
                 println!(
                     "  VIOLATION: a follower failed {} reads, such as:{first}",
                     reads.len()
                 );
+            } else if event.diverged_nodes.contains(&node) {
+                println!("    node {node} removed diverged frames and failed no read");
             }
         }
     }

@@ -1,0 +1,161 @@
+//! The removal of frames that a new primary has replaced.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::State;
+use waybill_wal::{LogPosition, LogScanner, Lsn};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{FORCE, create_cluster, has_same_data};
+use crate::support::{DATA_DIRECTORY, format_put, get_digest};
+
+/// Spans several segments.
+const LOST_COMMIT_COUNT: u64 = 20;
+
+/// Logs commits that reach no quorum, and returns the LSN before them.
+fn log_uncommitted_frames(cluster: &Cluster) -> Lsn {
+    let fork_lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    for index in 0..LOST_COMMIT_COUNT {
+        let put = format_put(&format!("lost/{index}"), 4000);
+        cluster.log_command(&format!("COMMIT - {put}"));
+    }
+    fork_lsn
+}
+
+/// Lets the old primary rejoin from `old_disk`, with a power loss at each I/O step in turn. Returns
+/// the number of steps.
+fn sweep_rejoin(
+    cluster: &mut Cluster,
+    old_disk: &FaultFileSystem,
+    successor: usize,
+    fork_lsn: Lsn,
+    last: LogPosition,
+) -> u64 {
+    let name = format!("{}-{}-{:016x}", fork_lsn + 1, last.lsn, last.checksum);
+    let saved_path = Path::new(DATA_DIRECTORY).join(format!("diverged/{name}/wal"));
+    let mut step_offset = 0;
+    loop {
+        cluster.restart_node(PRIMARY, Some(old_disk.clone_disk()));
+        let disk = cluster.machines[PRIMARY].disk.clone();
+        disk.fail_from_step(disk.get_step_count() + step_offset);
+        cluster.wait_until(|cluster| {
+            disk.get_injected_failure_count() > 0 || has_same_data(cluster, PRIMARY, successor)
+        });
+        let has_failed = disk.get_injected_failure_count() > 0;
+        cluster.restart_node(PRIMARY, None);
+        cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
+
+        let file_system = cluster.machines[PRIMARY].disk.to_shared();
+        let scanner = LogScanner::open(&file_system, &saved_path, 0).unwrap();
+        let report = scanner.verify_to_end().unwrap();
+        assert_eq!(
+            (report.last, report.frame_count),
+            (last, LOST_COMMIT_COUNT),
+            "step_offset={step_offset}"
+        );
+        if !has_failed {
+            return step_offset;
+        }
+        step_offset += 1;
+    }
+}
+
+#[test]
+fn relay_and_its_follower_serve_reads_while_they_remove_uncommitted_frames() {
+    let mut cluster = create_cluster(4, 2);
+    let (relay, leaf) = (1, cluster.add_follower(1));
+    for index in 2..5 {
+        cluster.crash_node(index);
+    }
+    let fork_lsn = log_uncommitted_frames(&cluster);
+    cluster.wait_until(|cluster| {
+        cluster.get_database(leaf).get_appended_position().lsn == fork_lsn + LOST_COMMIT_COUNT
+    });
+    cluster.crash_node(PRIMARY);
+    let databases = [relay, leaf].map(|index| (index, cluster.get_database(index)));
+    // The election must not hear of the relay's longer log.
+    cluster.set_reachable(relay, false);
+    for index in 2..5 {
+        cluster.start_node(index).unwrap();
+    }
+    let successor = cluster.wait_for_primary();
+    cluster.set_reachable(relay, true);
+
+    cluster.wait_until(|cluster| {
+        databases.iter().fold(true, |has_rejoined, (index, old)| {
+            let readable = cluster.get_node(*index).get_readable().unwrap();
+            assert!(Arc::ptr_eq(&readable, old), "node {index} has reopened");
+            has_rejoined && has_same_data(cluster, *index, successor)
+        })
+    });
+    for index in [relay, leaf] {
+        assert!(cluster.get_status(index).diverged_directory.is_some());
+        cluster.restart_node(index, None);
+        cluster.wait_until(|cluster| has_same_data(cluster, index, successor));
+    }
+}
+
+#[test]
+fn power_loss_at_every_step_of_removing_uncommitted_frames_keeps_each_of_them() {
+    let mut cluster = create_cluster(2, 1);
+    let fork_lsn = log_uncommitted_frames(&cluster);
+    let last = cluster.get_database(PRIMARY).get_appended_position();
+    cluster.crash_node(PRIMARY);
+    let old_disk = cluster.machines[PRIMARY].disk.clone_disk();
+    let successor = cluster.wait_for_primary();
+    let step_count = sweep_rejoin(&mut cluster, &old_disk, successor, fork_lsn, last);
+    assert!(step_count > 30, "the rejoin took only {step_count} steps");
+}
+
+#[test]
+fn power_loss_at_every_step_of_removing_committed_frames_keeps_each_of_them() {
+    for is_checkpointed in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        cluster.machines[PRIMARY]
+            .options
+            .database
+            .log_retention_bytes = 1 << 30;
+        cluster.restart_node(PRIMARY, None);
+        cluster.wait_for_state(PRIMARY, State::Serving);
+        cluster.wait_for_convergence(1);
+        let fork_lsn = cluster.get_database(1).get_applied_lsn();
+        cluster.commit_rows("lost", LOST_COMMIT_COUNT as usize, 4000);
+        if is_checkpointed {
+            cluster.take_checkpoint(PRIMARY);
+        }
+        let last = cluster.get_database(PRIMARY).get_appended_position();
+        cluster.crash_node(PRIMARY);
+        let old_disk = cluster.machines[PRIMARY].disk.clone_disk();
+        assert!(
+            cluster
+                .run_admin_command(1, FORCE)
+                .unwrap()
+                .may_lose_commits
+        );
+
+        let step_count = sweep_rejoin(&mut cluster, &old_disk, 1, fork_lsn, last);
+        assert!(step_count > 30, "the rejoin took only {step_count} steps");
+    }
+}
+
+#[test]
+fn node_whose_diverged_frames_are_truncated_halts_and_keeps_its_data() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.commit_rows("lost", 40, 4000);
+    cluster.take_checkpoint(PRIMARY);
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+    cluster.crash_node(PRIMARY);
+    cluster.run_admin_command(1, FORCE).unwrap();
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Halted);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(
+        cluster
+            .get_last_error(PRIMARY)
+            .contains("move the data directory away")
+    );
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+}
