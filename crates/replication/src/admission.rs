@@ -95,9 +95,9 @@ impl NodeState {
                     return postpone("the upstream is a candidate");
                 }
                 (Role::Primary, ..) | (Role::Follower, Phase::Serving, None) => {}
-                (Role::Follower, Phase::Serving | Phase::CatchingUp, _) if is_fetch => {}
+                (Role::Follower, Phase::Serving | Phase::CatchingUp { .. }, _) if is_fetch => {}
                 // An empty node learns only from the log who the primary is, which may need its vote.
-                (Role::Follower, Phase::CatchingUp, None)
+                (Role::Follower, Phase::CatchingUp { .. }, None)
                     if hello.history.is_none() && shared.is_synchronous() => {}
                 (Role::Follower, ..) => {
                     return reject("the upstream is a follower that is not up to date");
@@ -242,7 +242,7 @@ impl NodeState {
         let is_current = shared.halt.is_none()
             && match shared.phase {
                 Phase::Serving | Phase::WaitingForQuorum { .. } => true,
-                Phase::CatchingUp => shared.is_synchronous(),
+                Phase::CatchingUp { .. } => shared.is_synchronous(),
                 _ => false,
             };
         (is_current || (source.is_fetch && source.tracker.is_none()))

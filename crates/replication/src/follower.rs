@@ -326,7 +326,7 @@ impl Follower {
         }
         self.seed = None;
         self.node
-            .update_shared(|shared| shared.phase = Phase::CatchingUp);
+            .update_shared(|shared| shared.phase = Phase::LOADING);
         if self.failure.is_none() {
             remove_seed_directories(&*self.node.file_system, &self.node.options.data_directory)?;
         }

@@ -15,7 +15,7 @@ pub enum State {
     Recovering,
     /// A starting primary waits for the positions of its followers, or for its quorum.
     WaitingForFollowers,
-    /// A follower has not been close to its upstream since it started or re-seeded.
+    /// A follower has not been close to its upstream since it started, re-seeded or halted.
     CatchingUp,
     /// A follower copies a checkpoint or switches to it.
     Reseeding,

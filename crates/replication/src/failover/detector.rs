@@ -145,7 +145,10 @@ impl FailureDetector {
         }
         let is_catching_up = {
             let shared = self.node.shared.lock();
-            matches!((&shared.phase, &shared.halt), (Phase::CatchingUp, None))
+            matches!(
+                (&shared.phase, &shared.halt),
+                (Phase::CatchingUp { .. }, None)
+            )
         };
         let serving = answers
             .iter()

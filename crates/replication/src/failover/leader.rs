@@ -118,7 +118,7 @@ impl Leader {
                 lsn,
             ));
             shared.phase = Phase::WaitingForQuorum {
-                is_readable: matches!(shared.phase, Phase::Serving),
+                is_readable: shared.phase.is_readable(),
             };
             shared.set_role(Role::Primary);
             shared.tracker = Some(tracker.clone());

@@ -90,7 +90,7 @@ impl NodeState {
         let fork = fork.filter(|_| database.pin_checkpoint().position.lsn <= fork_lsn);
         drop(database);
         self.update_shared(|shared| {
-            (shared.phase, shared.lag) = (Phase::CatchingUp, LagTracker::default());
+            (shared.phase, shared.lag) = (Phase::LOADING, LagTracker::default());
         });
         let mut is_rewound = false;
         if let Some(fork) = fork {

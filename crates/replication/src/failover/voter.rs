@@ -176,14 +176,10 @@ impl NodeState {
                 let applied_lsn = shared.get_applied_lsn();
                 shared.lag.add_mark(mark, applied_lsn);
             }
-            let was_readable = matches!(
-                shared.phase,
-                Phase::Serving | Phase::WaitingForQuorum { is_readable: true }
-            );
-            shared.phase = if was_readable && !is_outdated {
+            shared.phase = if shared.phase.is_readable() && !is_outdated {
                 Phase::Serving
             } else {
-                Phase::CatchingUp
+                Phase::LOADING
             };
             shared.set_role(Role::Follower);
             NodeId(shared.random.random())

@@ -113,7 +113,7 @@ impl NodeState {
                 let now = self.clock.get_monotonic_time();
                 Phase::WaitingForFollowers(self.create_startup_check(self.opened_at, now))
             }
-            Role::Follower => Phase::CatchingUp,
+            Role::Follower => Phase::LOADING,
         };
         self.update_shared(|shared| shared.phase = phase);
         Ok(())
@@ -215,7 +215,7 @@ impl NodeState {
                 Phase::WaitingForFollowers(_) | Phase::WaitingForQuorum { .. } => {
                     State::WaitingForFollowers
                 }
-                Phase::CatchingUp => State::CatchingUp,
+                Phase::CatchingUp { .. } => State::CatchingUp,
                 Phase::Reseeding(_) => State::Reseeding,
                 Phase::Serving => State::Serving,
             },

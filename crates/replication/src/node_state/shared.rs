@@ -58,9 +58,27 @@ pub(crate) enum Phase {
         /// Whether the node was serving reads when it was promoted.
         is_readable: bool,
     },
-    CatchingUp,
+    CatchingUp {
+        /// Whether the node served before a halt, during which it went on answering reads.
+        is_readable: bool,
+    },
     Reseeding(SeedProgress),
     Serving,
+}
+
+impl Phase {
+    /// The phase of a follower whose state has just been opened or replaced.
+    pub const LOADING: Self = Self::CatchingUp { is_readable: false };
+
+    pub fn is_readable(&self) -> bool {
+        match *self {
+            Self::Serving => true,
+            Self::WaitingForQuorum { is_readable } | Self::CatchingUp { is_readable } => {
+                is_readable
+            }
+            Self::Recovering | Self::WaitingForFollowers(_) | Self::Reseeding(_) => false,
+        }
+    }
 }
 
 /// The database for each kind of request, or why the node refuses it.
@@ -126,14 +144,10 @@ impl Shared {
     }
 
     pub fn derive_access(&self, options: &NodeOptions) -> Access {
-        let is_serving = matches!(
-            self.phase,
-            Phase::Serving | Phase::WaitingForQuorum { is_readable: true }
-        );
         // The state of a halted follower is still that of the primary at some LSN.
         let may_read = match self.role {
-            Role::Primary => is_serving && self.halt.is_none(),
-            Role::Follower => is_serving || options.allow_stale_reads,
+            Role::Primary => self.phase.is_readable() && self.halt.is_none(),
+            Role::Follower => self.phase.is_readable() || options.allow_stale_reads,
         };
         let loading = Unavailable::Loading(self.describe_progress().unwrap_or_default());
         let unavailable = self.halt.clone().unwrap_or(loading);
@@ -177,7 +191,7 @@ impl Shared {
                 ),
                 _ => "logging the epoch frame".to_owned(),
             },
-            Phase::CatchingUp => match &self.upstream_address {
+            Phase::CatchingUp { .. } => match &self.upstream_address {
                 Some(address) => format!("catching up with {address}"),
                 None => "waiting for an upstream to catch up with".to_owned(),
             },

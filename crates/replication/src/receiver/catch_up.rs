@@ -22,7 +22,7 @@ impl Receiver {
             (self.caught_up_at, self.next_report_at) = (Some(now), now);
         }
         if let Some(caught_up_at) = self.caught_up_at
-            && matches!(self.node.shared.lock().phase, Phase::CatchingUp)
+            && matches!(self.node.shared.lock().phase, Phase::CatchingUp { .. })
             && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
                 || !self.expects_enrollment(database))
             && self.node.may_start_serving(now)

@@ -270,11 +270,14 @@ impl Receiver {
         self.upstream = Some((node_id, role));
         let is_seed_abandoned = !requires_seed && seed.take().is_some();
         node.update_shared(|shared| {
-            shared.halt = None;
+            // A halt can last any time, and `serving` tells operators that the node has caught up.
+            if shared.halt.take().is_some() && matches!(shared.phase, Phase::Serving) {
+                shared.phase = Phase::CatchingUp { is_readable: true };
+            }
             shared.connection_error = None;
             shared.upstream_address = Some(self.address.clone());
             if !requires_seed && matches!(shared.phase, Phase::Reseeding(_)) {
-                shared.phase = Phase::CatchingUp;
+                shared.phase = Phase::LOADING;
             }
         });
         if is_seed_abandoned {

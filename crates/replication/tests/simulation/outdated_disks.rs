@@ -152,3 +152,21 @@ fn reinitialized_primary_does_not_wipe_follower() {
     assert!(cluster.get_last_error(FOLLOWER).contains("foreign"));
     assert!(cluster.machines[FOLLOWER].disk.snapshot_files() == files);
 }
+
+#[test]
+fn follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_caught_up() {
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+    cluster.commit_rows("unsent", 20, 4000);
+    let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
+    let acknowledged_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.wait_for_state(FOLLOWER, State::Halted);
+
+    cluster.machines[FOLLOWER].link.bytes_per_tick = Some(4000);
+    cluster.restart_node(PRIMARY, Some(current_disk));
+    cluster.wait_until(|cluster| {
+        assert!(cluster.get_node(FOLLOWER).get_readable().is_ok());
+        cluster.get_status(FOLLOWER).state == State::Serving
+    });
+    assert!(cluster.get_database(FOLLOWER).get_applied_lsn() >= acknowledged_lsn);
+}
