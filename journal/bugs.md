@@ -159,9 +159,12 @@
   served a state about 55 ms older than its own start. Its LSN was right, and nothing was lost.
 - **Cause:** its first survey ended after about 30 ms with an answer from a lagging follower only. It took the
   primary for dead, and counted itself as caught up with that follower.
-- **Fix:** a follower stands in for the primary only one election timeout after the start. A primary that is
-  unreachable for longer than that is still indistinguishable from a dead one.
-- **Test:** `restarted_follower_does_not_mistake_a_slow_primary_for_a_dead_one`.
+- **First fix:** `fc4e5a8` waited one election timeout from the start. A review showed that a follower whose catch-up
+  takes longer than that was still misled by one lost connection and one unanswered survey. Its test replayed the
+  two seeds, which describe another run after any change to the order of I/O.
+- **Fix:** every survey must miss the primary for an election timeout, and any accepted connection restarts that
+  wait. A primary that is unreachable for longer is still indistinguishable from a dead one.
+- **Test:** `restarted_follower_does_not_mistake_a_short_outage_for_a_lost_primary`.
 
 ## A follower went from `halted` to `serving` without catching up
 

@@ -88,12 +88,3 @@ fn sampled_bit_flips_are_detected_or_harmless() {
         "{counters}"
     );
 }
-
-#[test]
-fn restarted_follower_does_not_mistake_a_slow_primary_for_a_dead_one() {
-    for seed in [701_329, 703_141] {
-        if let Err(failure) = run_seed(Settings::from_seed(seed)) {
-            panic!("seed {seed}: {failure}");
-        }
-    }
-}

@@ -19,8 +19,10 @@ pub(crate) struct FailureDetector {
     node: Arc<NodeState>,
     is_surveying: bool,
     next_poll_at: Duration,
-    /// Before this time, no election starts and no follower stands in for the primary.
+    /// No election starts before this time.
     quiet_until: Duration,
+    /// Since when no survey has found the primary, and no upstream has accepted this node.
+    primary_missing_since: Option<Duration>,
     /// Since when each survey has shown that this node could win an election.
     electable_since: Option<Duration>,
 }
@@ -33,6 +35,7 @@ impl FailureDetector {
             is_surveying: false,
             next_poll_at: Duration::ZERO,
             quiet_until,
+            primary_missing_since: None,
             electable_since: None,
         }
     }
@@ -49,6 +52,9 @@ impl FailureDetector {
         survey: &mut Survey,
     ) -> Option<Vec<MemberState>> {
         let timings = self.node.options.timings;
+        if follower.get_contact_time().is_some() {
+            self.primary_missing_since = None;
+        }
         if !self.is_surveying {
             if now >= self.next_poll_at {
                 self.next_poll_at = now + timings.heartbeat_interval;
@@ -75,11 +81,18 @@ impl FailureDetector {
         }
         self.is_surveying = false;
         match primary {
-            Some(primary) => self.follow_primary(now, &own, primary, follower),
+            Some(primary) => {
+                self.primary_missing_since = None;
+                self.follow_primary(now, &own, primary, follower);
+            }
             // One unanswered survey does not show that the primary is down, and a serving follower
             // may lack commits that were acknowledged before this node started.
-            None if now < self.quiet_until => {}
-            None => self.catch_up_without_primary(now, &own, answers, follower),
+            None => {
+                if now >= *self.primary_missing_since.get_or_insert(now) + timings.election_timeout
+                {
+                    self.catch_up_without_primary(now, &own, answers, follower);
+                }
+            }
         }
         let is_election_possible = self.node.shared.lock().is_synchronous();
         let interval = match primary {
@@ -140,7 +153,7 @@ impl FailureDetector {
         answers: &[MemberState],
         follower: &mut Follower,
     ) {
-        if follower.get_contact_time().is_some() || follower.is_seeding() {
+        if follower.is_seeding() {
             return;
         }
         let is_catching_up = {

@@ -135,6 +135,28 @@ fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
 }
 
 #[test]
+fn restarted_follower_does_not_mistake_a_short_outage_for_a_lost_primary() {
+    for streaming_ms in [0, 1500] {
+        let mut cluster = create_cluster(2, 0);
+        let (restarted, stale) = (1, 2);
+        for index in [restarted, stale] {
+            cluster.machines[index].link.bytes_per_tick = Some(100);
+        }
+        cluster.commit_rows("a", 20, 4000);
+        cluster.restart_node(restarted, None);
+        cluster.run_for(Duration::from_millis(streaming_ms));
+        cluster.set_reachable(PRIMARY, false);
+        cluster.run_for(Duration::from_millis(600));
+        assert_eq!(
+            cluster.get_status(restarted).state,
+            State::CatchingUp,
+            "streaming_ms={streaming_ms}"
+        );
+        cluster.wait_until(|cluster| has_same_data(cluster, restarted, stale));
+    }
+}
+
+#[test]
 fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
     for step_offset in 0.. {
         let mut cluster = create_cluster(2, 0);
