@@ -204,3 +204,13 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Wrong guess:** that it should also answer `LOADING` until then. It answers reads during the halt, so that would
   hide no stale state, and would fail reads in every failover that involves an old disk. The check is unchanged.
 - **Test:** `follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_caught_up`.
+
+## After a promotion, a restart on other ports left no primary
+
+- **Symptom:** `waybill cluster`, `promote`, then `cluster` with another base port. Every node waited as a follower.
+- **Cause:** two. The promoted node took its changed `--follow` value as an order to step down. And the others
+  looked for a primary only at the logged addresses, which only a primary can update.
+- **Fix:** a promoted node asks the new address for its term, and steps down only for a later one. Ignoring the flag
+  instead would let a deposed asynchronous primary accept writes. Requests and answers carry the addresses of members
+  that have moved, so nodes that all reach one member find the primary, or elect one.
+- **Test:** `cluster_keeps_its_promoted_primary_when_it_restarts_on_other_ports`, and `addresses.rs` of `replication`.

@@ -24,7 +24,7 @@ use crate::{NodeState, Peer, Role, Unavailable};
 /// Bounds the depth of a cascade.
 const MAX_ANCESTOR_COUNT: usize = 32;
 /// Bounds what a follower can add to the node file and to `INFO`.
-const MAX_ADDRESS_BYTES: usize = 512;
+pub(crate) const MAX_ADDRESS_BYTES: usize = 512;
 
 /// The log that an accepted follower is served from, and the role in which the node accepted it.
 pub(crate) struct Source {
@@ -63,11 +63,33 @@ impl NodeState {
         // The wait overlaps recovery, during which followers connect but cannot be judged.
         let deadline = (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
         let has_timeout = !record.may_be_outdated || self.options.trust_copied_directory;
-        let check = StartupCheck::new(record.followers.clone(), has_timeout.then_some(deadline));
-        if !has_timeout && !check.has_passed(now) {
+        let new_upstream = self.get_new_upstream().map(str::to_owned);
+        let is_unbounded = !has_timeout || new_upstream.is_some();
+        let deadline = has_timeout.then_some(deadline);
+        let check = StartupCheck::new(record.followers.clone(), new_upstream, deadline);
+        if is_unbounded && !check.has_passed(now) {
             tracing::warn!("{}", check.describe_wait());
         }
         check
+    }
+
+    /// Returns the configured upstream of a promoted primary, if the node file names another one.
+    pub(crate) fn get_new_upstream(&self) -> Option<&str> {
+        let is_new = self.get_record().upstream_address != self.options.follow;
+        self.options.follow.as_deref().filter(|_| is_new)
+    }
+
+    /// Accepts the result of [`Self::get_new_upstream`], which ends the wait for that node.
+    pub(crate) fn adopt_new_upstream(&self) {
+        let Some(address) = self.get_new_upstream() else {
+            return;
+        };
+        self.stage_record(|record| record.set_upstream(address));
+        self.update_shared(|shared| {
+            if let Phase::WaitingForFollowers(check) = &mut shared.phase {
+                check.record_upstream_report();
+            }
+        });
     }
 
     /// Judges the follower that sent `hello`. May read the log and write the node file.

@@ -92,7 +92,8 @@ pub(crate) fn open_directory(
         }
         None => return Err(NodeError::NotInitialized(directory.clone())),
     };
-    let has_new_upstream = is_follower && record.upstream_address != options.follow;
+    let new_upstream = (options.follow.as_ref())
+        .filter(|&address| Some(address) != record.upstream_address.as_ref());
     match record.role {
         Role::Primary if record.contents == Contents::Empty && !is_follower => {
             return Err(NodeError::NotInitialized(directory.clone()));
@@ -112,18 +113,23 @@ pub(crate) fn open_directory(
                 ..NodeRecord::new(new_node_id, Role::Follower)
             };
         }
+        // A promoted node keeps its `--follow`, so a new value may be just a new address. The start-up
+        // check finds out.
+        Role::Primary if record.upstream_address.is_some() => {
+            if new_upstream != Some(&options.advertise_address) {
+                return Ok((lock, record));
+            }
+        }
         // The node file keeps the role until an upstream has accepted the node, so that a wrong
         // flag demotes no primary.
-        Role::Primary if has_new_upstream => {
+        Role::Primary => {
             record.role = Role::Follower;
             record.followers.clear();
         }
-        Role::Primary | Role::Follower => {}
+        Role::Follower => {}
     }
-    if has_new_upstream {
-        record.upstream_address.clone_from(&options.follow);
-        record.fallbacks.clear();
-        (record.upstream_id, record.follows_primary, record.primary) = (None, false, None);
+    if let Some(address) = new_upstream {
+        record.set_upstream(address);
     }
     Ok((lock, record))
 }

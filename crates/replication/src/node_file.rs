@@ -64,6 +64,10 @@ pub(crate) struct NodeRecord {
     pub fallbacks: Vec<Peer>,
     /// The node that last answered at `upstream_address`.
     pub upstream_id: Option<NodeId>,
+    /// The former `upstream_id` of a node that followed each primary, when its configured upstream
+    /// has changed since the start. If the same node answers there, only its address has changed.
+    #[serde(skip)]
+    pub previous_upstream_id: Option<NodeId>,
     /// Whether the node was a primary, or its first upstream was. It then follows each successor.
     pub follows_primary: bool,
     /// The last known primary or candidate, or else a node that should know it. Never this node.
@@ -84,6 +88,7 @@ impl NodeRecord {
             votes: Vec::new(),
             jump_lsn: 0,
             upstream_id: None,
+            previous_upstream_id: None,
             follows_primary: false,
             primary: None,
         }
@@ -94,6 +99,21 @@ impl NodeRecord {
             Contents::Empty => None,
             Contents::Switching(database_id) | Contents::Database(database_id) => Some(database_id),
         }
+    }
+
+    /// Replaces the configured upstream, and forgets what was learned through the previous one.
+    pub fn set_upstream(&mut self, address: &str) {
+        self.upstream_address = Some(address.to_owned());
+        self.previous_upstream_id = self.upstream_id.take().filter(|_| self.follows_primary);
+        self.fallbacks.clear();
+        (self.follows_primary, self.primary) = (false, None);
+    }
+
+    /// Records that the node at the configured address has accepted this one.
+    pub fn record_upstream(&mut self, node_id: NodeId, role: Role) {
+        self.follows_primary |= self.upstream_id.is_none()
+            && (role == Role::Primary || self.previous_upstream_id == Some(node_id));
+        self.upstream_id = Some(node_id);
     }
 
     /// Returns the remembered follower that `follower` stands for. A follower that lost its disk

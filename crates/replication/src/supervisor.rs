@@ -12,7 +12,7 @@ use crate::failover::{
     AdminReply, Campaign, CampaignProgress, FailureDetector, Leader, Mail, Survey,
 };
 use crate::follower::Follower;
-use crate::protocol::{Action, Channel, MemberState, Message};
+use crate::protocol::{Action, Channel, MemberState, Message, Standing};
 use crate::{
     AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, Role, SeedJob,
     SeedJobResult,
@@ -142,10 +142,7 @@ impl Supervisor {
             }
             CallId::Survey { round, started_at } => {
                 if let Some(Message::Response(state)) = &answer {
-                    self.handle_term(now, &state.peer, state.term);
-                    if !matches!(self.duty, Duty::Lead(_)) {
-                        self.node.learn_commits(state);
-                    }
+                    self.handle_answer(now, state);
                 }
                 self.survey.record_answer(now, round, started_at, answer);
             }
@@ -192,6 +189,16 @@ impl Supervisor {
     fn resume_following(&mut self, now: Duration) {
         self.duty = Duty::Follow(FailureDetector::new(self.node.clone(), now));
         self.follower.follow_preferred_upstream(now);
+    }
+
+    fn handle_answer(&mut self, now: Duration, state: &MemberState) {
+        self.node.record_addresses(state);
+        self.handle_term(now, &state.peer, state.term);
+        if !matches!(self.duty, Duty::Lead(_)) {
+            self.node.learn_commits(state);
+        } else if state.standing == Standing::Follower || state.term < self.node.get_record().term {
+            self.node.adopt_new_upstream();
+        }
     }
 
     /// Deposes a primary whose term is below the `term` of `peer`.

@@ -1,5 +1,6 @@
 //! The duty of a primary: it starts its epoch, changes the membership and watches for a successor.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,7 +95,6 @@ impl Leader {
             next_review_at: now,
             next_survey_at: now,
             enrolling_until: now,
-
             last_sync: (0, now),
             followers: Vec::new(),
             pending: None,
@@ -109,7 +109,6 @@ impl Leader {
             if shared.role == Role::Primary && shared.halt.is_some() {
                 return None;
             }
-
             let lsn = self.database.append_epoch(epoch);
             let tracker = Arc::new(QuorumTracker::new(
                 self.database.clone(),
@@ -166,21 +165,8 @@ impl Leader {
                 };
         }
         if now >= self.next_survey_at {
-            // A voter that is not streaming may have moved to a later term.
             self.next_survey_at = now + timings.fallback_delay;
-            let mut peers = self.node.create_membership(&self.database).voters;
-            if self.tracker.is_none() {
-                // The start-up check can wait for followers that an old log does not name as voters.
-                peers.extend_from_slice(&self.node.get_record().followers);
-            }
-            let absent = peers
-                .into_iter()
-                .filter(|peer| !is_live(&self.followers, peer.node_id));
-            survey.ask_nodes(
-                now,
-                Action::Describe,
-                absent.map(|peer| peer.address).collect(),
-            );
+            survey.ask_nodes(now, Action::Describe, self.list_survey_addresses());
         }
         self.watch_disk(now);
         let is_serving = self.start_serving();
@@ -191,6 +177,22 @@ impl Leader {
             true => now + POLL_INTERVAL,
             false => self.next_review_at,
         }
+    }
+
+    /// Returns the addresses of the nodes that are not streaming, and so may be in a later term.
+    fn list_survey_addresses(&self) -> BTreeSet<String> {
+        // Asked alone, because an answer does not say which address it came from.
+        if let Some(address) = self.node.get_new_upstream() {
+            return [address.to_owned()].into();
+        }
+        let mut peers = self.node.create_membership(&self.database).voters;
+        if self.tracker.is_none() {
+            // The start-up check can wait for followers that an old log does not name as voters.
+            peers.extend_from_slice(&self.node.get_record().followers);
+        }
+        let node_id = self.node.get_record().node_id;
+        peers.retain(|peer| peer.node_id != node_id && !is_live(&self.followers, peer.node_id));
+        self.node.list_addresses(peers)
     }
 
     /// Holds back new writes, so that a candidate can fetch the whole log.

@@ -11,6 +11,7 @@
 //!
 //! Timers decide only when an election starts. `docs/failover.md` describes the behavior.
 
+mod addresses;
 mod campaign;
 mod command;
 mod detector;
@@ -23,6 +24,7 @@ mod survey;
 mod tracker;
 mod voter;
 
+pub(crate) use addresses::MovedPeers;
 pub(crate) use campaign::{Campaign, CampaignProgress};
 pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOptions};
 pub(crate) use command::{AdminReply, Mail};

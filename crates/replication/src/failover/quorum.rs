@@ -158,6 +158,7 @@ pub(super) mod tests {
             applied_lsn: 0,
             is_serving: true,
             has_live_primary: false,
+            moved_peers: Vec::new(),
         }
     }
 

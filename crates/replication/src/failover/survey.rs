@@ -91,6 +91,7 @@ impl Survey {
         };
         let request = Message::Request {
             database_id,
+            sender: self.node.get_peer(),
             action,
         };
         self.unfinished_count = addresses.len();
@@ -116,7 +117,11 @@ impl Survey {
         self.unfinished_count -= usize::from(is_current);
         if let Some(Message::Response(state)) = answer {
             self.latency = (self.latency * 15 / 16).max(now.saturating_sub(started_at));
-            if is_current {
+            // Several addresses can lead to one node, and an old one to this node.
+            let node_id = state.peer.node_id;
+            let is_new = node_id != self.node.get_record().node_id
+                && (self.answers.iter()).all(|other| other.peer.node_id != node_id);
+            if is_current && is_new {
                 self.answers.push(state);
             }
         }

@@ -1,6 +1,5 @@
 //! The changes of a node's term, vote and role, and how it describes itself to its peers.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,18 +44,6 @@ impl NodeState {
     pub(crate) fn get_memberships(&self) -> Arc<Vec<LoggedMembership>> {
         self.get_database()
             .map_or_else(Arc::default, |database| database.get_memberships())
-    }
-
-    /// Returns the addresses of the other voters, and of the last known primary or candidate.
-    pub(crate) fn list_member_addresses(&self) -> BTreeSet<String> {
-        let (record, memberships) = (self.get_record(), self.get_memberships());
-        let voters = memberships
-            .iter()
-            .flat_map(|logged| &logged.membership.voters);
-        let peers = voters
-            .chain(&record.primary)
-            .filter(|peer| peer.node_id != record.node_id);
-        peers.map(|peer| peer.address.clone()).collect()
     }
 
     /// Returns whether this follower belongs directly under the primary, whichever node that is.
@@ -109,6 +96,7 @@ impl NodeState {
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
             is_serving: matches!((&shared.phase, &shared.halt), (Phase::Serving, None)),
+            moved_peers: shared.moved_peers.list_announced(),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),
                 // A candidate gets a moment to win, but a split vote must not cost a whole timeout.
@@ -193,5 +181,6 @@ impl NodeState {
                 (record.node_id, record.may_be_outdated) = (new_node_id, false);
             }
         });
+        self.adopt_new_upstream();
     }
 }

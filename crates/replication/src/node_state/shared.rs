@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use waybill_engine::{Database, Membership};
 use waybill_wal::Lsn;
 
-use crate::failover::QuorumTracker;
+use crate::failover::{MovedPeers, QuorumTracker};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
 use crate::startup_check::StartupCheck;
@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     pub halt: Option<Unavailable>,
     /// The nodes through which frames reach this one, primary first.
     pub ancestors: Vec<Peer>,
+    pub moved_peers: MovedPeers,
     pub lag: LagTracker,
     pub upstream_address: Option<String>,
     /// Why a follower is not connected.
@@ -105,6 +106,7 @@ impl Shared {
                 Some(primary) if record.fallbacks.is_empty() => vec![primary.clone()],
                 _ => record.fallbacks.clone(),
             },
+            moved_peers: MovedPeers::default(),
             lag: LagTracker::default(),
             upstream_address: None,
             connection_error: None,

@@ -82,4 +82,6 @@ pub struct MemberState {
     /// Whether it is, or has recently heard from, a primary that can commit, or expects one from
     /// an election in progress.
     pub has_live_primary: bool,
+    /// The members that have given it another address than its log names.
+    pub moved_peers: Vec<Peer>,
 }

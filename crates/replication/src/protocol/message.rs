@@ -89,6 +89,8 @@ pub enum Message {
     Request {
         /// The database of the caller. Another database's node does not answer.
         database_id: DatabaseId,
+        /// The caller.
+        sender: Peer,
         /// What to do before answering.
         action: Action,
     },

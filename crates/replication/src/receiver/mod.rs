@@ -263,8 +263,7 @@ impl Receiver {
         node.update_record(|record| {
             record.term = record.term.max(term);
             if node.options.follow.as_ref() == Some(&self.address) {
-                record.follows_primary |= role == Role::Primary && record.upstream_id.is_none();
-                record.upstream_id = Some(node_id);
+                record.record_upstream(node_id, role);
             }
         })?;
         self.upstream = Some((node_id, role));

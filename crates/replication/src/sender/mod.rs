@@ -11,7 +11,7 @@ use waybill_engine::Database;
 use waybill_store::IoMode;
 use waybill_vfs::StorageError;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, MAX_ADDRESS_BYTES};
 use crate::failover::Mail;
 use crate::lag::ClockOffset;
 use crate::protocol::{Action, Channel, CloseReason, Hello, MemberState, Message, Purpose};
@@ -214,11 +214,15 @@ impl Sender {
                 Stage::AwaitingHello,
                 Message::Request {
                     database_id,
+                    sender,
                     action,
                 },
             ) => {
                 if self.node.get_record().get_database_id() != Some(database_id) {
                     return fail(format!("this node does not hold database {database_id}"));
+                }
+                if sender.address.len() <= MAX_ADDRESS_BYTES {
+                    self.node.record_announcement(&sender);
                 }
                 let (reply, answer) = oneshot::channel();
                 match action {

@@ -1,5 +1,6 @@
 //! Tests whole clusters deterministically. All durations are virtual time.
 
+mod addresses;
 mod cascading;
 mod cluster;
 mod directories;

@@ -53,6 +53,28 @@ fn cluster_restarts_a_killed_node_and_stops_on_sigint() {
 }
 
 #[test]
+fn cluster_keeps_its_promoted_primary_when_it_restarts_on_other_ports() {
+    let directory = tempdir().unwrap();
+    let mut cluster = TestCluster::start(directory.path(), 2);
+    let promotion = format!("promote --address {}", cluster.addresses[1]);
+    run_command(&mut build_command(&promotion)).expect_status(0);
+    cluster.stop_with_signal(Signal::TERM);
+
+    let cluster = TestCluster::start(directory.path(), 2);
+    let nodes = cluster
+        .run_client_command("status --json")
+        .parse_json_lines();
+    let primaries = nodes.iter().filter(|node| node["role"] == "primary");
+    assert!(
+        primaries
+            .map(|node| &node["address"])
+            .eq([&*cluster.addresses[1]])
+    );
+    let output = cluster.run_client_command("verify").expect_status(0);
+    assert!(output.stdout.contains("3 nodes are identical"));
+}
+
+#[test]
 fn killed_supervisor_leaves_no_node_running() {
     let directory = tempdir().unwrap();
     let mut cluster = TestCluster::start(directory.path(), 1);

@@ -1,0 +1,91 @@
+//! Finds members that listen at another address than the log names.
+//!
+//! Only a primary can log an address, and it needs its voters for that. So each request and answer
+//! carries the address of its sender, and an answer also those that the sender has learned. Nodes
+//! that can all reach one member thereby find each other.
+//!
+//! An address is only somewhere to ask. Votes and syncs count by node id, so a wrong one costs a call.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::protocol::MemberState;
+use crate::{NodeId, NodeState, Peer};
+
+/// The new addresses of members, by node id.
+#[derive(Default)]
+pub(crate) struct MovedPeers {
+    /// As each of them has told this node.
+    announced: BTreeMap<NodeId, String>,
+    /// As other nodes have told this one. Not passed on, so that no old address circulates.
+    referred: BTreeMap<NodeId, String>,
+}
+
+impl MovedPeers {
+    pub fn list_announced(&self) -> Vec<Peer> {
+        let create_peer = |(&node_id, address): (_, &String)| Peer {
+            node_id,
+            address: address.clone(),
+        };
+        self.announced.iter().map(create_peer).collect()
+    }
+}
+
+impl NodeState {
+    /// Returns the other voters, and the last known primary or candidate.
+    fn list_members(&self) -> Vec<Peer> {
+        let (record, memberships) = (self.get_record(), self.get_memberships());
+        let voters = (memberships.iter()).flat_map(|logged| &logged.membership.voters);
+        let peers = voters.chain(&record.primary);
+        (peers.filter(|peer| peer.node_id != record.node_id).cloned()).collect()
+    }
+
+    /// Returns each address at which a voter, or the last known primary or candidate, may listen.
+    pub(crate) fn list_member_addresses(&self) -> BTreeSet<String> {
+        self.list_addresses(self.list_members())
+    }
+
+    /// Returns each address at which one of `peers` may listen.
+    pub(super) fn list_addresses(&self, peers: Vec<Peer>) -> BTreeSet<String> {
+        let is_upstream_unknown = self.get_record().upstream_id.is_none();
+        let new_upstream = self.options.follow.as_ref().filter(|_| is_upstream_unknown);
+        let shared = self.shared.lock();
+        let MovedPeers {
+            announced,
+            referred,
+        } = &shared.moved_peers;
+        let candidates = peers.iter().flat_map(|Peer { node_id, address }| {
+            [
+                Some(address),
+                announced.get(node_id),
+                referred.get(node_id),
+                new_upstream,
+            ]
+        });
+        candidates.flatten().cloned().collect()
+    }
+
+    /// Notes the address that `sender` has given for itself.
+    pub(crate) fn record_announcement(&self, sender: &Peer) {
+        let members = self.list_members();
+        let announced = &mut self.shared.lock().moved_peers.announced;
+        update_address(announced, &members, sender);
+    }
+
+    /// Notes the addresses in the answer of a peer.
+    pub(crate) fn record_addresses(&self, answer: &MemberState) {
+        let members = self.list_members();
+        let moved_peers = &mut self.shared.lock().moved_peers;
+        update_address(&mut moved_peers.announced, &members, &answer.peer);
+        for peer in &answer.moved_peers {
+            update_address(&mut moved_peers.referred, &members, peer);
+        }
+    }
+}
+
+/// Keeps only the addresses of `members`, which bounds the map.
+fn update_address(addresses: &mut BTreeMap<NodeId, String>, members: &[Peer], peer: &Peer) {
+    addresses.insert(peer.node_id, peer.address.clone());
+    addresses.retain(|node_id, address| {
+        (members.iter()).any(|member| member.node_id == *node_id && member.address != *address)
+    });
+}

@@ -1,0 +1,103 @@
+//! Restarts at addresses that neither the log nor a node file names.
+
+use std::time::Duration;
+
+use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{FORCE, create_cluster, has_same_data};
+
+const NODE_COUNT: usize = 5;
+const PROMOTED: usize = 1;
+
+fn create_promoted_cluster(sync_follower_count: usize) -> Cluster {
+    let mut cluster = create_cluster(NODE_COUNT - 1, sync_follower_count);
+    let command = AdminCommand::Promote(PromoteOptions::default());
+    cluster.run_admin_command(PROMOTED, command).unwrap();
+    cluster.run_for(Duration::from_millis(500));
+    cluster
+}
+
+/// Stops all nodes, and gives each its first command line with `get_address` of each index.
+fn change_addresses(cluster: &mut Cluster, get_address: fn(usize) -> String) {
+    for index in 0..cluster.machines.len() {
+        cluster.crash_node(index);
+        let options = &mut cluster.machines[index].options;
+        options.advertise_address = get_address(index);
+        options.follow = (index != PRIMARY).then(|| get_address(PRIMARY));
+    }
+}
+
+fn format_new_address(index: usize) -> String {
+    format!("new-{index}")
+}
+
+/// Waits until `indexes` stream from one of them, which logs their addresses, and returns that one.
+#[track_caller]
+fn wait_for_direct_followers(cluster: &mut Cluster, indexes: &[usize]) -> usize {
+    let primary = cluster.wait_for_primary();
+    cluster.wait_until(|cluster| {
+        let status = cluster.get_status(primary);
+        let voters = status.membership.unwrap().voters;
+        status.followers.len() == indexes.len() - 1
+            && indexes.iter().all(|&index| {
+                let address = &cluster.machines[index].options.advertise_address;
+                has_same_data(cluster, index, primary)
+                    && voters.iter().any(|voter| voter.address == *address)
+            })
+    });
+    primary
+}
+
+#[test]
+fn promoted_node_stays_the_primary_when_all_addresses_change() {
+    let rotate_address = |index: usize| ((index + 1) % NODE_COUNT).to_string();
+    for get_address in [format_new_address, rotate_address] {
+        for sync_follower_count in [0, 2, 4] {
+            let mut cluster = create_promoted_cluster(sync_follower_count);
+            change_addresses(&mut cluster, get_address);
+            let indexes: Vec<_> = (0..NODE_COUNT).collect();
+            for &index in &indexes {
+                cluster.start_node(index).unwrap();
+            }
+            assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), PROMOTED);
+            assert_eq!(cluster.get_status(PROMOTED).term, 2);
+        }
+    }
+}
+
+#[test]
+fn voters_at_new_addresses_elect_a_successor_of_a_lost_primary() {
+    let mut cluster = create_promoted_cluster(2);
+    change_addresses(&mut cluster, format_new_address);
+    let indexes = [PRIMARY, 2, 3];
+    for index in indexes {
+        cluster.start_node(index).unwrap();
+    }
+    wait_for_direct_followers(&mut cluster, &indexes);
+}
+
+#[test]
+fn deposed_primary_with_a_new_upstream_accepts_no_write_before_that_answers() {
+    let mut cluster = create_promoted_cluster(0);
+    let successor = 2;
+    cluster.crash_node(PROMOTED);
+    cluster.run_admin_command(successor, FORCE).unwrap();
+    change_addresses(&mut cluster, format_new_address);
+    cluster.machines[PROMOTED].options.follow = Some(format_new_address(successor));
+    for _ in 0..2 {
+        cluster.restart_node(PROMOTED, None);
+        cluster.run_for(Duration::from_secs(5));
+        let status = cluster.get_status(PROMOTED);
+        assert_eq!(status.state, State::WaitingForFollowers);
+        assert!(status.progress.unwrap().contains("--follow new-2"));
+    }
+
+    cluster.machines[successor].options.follow = None;
+    cluster.start_node(successor).unwrap();
+    cluster.wait_until(|cluster| {
+        assert!(cluster.get_node(PROMOTED).get_writable().is_err());
+        has_same_data(cluster, PROMOTED, successor)
+    });
+    assert_eq!(cluster.get_status(PROMOTED).role, Role::Follower);
+}
