@@ -168,11 +168,13 @@
 
 ## A follower went from `halted` to `serving` without catching up
 
-After the fix above, seeds 700000 onward ran until this one. A restarted follower catches up with its relay at
-LSN 24 and serves, as documented. It then halts while the primary runs on an old disk, and returns to `serving`,
-still at LSN 24, when it reaches the primary itself. The check takes that return for a start and requires LSN 44.
-From the trace, the node served nothing older than before, so the check may be too broad. The alternative is that
-a follower must catch up again after a halt. Neither the check nor the code has been changed.
+- **Symptom:** `Freshness` in the simulation, seed 707255. A follower halted while the primary ran on an old disk.
+  When the right disk returned, it reported `serving` at LSN 24 at once, although LSN 44 preceded its own start.
+- **Cause:** a halt only masked the phase, and the next accepted handshake removed the mask.
+- **Fix:** the follower is `catching_up` after a halt, so `/ready`, its own followers and its peers wait for it.
+- **Wrong guess:** that it should also answer `LOADING` until then. It answers reads during the halt, so that would
+  hide no stale state, and would fail reads in every failover that involves an old disk. The check is unchanged.
+- **Test:** `follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_caught_up`.
 
 ## Command-line tools took a follower's position for the primary's
 
@@ -197,13 +199,6 @@ a follower must catch up again after a halt. Neither the check nor the code has 
 
 The temporary file was created with the old mode, less the umask, so a group lost its write access. The mode is now set
 explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
-- **Symptom:** `Freshness` in the simulation, seed 707255. A follower halted while the primary ran on an old disk.
-  When the right disk returned, it reported `serving` at LSN 24 at once, although LSN 44 preceded its own start.
-- **Cause:** a halt only masked the phase, and the next accepted handshake removed the mask.
-- **Fix:** the follower is `catching_up` after a halt, so `/ready`, its own followers and its peers wait for it.
-- **Wrong guess:** that it should also answer `LOADING` until then. It answers reads during the halt, so that would
-  hide no stale state, and would fail reads in every failover that involves an old disk. The check is unchanged.
-- **Test:** `follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_caught_up`.
 
 ## After a promotion, a restart on other ports left no primary
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulation's checks can fail. Applies each patch in scripts/plant-bugs/ to a
 # temporary copy of the tree, and requires a violation there. The working tree is never changed.
+# A patch with a line `Directed test: NAME` must also fail that test of waybill-replication.
 # Arguments name the patches to run, without `.patch`; the default is all of them.
 set -euo pipefail
 # shellcheck source=scripts/toolchain.sh
@@ -13,15 +14,28 @@ if ((${#names[@]} == 0)); then
     mapfile -t names < <(basename --suffix=.patch "$patch_directory"/*.patch)
 fi
 
+# Separate from other builds, and kept so that the next run reuses the dependencies.
+CARGO_TARGET_DIR=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/plant-bugs")
+export CARGO_TARGET_DIR
+
 copy=$(mktemp --directory)
 trap 'rm -rf "$copy"' EXIT
 cp -r Cargo.toml Cargo.lock crates "$copy"
 cd "$copy"
 git init --quiet
-export CARGO_TARGET_DIR=$copy/target
 
 run_tests() {
     cargo test --locked --package waybill-simulation --test seeds "$@" >output.log 2>&1
+}
+
+# Runs the directed test of patch $1, and succeeds if its result is $2 or the patch names none.
+check_directed_test() {
+    local test_name
+    test_name=$(sed -n 's/^Directed test: //p' "$patch_directory/$1.patch")
+    [[ -n $test_name ]] || return 0
+    cargo test --locked --package waybill-replication --test simulation -- --exact "$test_name" \
+        >output.log 2>&1 || true
+    grep --quiet --line-regexp --fixed-strings "test $test_name ... $2" output.log
 }
 
 exit_with_error() {
@@ -41,6 +55,7 @@ apply_patch() {
 
 for name in "${names[@]}"; do
     apply_patch "$name" --check || exit_with_error "$name.patch no longer applies"
+    check_directed_test "$name" ok || exit_with_output "the directed test of $name.patch does not pass"
 done
 run_tests || exit_with_output "the tests fail without a planted bug"
 
@@ -52,6 +67,7 @@ for name in "${names[@]}"; do
     fi
     checks=$(grep -oE '[A-Za-z]+ violated' output.log | cut -d' ' -f1 | sort -u | paste -sd' ') ||
         exit_with_output "the tests fail with $name.patch, but no check reports a violation"
+    check_directed_test "$name" FAILED || exit_with_output "the directed test misses $name.patch"
     printf '%-32s caught by %s\n' "$name" "$checks"
     apply_patch "$name" --reverse
 done

@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use waybill_engine::{Database, Outcome};
 use waybill_faultfs::FaultFileSystem;
+use waybill_replication::protocol::{Action, Channel, MemberState, Message};
 use waybill_replication::{
-    AdminCommand, AdminResult, NodeError, NodeId, NodeState, NodeStatus, State,
-    initialize_node_with_ids,
+    AdminCommand, AdminResult, NodeError, NodeId, NodeState, NodeStatus, Peer, Sender, SenderStep,
+    State, initialize_node_with_ids,
 };
+use waybill_store::IoMode;
 use waybill_wal::DatabaseId;
 
-use crate::machine::{Machine, run_stages};
+use crate::machine::{Machine, run_stages, transfer_output};
 use crate::support::{
     CREATE_TABLE, DATA_DIRECTORY, create_options, format_put, get_digest, submit_command,
 };
@@ -138,6 +140,27 @@ impl Cluster {
             result.is_some()
         });
         result.unwrap()
+    }
+
+    /// Runs the cluster until the node has answered a request in the name of `sender`.
+    pub fn call_node(&mut self, index: usize, sender: Peer, action: Action) -> MemberState {
+        let mut caller = Channel::for_upstream();
+        caller.output.push_message(&Message::Request {
+            database_id: self.get_status(index).database_id.unwrap(),
+            sender,
+            action,
+        });
+        let machine = &self.machines[index];
+        let mut session = Sender::new(machine.state.clone().unwrap(), machine.get_time());
+        transfer_output(&mut caller, &mut session.channel);
+        self.wait_until(|cluster| {
+            session.poll(cluster.machines[index].get_time(), IoMode::Blocking) == SenderStep::Close
+        });
+        transfer_output(&mut session.channel, &mut caller);
+        match caller.input.decode_message().unwrap() {
+            Some((Message::Response(state), _)) => state,
+            answer => panic!("expected a response, got {answer:?}"),
+        }
     }
 
     /// Executes a write on the primary. No time passes, so nothing is sent.

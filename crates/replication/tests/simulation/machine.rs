@@ -269,11 +269,7 @@ impl Connection {
             return link.is_silent;
         };
         if !link.is_silent {
-            let length = follower.output.remaining();
-            sender
-                .channel
-                .input
-                .push_bytes(&follower.output.copy_to_bytes(length));
+            transfer_output(follower, &mut sender.channel);
         }
         let step = sender.poll(upstreams[self.upstream_index].now, IoMode::Blocking);
         let limits = [
@@ -308,6 +304,11 @@ impl Connection {
         }
         self.sender.is_some() || link.is_silent
     }
+}
+
+pub fn transfer_output(source: &mut Channel, destination: &mut Channel) {
+    let bytes = source.output.copy_to_bytes(source.output.remaining());
+    destination.input.push_bytes(&bytes);
 }
 
 /// Runs all stages until none has work. The scrub is left out so that only a sender finds damage.

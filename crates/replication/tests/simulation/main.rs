@@ -7,6 +7,7 @@ mod directories;
 mod failover;
 mod machine;
 mod outdated_disks;
+mod quorums;
 mod rejoin;
 mod seeding;
 mod streaming;

@@ -273,6 +273,13 @@ impl Observer {
             );
         }
         if status.diverged_directory != self.diverged_directory {
+            // No promotion of the simulation discards a commit, so no applied state is undone.
+            ensure!(
+                self.state != State::Serving || status.state == State::Serving,
+                NoFalseError,
+                "node {index} is {:?} after it removed uncommitted frames",
+                status.state
+            );
             self.diverged_directory
                 .clone_from(&status.diverged_directory);
             world.record_event(

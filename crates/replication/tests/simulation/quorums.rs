@@ -1,0 +1,70 @@
+//! The rules that make a failover lossless, one at a time. `scripts/plant-bugs.sh` breaks each.
+
+use std::time::Duration;
+
+use waybill_replication::protocol::{Action, Ballot, LogRank};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::create_cluster;
+use crate::support::format_put;
+
+/// Returns a cluster whose last commit is on the primary and on follower 1, which is one follower
+/// too few, and the LSN of that commit.
+fn create_cluster_with_waiting_commit() -> (Cluster, u64) {
+    let mut cluster = create_cluster(2, 2);
+    cluster.crash_node(2);
+    cluster.log_command(&format!("COMMIT - {}", format_put("waiting", 10)));
+    cluster.run_for(Duration::from_secs(1));
+    let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    let follower_position = cluster.get_database(1).get_log().get_durable_position();
+    assert_eq!(follower_position.lsn, lsn);
+    (cluster, lsn)
+}
+
+#[test]
+fn commit_waits_for_the_last_of_its_followers() {
+    let (mut cluster, lsn) = create_cluster_with_waiting_commit();
+    for index in [PRIMARY, 1] {
+        assert_eq!(cluster.get_database(index).get_applied_lsn(), lsn - 1);
+    }
+    cluster.start_node(2).unwrap();
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() == lsn);
+}
+
+#[test]
+fn recovery_replays_no_frame_that_lacks_its_quorum() {
+    let (mut cluster, lsn) = create_cluster_with_waiting_commit();
+    for index in [PRIMARY, 1] {
+        cluster.restart_node(index, None);
+        let database = cluster.get_database(index);
+        assert_eq!(database.get_appended_position().lsn, lsn);
+        assert_eq!(database.get_applied_lsn(), lsn - 1);
+    }
+}
+
+#[test]
+fn vote_goes_only_to_a_log_that_is_at_least_as_advanced() {
+    let (mut cluster, lsn) = create_cluster_with_waiting_commit();
+    cluster.crash_node(PRIMARY);
+    let candidate = cluster.get_status(1).membership.unwrap().voters.remove(2);
+    // (term of the ballot, term and LSN of the candidate's last frame, whether it gets the vote)
+    for (term, (log_term, log_lsn), is_granted) in [
+        (3, (1, lsn - 1), false),
+        (4, (0, lsn + 1), false),
+        (5, (1, lsn), true),
+        (6, (2, lsn - 1), true),
+    ] {
+        let ballot = Ballot {
+            term,
+            candidate: candidate.clone(),
+            log: LogRank {
+                term: log_term,
+                lsn: log_lsn,
+            },
+            jump_lsn: None,
+        };
+        let voter = cluster.call_node(1, candidate.clone(), Action::Vote(ballot));
+        let has_voted = voter.votes.iter().any(|vote| vote.term == term);
+        assert_eq!((voter.term, has_voted), (term, is_granted));
+    }
+}
