@@ -47,6 +47,17 @@ pub fn get_host(address: &str) -> &str {
     }
 }
 
+/// Checks that `text` has the form `HOST:PORT`, without resolving the host.
+pub fn parse_address(text: &str) -> Result<String, &'static str> {
+    let address = text.trim();
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+            Ok(address.to_owned())
+        }
+        _ => Err("expected HOST:PORT, such as 127.0.0.1:7400"),
+    }
+}
+
 /// Returns the error for a connection that the peer has closed too early.
 pub fn create_closed_error() -> io::Error {
     io::Error::new(
@@ -58,6 +69,14 @@ pub fn create_closed_error() -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn address_needs_a_host_and_a_port() {
+        assert_eq!(parse_address(" [::1]:0").unwrap(), "[::1]:0");
+        for text in ["db", "7400", ":7400", "db:", "db:65536", "[::1]"] {
+            assert!(parse_address(text).is_err(), "{text}");
+        }
+    }
 
     #[test]
     fn extracts_host() {

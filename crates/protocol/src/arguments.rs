@@ -138,10 +138,10 @@ impl<'a> Arguments<'a> {
     /// Takes a pair count followed by that many column names and values.
     #[inline]
     pub(crate) fn take_pairs(&mut self) -> Result<Self, Error> {
-        let pair_count: u32 = self.take_number("column count")?;
+        let pair_count: u32 = self.take_number("the count of column and value pairs")?;
         let Some((ranges, rest)) = self.ranges.split_at_checked(2 * pair_count as usize) else {
             return Err(Error::invalid(format_args!(
-                "column count is {pair_count}, but only {} arguments follow",
+                "expected {pair_count} column and value pairs, but only {} arguments follow",
                 self.ranges.len()
             )));
         };

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use strum::VariantArray;
 
+use crate::arguments::Keyword;
 use crate::{Arguments, Error};
 
 /// One operation, with names and values as the client sent them.
@@ -142,9 +143,7 @@ impl<'a> Arguments<'a> {
                 return Err(error.at_operation(index));
             }
             _ => {
-                let expected =
-                    "PUT, INSERT, UPDATE, INCR, DELETE, DELETERANGE, CHECK, REQUIRE or IF";
-                return Err(keyword.reject(expected).at_operation(index));
+                return Err(reject_operation(&keyword, index));
             }
         };
         let table = self
@@ -176,4 +175,15 @@ impl<'a> Arguments<'a> {
             value: self.take_bytes("value")?,
         })
     }
+}
+
+#[cold]
+fn reject_operation(keyword: &Keyword<'_>, index: usize) -> Error {
+    let error =
+        keyword.reject("PUT, INSERT, UPDATE, INCR, DELETE, DELETERANGE, CHECK, REQUIRE or IF");
+    let hint = match index {
+        0 => "COMMIT takes an id, or -, before its operations",
+        _ => "check the argument count of the previous operation",
+    };
+    Error::invalid(format_args!("{}; {hint}", error.message)).at_operation(index)
 }

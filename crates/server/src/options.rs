@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
-use waybill_net::Connector;
+use waybill_net::{Connector, parse_address};
 use waybill_replication::{NodeOptions, ReplicationTimings};
 
 use crate::{HttpOptions, SecurityOptions};
@@ -22,13 +22,13 @@ pub struct ServeOptions {
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
     /// Address for clients and replication
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, default_value = "127.0.0.1:7400")]
     pub listen: String,
     /// Address at which others reach this node [default: the listen address]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
     /// Run as a follower of this primary or follower
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub follow: Option<String>,
     /// Acknowledge a commit only once this many followers have synced it, and fail over
     /// automatically. Logged when this node starts as the primary [default: the logged value, or 0]

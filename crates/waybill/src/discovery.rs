@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use waybill_backup::Sources;
 use waybill_bench::Topology;
 use waybill_client::{Client, Connector, Info, Password};
+use waybill_net::parse_address;
 
 use crate::request::fetch_info;
 
@@ -17,7 +18,7 @@ use crate::request::fetch_info;
 pub struct AddressOptions {
     /// Comma-separated addresses of nodes.
     #[arg(long = "address", env = "WAYBILL_ADDRESS", value_name = "HOST:PORT")]
-    #[arg(default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:7400", value_delimiter = ',', value_parser = parse_address)]
     addresses: Vec<String>,
     /// Use only the listed nodes, without the primary and the followers that they name.
     #[arg(long)]

@@ -92,7 +92,7 @@ fn failed_commit_names_its_cause_and_changes_nothing() {
         ),
         (
             "PUT t a 2 n 1",
-            "ERR operation=1 table=t key=\"a\": column count is 2",
+            "ERR operation=1 table=t key=\"a\": expected 2 column and value pairs",
         ),
         (
             "IF t a n EQ 1 2 DELETE t a",

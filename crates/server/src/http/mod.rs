@@ -21,6 +21,7 @@ use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use waybill_net::parse_address;
 
 use crate::context::ServerContext;
 use crate::listener::accept_socket;
@@ -46,7 +47,7 @@ type Response = hyper::Response<String>;
 #[command(next_help_heading = "Monitoring")]
 pub struct HttpOptions {
     /// Address for the status page, /metrics, /health and /ready [default: off]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub http_listen: Option<String>,
     /// Host names that HTTP requests may use, besides localhost and those of this node's addresses
     #[arg(long, value_name = "NAME", value_delimiter = ',')]

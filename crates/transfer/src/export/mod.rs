@@ -6,7 +6,7 @@ mod rows;
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::sync::mpsc;
 use waybill_client::{Client, ErrorCode, Lsn, Query, Row, Scan, Snapshot};
 
@@ -16,6 +16,10 @@ use crate::{Format, STANDARD_STREAM, find_table};
 const QUEUE_CAPACITY: usize = 2;
 const PAGE_BYTES: usize = 1 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 4096;
+/// CSV under such a name would be a file that its program cannot open.
+const BINARY_EXTENSIONS: [&str; 9] = [
+    "bz2", "gz", "ods", "parquet", "xls", "xlsx", "xz", "zip", "zst",
+];
 
 /// What to export, and where.
 #[derive(Clone, Debug, clap::Args)]
@@ -37,6 +41,22 @@ impl ExportOptions {
     /// Returns whether the rows go to standard output, a pipe or a device instead of a file.
     pub fn is_stream(&self) -> bool {
         destination::is_stream(&self.file)
+    }
+
+    fn choose_format(&self) -> Result<Format> {
+        if let Some(format) = self.format.or(Format::from_extension(&self.file)) {
+            return Ok(format);
+        }
+        let extension = self.file.extension().unwrap_or_default();
+        ensure!(
+            !BINARY_EXTENSIONS
+                .iter()
+                .any(|binary| extension.eq_ignore_ascii_case(binary)),
+            "cannot write a .{} file; export to .csv, .tsv or .jsonl, or pipe the rows into a \
+             compressor",
+            extension.display()
+        );
+        Ok(Format::Csv)
     }
 }
 
@@ -64,8 +84,7 @@ pub async fn export_table(
     report_progress: impl Fn(u64),
 ) -> Result<ExportReport> {
     let table = find_table(client, &options.table).await?;
-    let format = options.format.or(Format::from_extension(&options.file));
-    let format = format.unwrap_or(Format::Csv);
+    let format = options.choose_format()?;
     let describe_file = || format!("cannot write {}", options.file.display());
     let (destination, file) = Destination::open(&options.file).with_context(describe_file)?;
 
@@ -124,4 +143,31 @@ fn get_row_size(row: &Row) -> usize {
     let columns = row.columns.iter();
     let columns = columns.map(|(name, value)| name.len() + value.len());
     row.key.len() + columns.sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unknown_extension_means_csv_unless_it_names_a_binary_format() {
+        let choose_format = |file: &str, format| {
+            let (table, file) = ("t".into(), file.into());
+            ExportOptions {
+                table,
+                file,
+                prefix: None,
+                format,
+            }
+            .choose_format()
+            .ok()
+        };
+        assert_eq!(choose_format("rows.txt", None), Some(Format::Csv));
+        assert_eq!(choose_format("rows.csv.gz", None), None);
+        assert_eq!(choose_format("rows.XLSX", None), None);
+        assert_eq!(
+            choose_format("rows.xls", Some(Format::Tsv)),
+            Some(Format::Tsv)
+        );
+    }
 }

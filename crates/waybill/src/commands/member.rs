@@ -62,10 +62,11 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 
 /// Returns the primary of the highest term, or else a follower in that term.
 async fn find_newest_node(nodes: &AddressOptions, connector: &Connector) -> Result<(String, Info)> {
-    let answers = nodes.discover_nodes(connector).await.into_iter();
-    let answers = answers.filter_map(|node| Some((node.address, node.info.ok()?)));
-    let newest = answers.max_by_key(|(_, info)| (info.get_u64("term"), info.is_primary()));
-    newest.context("no node answers")
+    let get_rank = |info: &Info| (info.get_u64("term"), info.is_primary());
+    let nodes = nodes.discover_nodes(connector).await.into_iter();
+    let newest = nodes.max_by_key(|node| node.info.as_ref().ok().map(get_rank));
+    let newest = newest.expect("--address has at least one value");
+    Ok((newest.address, newest.info.context("no node answers")?))
 }
 
 fn print_voters(info: &Info) -> Result<()> {

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 use waybill_client::Command;
+use waybill_net::parse_address;
 
 use crate::discovery::CredentialOptions;
 use crate::request::execute_cluster_command;
@@ -13,7 +14,7 @@ use crate::request::execute_cluster_command;
 #[derive(Args)]
 pub struct Options {
     /// The node that becomes the primary.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     address: String,
     /// Proceed although an acknowledged commit may be lost.
     #[arg(long)]

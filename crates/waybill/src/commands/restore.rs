@@ -28,7 +28,7 @@ pub struct Options {
     #[arg(long, group = "target")]
     lsn: Option<u64>,
     /// Restore the state at this UTC time, such as 2027-01-08T06:00:00Z.
-    #[arg(long, group = "target", value_parser = humantime::parse_rfc3339)]
+    #[arg(long, group = "target", value_parser = parse_time)]
     time: Option<SystemTime>,
     /// Only print the ranges that can be restored.
     #[arg(long, group = "target")]
@@ -54,4 +54,9 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let report = restore_database(&repository, target, &file_system, &directory, settings).await?;
     writeln!(io::stdout(), "{report}")?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn parse_time(text: &str) -> Result<SystemTime, String> {
+    humantime::parse_rfc3339(text)
+        .map_err(|error| format!("{error}; expected a UTC time such as 2027-01-08T06:00:00Z"))
 }

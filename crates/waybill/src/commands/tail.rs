@@ -74,8 +74,16 @@ enum ChangeFields<'a> {
 pub async fn run(options: Options) -> Result<ExitCode> {
     let client = options.nodes.connect_client().await?;
     // Unlike a read, this asks the primary. A follower may lack the newest commits.
-    client.list_tables().await?;
+    let tables = client.list_tables().await?;
     let newest_lsn = client.get_session_lsn();
+    for name in &options.tables {
+        if !tables.iter().any(|table| table.name == *name) {
+            tracing::warn!("table {name:?} does not exist now");
+        }
+    }
+    if let Some(lsn) = options.after.filter(|&lsn| lsn > newest_lsn) {
+        tracing::warn!("--after {lsn} is beyond the newest commit, at LSN {newest_lsn}");
+    }
 
     let mut feed = client.open_feed(options.after.unwrap_or(newest_lsn));
     let mut output = BufWriter::new(io::stdout().lock());
