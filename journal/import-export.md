@@ -71,12 +71,13 @@ A CSV and a JSON Lines sample were rewritten in 122 ways, as people and spreadsh
 ## Speed
 
 One thread reads, parses and encodes; the main thread sends. The baseline is a client that writes
-prepared bytes to the socket (0.13 s of CPU). All runs were on a shared machine.
+prepared bytes to the socket (0.13 s of CPU).
 
 | Load average | Protocol, seconds | `import` of CSV, seconds |
 |---|---|---|
 | 89 to 99 | 2.20, 2.28, 6.00 | 2.05, 4.28, 2.15 |
 | 23 to 44 | 1.91, 0.98, 1.25, 1.17, 1.33 | 1.07, 1.07, 1.17, 1.22, 1.69 |
+| Idle | 1.37, 1.00, 1.08 | 1.27, 1.19, 1.16 |
 
 The client uses 1.27 s of CPU, two thirds of it on the parsing thread. That thread is thus the limit
 only if the server takes under 0.85 s, and misses the goal of 1.5 times the protocol's time only
