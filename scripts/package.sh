@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Builds a release tarball, and a Debian package where dpkg-dev is installed, in target/dist.
+# Builds a release tarball in target/dist, a Debian package where dpkg-dev is installed, and the
+# Python client's wheel where Python has venv.
 #
 # usage: package.sh [--check [DEMO_OPTION ...]]
 #   --check  also packages the crates, and runs `waybill demo` outside the checkout: from each
-#            package, and after `cargo install --git` of the last commit
+#            package, and after `cargo install --git` of the last commit; it also installs the wheel
 set -euo pipefail
 # shellcheck source=scripts/toolchain.sh
 source "$(dirname "$0")/toolchain.sh"
@@ -14,6 +15,7 @@ install_files() {
     install -D --strip "$waybill" "$1/bin/waybill"
     install -D --mode 644 --target-directory "$share/doc/waybill" README.md CHANGELOG.md LICENSE
     install -D --mode 644 --target-directory "$share/doc/waybill/docs" docs/*.*
+    install -D --mode 644 --target-directory "$share/doc/waybill/docs/plots" docs/plots/*
     install -D --mode 644 --target-directory "$share/doc/waybill/deploy" deploy/{alerts.yml,waybill.*}
     mkdir -p "$share"/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
     "$waybill" completions bash >"$share/bash-completion/completions/waybill"
@@ -55,6 +57,15 @@ EOF
     dpkg-deb --root-owner-group --build "$root" "$debian_package"
 }
 
+build_wheel() {
+    python3 -m venv "$work_directory/python"
+    run_pip wheel --no-deps --wheel-dir "$work_directory" ./clients/python
+    wheel=$output_directory/$(basename "$work_directory"/*.whl)
+    mv "$work_directory"/*.whl "$wheel"
+}
+
+run_pip() { "$work_directory/python/bin/pip" --quiet --disable-pip-version-check "$@"; }
+
 # Runs the demo of the binary under the prefix $1, with the further arguments.
 run_demo() {
     echo "Running the demo of $1/bin/waybill"
@@ -62,6 +73,11 @@ run_demo() {
 }
 
 check_installations() {
+    if [[ -n $wheel ]]; then
+        run_pip install "$wheel"
+        "$work_directory/python/bin/python" -I -c 'from waybill import Client'
+    fi
+
     cargo package --workspace --locked
 
     mkdir "$work_directory/from-tarball"
@@ -92,7 +108,9 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
 debian_package=
+wheel=
 build_tarball
 ! has_command dpkg-shlibdeps || build_debian_package
+! python3 -c 'import ensurepip' 2>/dev/null || build_wheel
 (($# == 0)) || check_installations "${@:2}"
-ls -lh "$tarball" ${debian_package:+"$debian_package"}
+ls -lh "$tarball" ${debian_package:+"$debian_package"} ${wheel:+"$wheel"}
