@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::distr::Distribution;
-use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 use waybill_faultfs::{FaultFileSystem, Operation};
-use waybill_replication::{NodeId, Role};
+use waybill_replication::NodeId;
 use waybill_wal::LogPosition;
 
 use crate::bit_flips::choose_bit;
 use crate::network::StreamFault;
-use crate::node::{Machine, Progress, create_disk};
+use crate::node::{Progress, create_disk};
 use crate::world::World;
 use crate::{Cluster, CrashKind, DiskFault, NodeIndex, Result};
 
@@ -33,7 +31,7 @@ pub const FAILING_OPERATIONS: [Operation; 10] = [
 type InjectFault = fn(&mut FaultInjector, &mut Cluster, NodeIndex) -> Result;
 
 /// Each kind of fault with the limit on its weight.
-const FAULTS: [(InjectFault, u64); 15] = [
+const FAULTS: [(InjectFault, u64); 12] = [
     (FaultInjector::inject_crash, 128),
     (FaultInjector::inject_cluster_power_loss, 8),
     (FaultInjector::inject_io_error, 32),
@@ -46,13 +44,15 @@ const FAULTS: [(InjectFault, u64); 15] = [
     (FaultInjector::restore_backup, 8),
     (FaultInjector::inject_empty_disk, 4),
     (FaultInjector::check_convergence, 4),
-    // These strike only in a run with failover.
+];
+
+/// The further faults of a run with failover.
+const FAILOVER_FAULTS: [(InjectFault, u64); 4] = [
     (FaultInjector::inject_promotion, 64),
     (FaultInjector::inject_membership_change, 64),
     (FaultInjector::inject_primary_loss, 128),
+    (FaultInjector::inject_address_change, 64),
 ];
-
-const FAILOVER_FAULT_COUNT: usize = 3;
 
 /// An earlier state of a node's disk.
 struct Backup {
@@ -65,20 +65,24 @@ struct Backup {
 
 /// Chooses faults, with a mix that differs for each run and often leaves some kinds out.
 pub struct FaultInjector {
-    weights: WeightedIndex<u64>,
+    /// Each kind of fault with its weight in this run.
+    faults: Vec<(InjectFault, u64)>,
     backups: Vec<Option<Backup>>,
 }
 
 impl FaultInjector {
     pub fn new(cluster: &mut Cluster) -> Self {
         let world = &mut cluster.world;
-        let mut weights = FAULTS.map(|(_, limit)| world.choose_size(0..limit));
-        weights[0] += 8;
-        if world.settings.failover.is_none() {
-            weights[FAULTS.len() - FAILOVER_FAULT_COUNT..].fill(0);
+        let mut faults = FAULTS.to_vec();
+        if world.settings.failover.is_some() {
+            faults.extend(FAILOVER_FAULTS);
         }
+        for (_, weight) in &mut faults {
+            *weight = world.choose_size(0..*weight);
+        }
+        faults[0].1 += 8;
         Self {
-            weights: WeightedIndex::new(weights).expect("the first weight is positive"),
+            faults,
             backups: cluster.machines.iter().map(|_| None).collect(),
         }
     }
@@ -89,7 +93,9 @@ impl FaultInjector {
         let step_count = cluster.world.random.random_range(0..2 * interval_steps);
         cluster.run_steps(step_count)?;
         let index = cluster.world.random.random_range(0..cluster.machines.len());
-        let (inject_fault, _) = FAULTS[self.weights.sample(&mut cluster.world.random)];
+        let choice =
+            (self.faults).choose_weighted(&mut cluster.world.random, |(_, weight)| *weight);
+        let (inject_fault, _) = *choice.expect("the first weight is positive");
         inject_fault(self, cluster, index)
     }
 
@@ -138,19 +144,13 @@ impl FaultInjector {
         Ok(())
     }
 
+    fn inject_address_change(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        cluster.change_addresses(index)
+    }
+
     /// Takes the primary away, and often with it a follower that has synced its last frames.
     fn inject_primary_loss(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
-        let is_primary = |machine: &&Machine| {
-            machine
-                .get_node()
-                .is_some_and(|node| node.get_role() == Role::Primary)
-        };
-        let Some(primary_index) = cluster
-            .machines
-            .iter()
-            .find(is_primary)
-            .map(|machine| machine.index)
-        else {
+        let Some(primary_index) = cluster.find_primary() else {
             return self.inject_promotion(cluster, index);
         };
         match cluster.world.random.random_range(0..7) {

@@ -2,7 +2,7 @@
 //! with simulated disks, network and clocks, and checks it against a model after every step.
 //!
 //! ```text
-//! Cluster ─┬─ Machine ─ Process ─ NodeState, Database, Sender, Follower     (production code)
+//! Cluster ─┬─ Machine ─ Process ─ NodeState, Database, Sender, Supervisor   (production code)
 //!          ├─ Workload: clients and importers
 //!          ├─ faults
 //!          └─ World: random source, time, Network, Model, Trace
@@ -13,8 +13,8 @@
 //! lists the properties, and `journal/simulation.md` has the design and its limits.
 //!
 //! To extend it:
-//! - A fault or an operator's action is a function in the table of `faults.rs`.
-//! - A thread of a node is a `Task` in `node/process.rs`, and a role is a `Duty` there.
+//! - A fault or an operator's action is a function in a table of `faults.rs`.
+//! - A thread of a node is a `Task` in `node/process.rs`.
 //! - A check is a method of the `Observer`, which runs after every step that did work.
 //! - Clients use whichever node is writable, and the model follows whichever node has the primary's
 //!   role. The model assumes a history that only grows, so a promotion that discards frames must

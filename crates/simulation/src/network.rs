@@ -15,19 +15,6 @@ use waybill_replication::protocol::Channel;
 use crate::world::{World, choose_log_uniform};
 use crate::{NodeIndex, Settings};
 
-const ADDRESS_PREFIX: &str = "node:";
-
-pub fn format_address(index: NodeIndex) -> String {
-    format!("{ADDRESS_PREFIX}{index}")
-}
-
-pub fn parse_address(address: &str) -> NodeIndex {
-    let index = address
-        .strip_prefix(ADDRESS_PREFIX)
-        .and_then(|text| text.parse().ok());
-    index.unwrap_or_else(|| panic!("no node has the address {address:?}"))
-}
-
 /// One direction of a connection.
 struct Pipe {
     /// The sending and the receiving node.

@@ -1,4 +1,4 @@
-//! Promotions, membership changes and lost disks in a cluster with failover.
+//! Promotions, membership changes, new addresses and lost disks in a cluster with failover.
 //!
 //! The operator never accepts data loss, and loses a disk only while every node is an intact
 //! voter. So the model's history must keep growing, whatever else fails meanwhile.
@@ -9,8 +9,7 @@ use rand::Rng;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
-use crate::network::format_address;
-use crate::{Cluster, NodeIndex, Result};
+use crate::{Cluster, CrashKind, NodeIndex, Result};
 
 impl Cluster {
     /// Asks a node to become the primary, without waiting for the result.
@@ -20,7 +19,7 @@ impl Cluster {
 
     /// Asks the primary for a random change that involves the node at `index`.
     pub(crate) fn request_membership_change(&mut self, index: NodeIndex) {
-        let address = format_address(index);
+        let address = self.world.settings.format_address(index);
         let command = match self.world.random.random_range(0..4) {
             0 if self.find_intact_primary().is_some() => AdminCommand::RemoveVoter(address),
             1 if self.find_intact_primary().is_some() => AdminCommand::SetSyncFollowerCount(
@@ -28,21 +27,36 @@ impl Cluster {
             ),
             _ => {
                 return (0..self.machines.len()).for_each(|index| {
-                    self.submit_to_primary(AdminCommand::AddVoter(format_address(index)))
+                    let address = self.world.settings.format_address(index);
+                    self.submit_to_primary(AdminCommand::AddVoter(address))
                 });
             }
         };
         self.submit_to_primary(command);
     }
 
+    /// Restarts all nodes at new addresses, of which each is told only one.
+    pub(crate) fn change_addresses(&mut self, index: NodeIndex) -> Result {
+        if self.find_intact_primary().is_none() {
+            return Ok(());
+        }
+        let settings = &mut self.world.settings;
+        settings.address_generation += 1;
+        let hub_index = (settings.upstreams.iter().position(Option::is_none)).unwrap_or(index);
+        for (index, upstream) in settings.upstreams.iter_mut().enumerate() {
+            if index != hub_index {
+                *upstream = Some(hub_index);
+            }
+        }
+        self.world.record_event(
+            "address changes",
+            format_args!("all follow node {hub_index}"),
+        );
+        (0..self.machines.len()).try_for_each(|index| self.crash_node(index, CrashKind::Kill))
+    }
+
     /// Promotes a random node if the cluster has no primary and will not elect one by itself.
     pub(crate) fn replace_missing_primary(&mut self) {
-        let statuses: Vec<_> = self
-            .machines
-            .iter()
-            .filter_map(|machine| machine.get_status())
-            .collect();
-        let has_primary = statuses.iter().any(|status| status.role == Role::Primary);
         let needs_operator = (self
             .machines
             .iter()
@@ -53,7 +67,7 @@ impl Cluster {
                     .contains(&logged.membership.sync_follower_count)
             })
         });
-        if !has_primary && needs_operator {
+        if self.find_primary().is_none() && needs_operator {
             let index = self.world.random.random_range(0..self.machines.len());
             self.request_promotion(index);
         }
@@ -118,13 +132,15 @@ impl Cluster {
             .then_some((primary_index, logged.membership.is_synchronous()))
     }
 
+    /// Returns a running node that has the primary's role. It may be deposed.
+    pub(crate) fn find_primary(&self) -> Option<NodeIndex> {
+        self.machines.iter().position(|machine| {
+            (machine.get_node()).is_some_and(|node| node.get_role() == Role::Primary)
+        })
+    }
+
     fn submit_to_primary(&mut self, command: AdminCommand) {
-        let is_primary = |index: &NodeIndex| {
-            self.machines[*index]
-                .get_node()
-                .is_some_and(|node| node.get_role() == Role::Primary)
-        };
-        if let Some(index) = (0..self.machines.len()).find(is_primary) {
+        if let Some(index) = self.find_primary() {
             self.submit_command(index, command);
         }
     }

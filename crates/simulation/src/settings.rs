@@ -11,7 +11,6 @@ use waybill_replication::{NodeOptions, ReplicationTimings};
 use waybill_wal::{DatabaseId, LogOptions};
 
 use crate::NodeIndex;
-use crate::network::format_address;
 use crate::world::choose_log_uniform;
 
 pub(crate) const DATA_DIRECTORY: &str = "/var/data";
@@ -24,6 +23,8 @@ pub struct Settings {
     pub seed: u64,
     /// The configured upstream of each node. The primary has none.
     pub upstreams: Vec<Option<NodeIndex>>,
+    /// Counts the moves of the whole cluster to new addresses.
+    pub address_generation: u64,
     /// The initial `--sync-followers` of a run with promotions, membership changes and lost
     /// primaries. `None` keeps the first primary.
     pub failover: Option<usize>,
@@ -79,6 +80,7 @@ impl Settings {
         let mut settings = Self {
             seed,
             upstreams,
+            address_generation: 0,
             failover: None,
             database,
             client_count: choose_size(1..6) as usize,
@@ -131,11 +133,20 @@ impl Settings {
         DatabaseId(u128::from(self.seed) + 1)
     }
 
+    pub(crate) fn format_address(&self, index: NodeIndex) -> String {
+        format!("node-{index}:{}", self.address_generation)
+    }
+
+    /// Returns the node that has `address` at present.
+    pub(crate) fn resolve_address(&self, address: &str) -> Option<NodeIndex> {
+        (0..self.upstreams.len()).find(|&index| self.format_address(index) == address)
+    }
+
     pub(crate) fn get_node_options(&self, index: NodeIndex) -> NodeOptions {
         NodeOptions {
             data_directory: PathBuf::from(DATA_DIRECTORY),
-            advertise_address: format_address(index),
-            follow: self.upstreams[index].map(format_address),
+            advertise_address: self.format_address(index),
+            follow: self.upstreams[index].map(|upstream| self.format_address(upstream)),
             sync_follower_count: self.failover,
             allow_stale_reads: self.allows_stale_reads,
             database: self.database.clone(),

@@ -40,6 +40,7 @@ fn failovers_violate_no_check() {
     let counters =
         run_cases(0..60, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
     for name in [
+        "address changes",
         "barrier frames",
         "diverged suffixes saved",
         "membership frames",

@@ -9,7 +9,6 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{NodeStatus, Role, State};
 use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
 
-use crate::network::format_address;
 use crate::reads::{ReadFailure, check_random_read, check_whole_view};
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
@@ -319,7 +318,8 @@ impl Observer {
         // A node has caught up when it has reached its upstream, which may be a follower or deposed.
         let start_lsn = world.model.get_acknowledged_lsn(self.start_time);
         let is_current = world.settings.failover.is_none()
-            && (status.role == Role::Primary || status.upstream_address == Some(format_address(0)));
+            && (status.role == Role::Primary
+                || status.upstream_address == Some(world.settings.format_address(0)));
         ensure!(
             !(is_new_state && is_current) || applied_lsn >= start_lsn,
             Freshness,

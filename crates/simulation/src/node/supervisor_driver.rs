@@ -9,7 +9,7 @@ use waybill_replication::{
 };
 
 use crate::NodeIndex;
-use crate::network::{Socket, parse_address};
+use crate::network::Socket;
 use crate::world::World;
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(300);
@@ -97,9 +97,11 @@ impl SupervisorDriver {
     }
 
     fn connect(&self, world: &mut World, address: &str) -> Result<Socket, String> {
+        let peer_index = world.settings.resolve_address(address);
+        let peer_index = peer_index.ok_or("no node has this address")?;
         world
             .network
-            .connect(self.index, parse_address(address), &mut world.random)
+            .connect(self.index, peer_index, &mut world.random)
     }
 
     /// Drives all calls, and finishes those that have ended. Returns whether there was one.
