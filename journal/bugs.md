@@ -209,3 +209,14 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   instead would let a deposed asynchronous primary accept writes. Requests and answers carry the addresses of members
   that have moved, so nodes that all reach one member find the primary, or elect one.
 - **Test:** `cluster_keeps_its_promoted_primary_when_it_restarts_on_other_ports`, and `addresses.rs` of `replication`.
+
+## The simulation required a follower to keep frames that no quorum had counted
+
+- **Symptom:** `Durability` in `waybill-simulation failover`, seed 100078 of the time. A follower cut its log from
+  LSN 23 to 16, although the model held LSNs 17 to 23 as committed.
+- **Cause:** an error of the check. The frames were from term 2, and committed only with the epoch frame of term 5,
+  which this follower had not received. It then fetched from a log of term 3 that lacked them. Raft allows the
+  same: the follower's copy was part of no quorum, and it fetches the frames again.
+- **Fix:** the model records which frames a later term committed. A node must keep those once it holds that term's
+  epoch frame or has applied them, and all others as before. The runbook no longer says that `diverged/` holds only
+  unacknowledged commits.

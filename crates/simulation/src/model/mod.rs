@@ -12,6 +12,7 @@ pub mod request;
 pub mod state;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct Model {
     /// Each time at which the highest acknowledged LSN rose, and that LSN.
     acknowledgements: Vec<(Duration, Lsn)>,
     commit_id_retention: Duration,
+    /// The frames that committed only with the epoch frame of a later term, which ends each range.
+    inherited_lsns: Vec<Range<Lsn>>,
 }
 
 impl Model {
@@ -71,6 +74,7 @@ impl Model {
             first_chunk_lsn: None,
             requests: Vec::new(),
             acknowledgements: Vec::new(),
+            inherited_lsns: Vec::new(),
             commit_id_retention: settings.database.commit_id_retention,
         }
     }
@@ -89,6 +93,22 @@ impl Model {
     pub fn contains_position(&self, position: LogPosition) -> bool {
         self.get_entry(position.lsn)
             .is_some_and(|entry| entry.position == position)
+    }
+
+    /// Records that the next frames commit in the term that starts at `term_start_lsn`.
+    pub fn record_committing_term(&mut self, term_start_lsn: Lsn) {
+        let lsns = self.get_last_entry().position.lsn + 1..term_start_lsn;
+        self.inherited_lsns
+            .extend((!lsns.is_empty()).then_some(lsns));
+    }
+
+    /// Returns how much a node must keep of a log that agrees with the history through `last_lsn`.
+    ///
+    /// A copy of an inherited frame is part of no quorum until the epoch frame follows it. Before
+    /// that, the log of a term in between may still replace it, as in Raft.
+    pub fn get_irrevocable_lsn(&self, last_lsn: Lsn) -> Lsn {
+        let inherited = (self.inherited_lsns.iter()).find(|lsns| lsns.contains(&last_lsn));
+        inherited.map_or(last_lsn, |lsns| lsns.start - 1)
     }
 
     /// Returns the highest LSN that a client had received before `time`.

@@ -116,6 +116,12 @@ impl Observer {
         let (log, quorum_lsn) = (database.get_log(), database.get_quorum_lsn());
         let last = world.model.get_last_entry().position;
         if quorum_lsn > last.lsn {
+            let epochs = database.get_epochs();
+            let last_epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= quorum_lsn);
+            let term = last_epoch.map(|epoch| epoch.term);
+            if let Some(first_epoch) = epochs.iter().find(|epoch| Some(epoch.term) == term) {
+                world.model.record_committing_term(first_epoch.first_lsn);
+            }
             self.cursor = None;
             return self.extend_history(world, database);
         }
@@ -221,13 +227,13 @@ impl Observer {
             Freshness,
             "node {index} is back at LSN {applied_lsn} after {progress:?}"
         );
+        // A later primary may remove frames that are not committed.
+        let irrevocable_lsn = match model.contains_position(durable) {
+            true => model.get_irrevocable_lsn(durable.lsn),
+            false => 0,
+        };
         *progress = Progress {
-            // A later primary may remove frames that are not committed.
-            durable_lsn: if model.contains_position(durable) {
-                durable.lsn
-            } else {
-                progress.durable_lsn.max(applied_lsn)
-            },
+            durable_lsn: progress.durable_lsn.max(applied_lsn).max(irrevocable_lsn),
             applied_lsn,
             ..*progress
         };
