@@ -13,7 +13,7 @@
 //! lists the properties, and `journal/simulation.md` has the design and its limits.
 //!
 //! To extend it:
-//! - A fault or an operator's action is a function in a table of `faults.rs`.
+//! - A fault or an operator's action is a function in a table of `faults/mod.rs`.
 //! - A thread of a node is a `Task` in `node/process.rs`.
 //! - A check is a method of the `Observer`, which runs after every step that did work.
 //! - Clients use whichever node is writable, and the model follows whichever node has the primary's

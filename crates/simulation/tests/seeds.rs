@@ -45,6 +45,7 @@ fn failovers_violate_no_check() {
         "diverged suffixes saved",
         "membership frames",
         "old disks on a follower",
+        "old disks on the primary",
         "partitions of the primary",
         "primaries destroyed",
     ] {

@@ -1,18 +1,18 @@
 //! Injects random faults into a cluster.
 
+mod disks;
+
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use waybill_faultfs::{FaultFileSystem, Operation};
-use waybill_replication::NodeId;
-use waybill_wal::LogPosition;
+use waybill_faultfs::Operation;
 
 use crate::bit_flips::choose_bit;
 use crate::network::StreamFault;
-use crate::node::{Progress, create_disk};
 use crate::world::World;
 use crate::{Cluster, CrashKind, DiskFault, NodeIndex, Result};
+use disks::Backup;
 
 /// The operations that fail with `EIO`. Syncs are the most frequent because they lose data.
 pub const FAILING_OPERATIONS: [Operation; 10] = [
@@ -47,21 +47,13 @@ const FAULTS: [(InjectFault, u64); 12] = [
 ];
 
 /// The further faults of a run with failover.
-const FAILOVER_FAULTS: [(InjectFault, u64); 4] = [
+const FAILOVER_FAULTS: [(InjectFault, u64); 5] = [
     (FaultInjector::inject_promotion, 64),
     (FaultInjector::inject_membership_change, 64),
     (FaultInjector::inject_primary_loss, 128),
     (FaultInjector::inject_address_change, 64),
+    (FaultInjector::inject_disk_rollback, 16),
 ];
-
-/// An earlier state of a node's disk.
-struct Backup {
-    disk: FaultFileSystem,
-    /// No later frame is on the disk.
-    appended: LogPosition,
-    /// The followers that the disk remembers.
-    follower_ids: Vec<NodeId>,
-}
 
 /// Chooses faults, with a mix that differs for each run and often leaves some kinds out.
 pub struct FaultInjector {
@@ -283,129 +275,6 @@ impl FaultInjector {
             .record_event("time jumps", format_args!("{duration:?}"));
         Ok(())
     }
-
-    fn take_backup(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
-        let machine = &cluster.machines[index];
-        if let Some((status, database)) = machine.get_status().zip(machine.get_database()) {
-            let disk = machine.disk.clone_disk();
-            disk.set_capacity(None);
-            self.backups[index] = Some(Backup {
-                disk,
-                appended: database.get_appended_position(),
-                follower_ids: status
-                    .followers
-                    .iter()
-                    .map(|follower| follower.peer.node_id)
-                    .collect(),
-            });
-        }
-        Ok(())
-    }
-
-    fn restore_backup(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
-        if cluster.world.settings.failover.is_some() {
-            let backup = self.backups[index]
-                .as_ref()
-                .filter(|backup| cluster.world.model.contains_position(backup.appended));
-            return backup.map_or(Ok(()), |backup| {
-                cluster.lose_disk(index, backup.disk.copy_disk(), true)
-            });
-        }
-        let upstreams = &cluster.world.settings.upstreams;
-        if upstreams[index].is_some() {
-            // A copy of any node's directory, or a block-level snapshot of its own, starts a follower.
-            let source_index = cluster.world.random.random_range(0..self.backups.len());
-            let disk = match (&self.backups[source_index], &self.backups[index]) {
-                (_, Some(backup)) if cluster.world.random.random() => backup.disk.clone_disk(),
-                // A copy of a running primary can hold frames that never became durable, so it is a fork.
-                (Some(backup), _) if cluster.world.model.contains_position(backup.appended) => {
-                    backup.disk.copy_disk()
-                }
-                _ => return Ok(()),
-            };
-            return cluster
-                .replace_disk(index, disk, "old disks on a follower")
-                .map(drop);
-        }
-        // An asynchronous primary can know that it is outdated only from a follower that is ahead.
-        let backup = self.backups[index].as_ref().filter(|backup| {
-            cluster.machines.iter().any(|machine| {
-                upstreams[machine.index] == Some(index)
-                    && machine.progress.durable_lsn > backup.appended.lsn
-                    && machine
-                        .get_status()
-                        .is_some_and(|status| backup.follower_ids.contains(&status.node_id))
-            })
-        });
-        match backup {
-            Some(backup) => run_on_outdated_disk(
-                cluster,
-                index,
-                backup.disk.copy_disk(),
-                "old disks on the primary",
-            ),
-            None => Ok(()),
-        }
-    }
-
-    fn inject_empty_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
-        let disk = create_disk(&mut cluster.world);
-        if cluster.world.settings.failover.is_some() {
-            cluster.lose_disk(index, disk, false)
-        } else if cluster.world.settings.upstreams[index].is_some() {
-            cluster
-                .replace_disk(index, disk, "empty disks on a follower")
-                .map(drop)
-        } else if cluster.machines[index].progress.durable_lsn > 0 {
-            run_on_outdated_disk(cluster, index, disk, "empty disks on the primary")
-        } else {
-            Ok(())
-        }
-    }
-}
-
-impl Cluster {
-    /// Stops a node and gives it `disk`. Returns the previous disk and what it is known to hold.
-    pub(crate) fn replace_disk(
-        &mut self,
-        index: NodeIndex,
-        disk: FaultFileSystem,
-        event_name: &'static str,
-    ) -> Result<(FaultFileSystem, Progress)> {
-        let machine = &mut self.machines[index];
-        machine.crash(&mut self.world, CrashKind::Kill)?;
-        machine.disk.set_capacity(None);
-        self.world
-            .record_event(event_name, format_args!("node {index}"));
-        Ok((
-            std::mem::replace(&mut machine.disk, disk),
-            std::mem::take(&mut machine.progress),
-        ))
-    }
-}
-
-/// Runs the primary on `disk`, also across a restart, and then returns its current disk to it.
-fn run_on_outdated_disk(
-    cluster: &mut Cluster,
-    index: NodeIndex,
-    disk: FaultFileSystem,
-    event_name: &'static str,
-) -> Result {
-    let (current_disk, progress) = cluster.replace_disk(index, disk, event_name)?;
-    cluster.machines[index].must_refuse_service = true;
-    cluster.world.outdated_primary_time = Some(Duration::MAX);
-    for _ in 0..2 {
-        let (step_count, kind) = (
-            cluster.world.choose_size(100..4000),
-            choose_crash_kind(&mut cluster.world),
-        );
-        cluster.run_steps(step_count)?;
-        cluster.crash_node(index, kind)?;
-    }
-    cluster.world.outdated_primary_time = Some(cluster.world.get_time());
-    let machine = &mut cluster.machines[index];
-    (machine.disk, machine.progress, machine.must_refuse_service) = (current_disk, progress, false);
-    Ok(())
 }
 
 fn choose_crash_kind(world: &mut World) -> CrashKind {
