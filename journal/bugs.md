@@ -220,3 +220,12 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Fix:** the model records which frames a later term committed. A node must keep those once it holds that term's
   epoch frame or has applied them, and all others as before. The runbook no longer says that `diverged/` holds only
   unacknowledged commits.
+
+## The first primary refused to restart after a failed write during a switchover
+
+- **Symptom:** `NoFalseError` in `waybill-simulation failover`, seed 100635 of the time: "data directory belongs to a
+  follower; pass --follow". No data was affected.
+- **Cause:** the node stepped down, and failed to store its vote. A later write stored the role, still with term 1,
+  and a follower of term 1 was taken for a directory that no promotion had touched.
+- **Fix:** a node that follows each primary and never had an upstream is a former primary, whatever its term.
+- **Test:** `primary_that_cannot_store_its_vote_restarts_with_its_command_line`.

@@ -98,8 +98,7 @@ pub(crate) fn open_directory(
         Role::Primary if record.contents == Contents::Empty && !is_follower => {
             return Err(NodeError::NotInitialized(directory.clone()));
         }
-        // A promotion can have made a follower of a node whose command line names no upstream.
-        Role::Follower if !is_follower && record.term == 1 => {
+        Role::Follower if !is_follower && !record.has_seen_promotion() => {
             return Err(NodeError::FollowerDirectory(directory.clone()));
         }
         Role::Primary if !is_follower => record.may_be_outdated |= is_copy,

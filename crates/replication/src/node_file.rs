@@ -101,6 +101,12 @@ impl NodeRecord {
         }
     }
 
+    /// Returns whether a promotion can have made a follower of a node whose command line names no
+    /// upstream. The first primary can step down although it fails to store the later term.
+    pub fn has_seen_promotion(&self) -> bool {
+        self.term > 1 || (self.follows_primary && self.upstream_address.is_none())
+    }
+
     /// Replaces the configured upstream, and forgets what was learned through the previous one.
     pub fn set_upstream(&mut self, address: &str) {
         self.upstream_address = Some(address.to_owned());

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -70,7 +71,7 @@ fn empty_or_copied_disk_does_not_vote_in_place_of_the_original() {
         let mut cluster = create_cluster(2, 1);
         let disk = match is_copy {
             true => cluster.machines[1].disk.copy_disk(),
-            false => waybill_faultfs::FaultFileSystem::with_seed(0),
+            false => FaultFileSystem::with_seed(0),
         };
         cluster.crash_node(PRIMARY);
         cluster.machines[1].options.follow = Some("2".to_owned());
@@ -194,6 +195,26 @@ fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
             break;
         }
     }
+}
+
+#[test]
+fn primary_that_cannot_store_its_vote_restarts_with_its_command_line() {
+    let mut cluster = create_cluster(2, 1);
+    let machine = &mut cluster.machines[PRIMARY];
+    machine
+        .disk
+        .inject_fault(Fault::new(Operation::Rename, "/node"));
+    // The handshake with the successor would store the term.
+    machine.link.bytes_per_tick = Some(0);
+    let command = AdminCommand::Promote(PromoteOptions::default());
+    cluster.run_admin_command(1, command).unwrap();
+    cluster.run_for(Duration::from_millis(500));
+    let status = cluster.get_status(PRIMARY);
+    assert_eq!((status.role, status.term), (Role::Follower, 1));
+
+    cluster.machines[PRIMARY].link.bytes_per_tick = None;
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, 1));
 }
 
 #[test]
