@@ -23,8 +23,8 @@ use crate::{NodeState, Peer, Role, Unavailable};
 
 /// Bounds the depth of a cascade.
 const MAX_ANCESTOR_COUNT: usize = 32;
-/// Bounds what a follower can add to the node file and to `INFO`.
-pub(crate) const MAX_ADDRESS_BYTES: usize = 512;
+/// Bounds what a peer can add to the node file and to `INFO`.
+const MAX_ADDRESS_BYTES: usize = 512;
 
 /// The log that an accepted follower is served from, and the role in which the node accepted it.
 pub(crate) struct Source {
@@ -49,6 +49,15 @@ pub(crate) enum Admission {
     /// The follower may be accepted in a moment; the value says what is missing.
     Postponed(String),
     Rejected(CloseReason),
+}
+
+pub(crate) fn check_address(peer: &Peer) -> Result<(), String> {
+    match peer.address.len() {
+        0..=MAX_ADDRESS_BYTES => Ok(()),
+        _ => Err(format!(
+            "the advertised address exceeds {MAX_ADDRESS_BYTES} bytes"
+        )),
+    }
 }
 
 impl NodeState {
@@ -100,10 +109,8 @@ impl NodeState {
         let record = self.get_record();
         let follower = &hello.follower;
         let reject = |reason: &str| Ok(Admission::Rejected(CloseReason::Transient(reason.into())));
-        if follower.address.len() > MAX_ADDRESS_BYTES {
-            return reject(&format!(
-                "the advertised address exceeds {MAX_ADDRESS_BYTES} bytes"
-            ));
+        if let Err(reason) = check_address(follower) {
+            return reject(&reason);
         }
         let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);
         let postpone = |reason: &str| Ok(Admission::Postponed(reason.to_owned()));

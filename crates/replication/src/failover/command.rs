@@ -66,7 +66,7 @@ pub(crate) type AdminReply = oneshot::Sender<AdminResult>;
 pub(crate) enum Mail {
     Command(AdminCommand, AdminReply),
     Request(Action, oneshot::Sender<MemberState>),
-    /// This follower has seen this term.
+    /// This peer has seen this term.
     Term(Peer, u64),
 }
 

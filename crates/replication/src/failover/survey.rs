@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::NodeState;
 use crate::protocol::{Action, Channel, MemberState, Message};
+use crate::{NodeState, Role};
 
 /// One message and its answer, on a connection of their own.
 pub struct Call {
@@ -82,7 +82,8 @@ impl Survey {
         self.round += 1;
         (self.started_at, self.unfinished_count) = (now, 0);
         self.answers.clear();
-        let Some(database_id) = self.node.get_record().get_database_id() else {
+        let record = self.node.get_record();
+        let Some(database_id) = record.get_database_id() else {
             return;
         };
         let id = CallId::Survey {
@@ -92,6 +93,7 @@ impl Survey {
         let request = Message::Request {
             database_id,
             sender: self.node.get_peer(),
+            primary_term: (record.role == Role::Primary).then_some(record.term),
             action,
         };
         self.unfinished_count = addresses.len();

@@ -91,6 +91,9 @@ pub enum Message {
         database_id: DatabaseId,
         /// The caller.
         sender: Peer,
+        /// The caller's term if it is the primary, which deposes the primary of an earlier term. A
+        /// candidate's term would, too, and so keep that primary from voting in it.
+        primary_term: Option<u64>,
         /// What to do before answering.
         action: Action,
     },

@@ -11,7 +11,7 @@ use waybill_engine::Database;
 use waybill_store::IoMode;
 use waybill_vfs::StorageError;
 
-use crate::admission::{Admission, MAX_ADDRESS_BYTES};
+use crate::admission::{Admission, check_address};
 use crate::failover::Mail;
 use crate::lag::ClockOffset;
 use crate::protocol::{Action, Channel, CloseReason, Hello, MemberState, Message, Purpose};
@@ -215,22 +215,22 @@ impl Sender {
                 Message::Request {
                     database_id,
                     sender,
+                    primary_term,
                     action,
                 },
             ) => {
-                if self.node.get_record().get_database_id() != Some(database_id) {
+                let record = self.node.get_record();
+                if record.get_database_id() != Some(database_id) {
                     return fail(format!("this node does not hold database {database_id}"));
                 }
-                if sender.address.len() <= MAX_ADDRESS_BYTES {
-                    self.node.record_announcement(&sender);
+                if let Err(reason) = check_address(&sender) {
+                    return fail(reason);
                 }
-                let (reply, answer) = oneshot::channel();
-                match action {
-                    // Answered here, because the supervisor may be recovering.
-                    Action::Describe => drop(reply.send(self.node.describe_member(now))),
-                    action => self.node.post_mail(Mail::Request(action, reply)),
+                self.node.record_announcement(&sender);
+                if let Some(term) = primary_term.filter(|&term| term > record.term) {
+                    self.node.post_mail(Mail::Term(sender, term));
                 }
-                self.stage = Stage::Answering(answer);
+                self.start_answer(now, action);
             }
             (Stage::Streaming(stream), Message::Report(report)) => {
                 stream.handle_report(now, report);
@@ -264,6 +264,16 @@ impl Sender {
             _ => return fail("the upstream received an unexpected message"),
         }
         Ok(())
+    }
+
+    fn start_answer(&mut self, now: Duration, action: Action) {
+        let (reply, answer) = oneshot::channel();
+        match action {
+            // Answered here, because the supervisor may be recovering.
+            Action::Describe => drop(reply.send(self.node.describe_member(now))),
+            action => self.node.post_mail(Mail::Request(action, reply)),
+        }
+        self.stage = Stage::Answering(answer);
     }
 
     fn answer_hello(

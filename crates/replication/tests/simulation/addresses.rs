@@ -101,3 +101,22 @@ fn deposed_primary_with_a_new_upstream_accepts_no_write_before_that_answers() {
     });
     assert_eq!(cluster.get_status(PROMOTED).role, Role::Follower);
 }
+
+#[test]
+fn old_copy_of_the_first_primary_that_knows_no_current_address_rejoins() {
+    let mut cluster = Cluster::new();
+    cluster.add_follower(PRIMARY);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let successor = cluster.add_follower(PRIMARY);
+    let command = AdminCommand::Promote(PromoteOptions::default());
+    cluster.run_admin_command(successor, command).unwrap();
+    change_addresses(&mut cluster, format_new_address);
+    let indexes = [PRIMARY, 1, successor];
+    for index in indexes {
+        cluster.start_node(index).unwrap();
+    }
+    wait_for_direct_followers(&mut cluster, &indexes);
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
+}

@@ -148,6 +148,7 @@ impl Cluster {
         caller.output.push_message(&Message::Request {
             database_id: self.get_status(index).database_id.unwrap(),
             sender,
+            primary_term: None,
             action,
         });
         let machine = &self.machines[index];
