@@ -44,10 +44,9 @@ impl NodeState {
         self.list_addresses(self.list_members())
     }
 
-    /// Returns each address at which one of `peers` may listen.
+    /// Returns each address at which one of `peers` may listen. That includes the configured
+    /// upstream, the only current address that a node is sure to have after a restart.
     pub(super) fn list_addresses(&self, peers: Vec<Peer>) -> BTreeSet<String> {
-        let is_upstream_unknown = self.get_record().upstream_id.is_none();
-        let new_upstream = self.options.follow.as_ref().filter(|_| is_upstream_unknown);
         let shared = self.shared.lock();
         let MovedPeers {
             announced,
@@ -58,7 +57,7 @@ impl NodeState {
                 Some(address),
                 announced.get(node_id),
                 referred.get(node_id),
-                new_upstream,
+                self.options.follow.as_ref(),
             ]
         });
         candidates.flatten().cloned().collect()
