@@ -209,8 +209,8 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   instead would let a deposed asynchronous primary accept writes. Requests and answers carry the addresses of members
   that have moved, so nodes that all reach one member find the primary, or elect one.
 - **Found afterwards** by the simulation, once it changed addresses: an old copy of the first primary knew no current
-  address, and so never heard of the later term. A primary's requests now carry its term. And nodes that restarted again
-  before the new addresses were logged no longer asked their `--follow` address; they now always do.
+  address, and so never heard of the later term. A primary's requests now carry its term. And two asynchronous followers that
+  named each other waited forever; a follower without known ancestors now falls back to the primary that it finds.
 - **Test:** `cluster_keeps_its_promoted_primary_when_it_restarts_on_other_ports`, and `addresses.rs` of `replication`.
 
 ## The simulation required a follower to keep frames that no quorum had counted

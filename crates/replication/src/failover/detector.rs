@@ -134,7 +134,7 @@ impl FailureDetector {
         if self.node.follows_primary() {
             self.node
                 .try_update_record(|record| record.primary = Some(primary.peer.clone()));
-        } else if is_new {
+        } else if is_new || self.needs_fallback() {
             self.node
                 .try_update_record(|record| record.fallbacks = vec![primary.peer.clone()]);
         }
@@ -143,6 +143,12 @@ impl FailureDetector {
                 .update_shared(|shared| shared.ancestors = vec![primary.peer.clone()]);
         }
         follower.follow_preferred_upstream(now);
+    }
+
+    /// Returns whether the node has no alternative to its configured upstream, which may itself be
+    /// waiting for this node. A new `--follow` value leaves it without ancestors.
+    fn needs_fallback(&self) -> bool {
+        self.node.get_record().fallbacks.is_empty() && self.node.shared.lock().halt.is_none()
     }
 
     /// Lets a restarted follower catch up with the most advanced follower that is serving.

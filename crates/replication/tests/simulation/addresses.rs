@@ -120,3 +120,16 @@ fn old_copy_of_the_first_primary_that_knows_no_current_address_rejoins() {
     cluster.restart_node(PRIMARY, Some(copy));
     assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
 }
+
+#[test]
+fn followers_that_name_each_other_fall_back_to_the_primary() {
+    let mut cluster = create_cluster(2, 0);
+    for (index, upstream_index) in [(1, 2), (2, 1)] {
+        cluster.machines[index].options.follow = Some(upstream_index.to_string());
+        cluster.restart_node(index, None);
+    }
+    cluster.commit_rows("a", 1, 10);
+    for index in [1, 2] {
+        cluster.wait_for_convergence(index);
+    }
+}
