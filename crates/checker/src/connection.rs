@@ -86,8 +86,12 @@ impl Info {
         self.0.get(name).map_or("", String::as_str)
     }
 
+    pub fn is_serving(&self) -> bool {
+        self.get_text("state") == "serving"
+    }
+
     pub fn is_serving_primary(&self) -> bool {
-        self.get_text("role") == "primary" && self.get_text("state") == "serving"
+        self.get_text("role") == "primary" && self.is_serving()
     }
 
     pub fn get_number(&self, name: &str) -> Result<u64> {

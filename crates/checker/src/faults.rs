@@ -374,8 +374,7 @@ fn start_primary_on_old_disk(nodes: &mut [&mut Node], random: &mut SmallRng) -> 
     primary.write_note("starting on the old disk")?;
     primary.start()?;
     primary.may_exit = true;
-    let is_serving =
-        || Info::fetch(primary.address).is_ok_and(|info| info.get_text("state") == "serving");
+    let is_serving = || Info::fetch(primary.address).is_ok_and(|info| info.is_serving());
     let has_served = wait_until(TRIGGER_TIMEOUT, || Ok(is_serving()))?;
     ensure!(
         !has_served,

@@ -79,10 +79,6 @@ pub(crate) fn open_directory(
         return Err(NodeError::NotInitialized(directory.clone()));
     }
     let lock = lock_directory(file_system, directory)?;
-    // A killed process may have renamed the node file without making the rename durable.
-    file_system
-        .sync_directory(directory)
-        .context("sync", directory)?;
     let (mut record, is_copy) = match read_record(file_system, directory)? {
         Some(stored) => stored,
         None if is_follower => {
@@ -237,16 +233,19 @@ pub(crate) fn has_database_directory(
     Ok(false)
 }
 
+/// Also syncs `path`: a killed process may have renamed the node file without making that durable.
 pub(crate) fn lock_directory(
     file_system: &dyn FileSystem,
     path: &Path,
 ) -> Result<DirectoryLock, NodeError> {
-    match file_system.lock_directory(path) {
+    let lock = match file_system.lock_directory(path) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-            Err(NodeError::Locked(path.to_owned()))
+            return Err(NodeError::Locked(path.to_owned()));
         }
-        result => Ok(result.context("lock", path)?),
-    }
+        result => result.context("lock", path)?,
+    };
+    file_system.sync_directory(path).context("sync", path)?;
+    Ok(lock)
 }
 
 /// Creates `path` with its missing ancestors, and makes the entry of each durable. That includes

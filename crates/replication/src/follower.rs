@@ -343,7 +343,7 @@ impl Follower {
         };
         let describe = |reason: &dyn std::fmt::Display| format!("upstream {address}: {reason}");
         let is_connect_failure = matches!(interruption, Interruption::Connection(_));
-        let mut farewell = None;
+        let mut close_reason = None;
         let (message, halt): (_, Option<CreateHalt>) = match interruption {
             Interruption::Connection(reason) => (describe(&reason), None),
             Interruption::TransitDamage(reason) => {
@@ -351,7 +351,7 @@ impl Follower {
                 let mut shared = self.node.shared.lock();
                 shared.transit_error = Some(message.clone());
                 shared.transit_error_count += 1;
-                farewell = Some(CloseReason::Transient(message.clone()));
+                close_reason = Some(CloseReason::Transient(message.clone()));
                 (message, None)
             }
             Interruption::Closed(reason) => match reason {
@@ -379,7 +379,7 @@ impl Follower {
                 };
                 let message = describe(&reason);
                 self.has_met_stored_damage = true;
-                farewell = Some(reason);
+                close_reason = Some(reason);
                 self.fail_seed();
                 (message, Some(Unavailable::Corrupt))
             }
@@ -401,7 +401,7 @@ impl Follower {
         if matches!(self.link, Link::Connecting(_)) && is_connect_failure {
             self.link = Link::Disconnected;
         }
-        self.close_link(farewell);
+        self.close_link(close_reason);
         self.selector.record_failure(now);
         self.record_error(message, halt);
     }
@@ -430,11 +430,11 @@ impl Follower {
         }
     }
 
-    fn close_link(&mut self, farewell: Option<CloseReason>) {
+    fn close_link(&mut self, close_reason: Option<CloseReason>) {
         self.link = match std::mem::replace(&mut self.link, Link::Disconnected) {
             Link::Connected(receiver) => {
                 let mut channel = receiver.channel;
-                if let Some(reason) = farewell {
+                if let Some(reason) = close_reason {
                     channel.output.push_message(&Message::Close(reason));
                 }
                 Link::Closing(Box::new(channel))

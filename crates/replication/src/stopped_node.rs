@@ -79,8 +79,6 @@ impl StoppedNode {
     /// Locks `directory`, and finishes or discards an interrupted seed or repair.
     pub fn open(file_system: &SharedFileSystem, directory: &Path) -> Result<Self, NodeError> {
         let lock = lock_directory(&**file_system, directory)?;
-        // A killed process may have renamed the node file without making the rename durable.
-        (file_system.sync_directory(directory)).context("sync", directory)?;
         let not_initialized = || NodeError::NotInitialized(directory.to_owned());
         let (mut record, is_copy) =
             read_record(&**file_system, directory)?.ok_or_else(not_initialized)?;

@@ -171,7 +171,7 @@ impl Node {
             Ok(info) if info.get_text("state") == "halted" => {
                 bail!("the node has halted: {info:?}{}", self.read_last_output())
             }
-            info => Ok(info.is_ok_and(|info| info.get_text("state") == "serving")),
+            info => Ok(info.is_ok_and(|info| info.is_serving())),
         }
     }
 

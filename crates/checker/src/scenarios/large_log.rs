@@ -237,6 +237,11 @@ fn list_files(directory: &Path) -> Result<BTreeMap<PathBuf, (u64, SystemTime)>> 
     Ok(files)
 }
 
+fn get_file_name(frame: &Frame) -> Result<&str> {
+    let name = frame.file.file_name().and_then(|name| name.to_str());
+    name.with_context(|| format!("{frame:?} has no file name"))
+}
+
 /// Flipping the same bit again repairs the frame.
 fn flip_bit(node: &Node, frame: &Frame, bit_index: u64) -> Result<()> {
     let file = OpenOptions::new()
@@ -249,7 +254,7 @@ fn flip_bit(node: &Node, frame: &Frame, bit_index: u64) -> Result<()> {
     Ok(file.sync_data()?)
 }
 
-/// Recovery must exit with the corruption status, name the place, and change no file.
+/// Recovery must exit with the corruption status, name the file, offset and LSN, and change no file.
 fn expect_halt(primary: &mut Node, frame: &Frame) -> Result<()> {
     let data_directory = primary.disk.get_data_directory();
     let list_data = || -> Result<_> {
@@ -266,18 +271,14 @@ fn expect_halt(primary: &mut Node, frame: &Frame) -> Result<()> {
         status.code() == Some(CORRUPTION_STATUS),
         "damage to {frame:?} gave {status}{output}"
     );
-    let file_name = frame
-        .file
-        .file_name()
-        .context("the frame has no file")?
-        .to_string_lossy();
+    let file_name = get_file_name(frame)?;
     let names_number = |number: u64| {
         output
             .split(|character: char| !character.is_ascii_digit())
             .any(|word| word == number.to_string())
     };
     ensure!(
-        output.contains(&*file_name) && names_number(frame.offset) && names_number(frame.lsn),
+        output.contains(file_name) && names_number(frame.offset) && names_number(frame.lsn),
         "the error does not name {frame:?}{output}"
     );
     ensure!(
@@ -364,13 +365,9 @@ fn check_streaming(
         let bit_index = random.random_range(0..frame.length * 8);
         flip_bit(primary, frame, bit_index)?;
         follower.start()?;
-        let file_name = frame
-            .file
-            .file_name()
-            .context("the frame has no file")?
-            .to_string_lossy();
+        let file_name = get_file_name(frame)?;
         let reports_damage = |&address| {
-            Info::fetch(address).is_ok_and(|info| info.get_text("last_error").contains(&*file_name))
+            Info::fetch(address).is_ok_and(|info| info.get_text("last_error").contains(file_name))
         };
         let has_stopped = wait_until(2 * RECOVERY_TIMEOUT, || {
             Ok(cluster.addresses.iter().all(reports_damage))

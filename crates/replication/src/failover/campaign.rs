@@ -33,11 +33,11 @@ pub(crate) struct Campaign {
     node: Arc<NodeState>,
     stage: Stage,
     /// `None` in an automatic election, which makes one attempt.
-    order: Option<Order>,
+    request: Option<OperatorRequest>,
 }
 
-/// An operator's request.
-struct Order {
+/// A promotion that an operator is waiting for.
+struct OperatorRequest {
     options: PromoteOptions,
     reply: AdminReply,
     deadline: Duration,
@@ -80,7 +80,7 @@ pub(crate) enum CampaignProgress {
 }
 
 /// Why an attempt ends.
-enum Setback {
+enum AttemptError {
     Transient(String),
     Final(String),
 }
@@ -92,7 +92,7 @@ impl Campaign {
         options: PromoteOptions,
         reply: AdminReply,
     ) -> Self {
-        let order = Order {
+        let request = OperatorRequest {
             options,
             reply,
             deadline: now + PROMOTION_TIMEOUT,
@@ -101,7 +101,7 @@ impl Campaign {
         Self {
             node,
             stage: Stage::Waiting { start_time: now },
-            order: Some(order),
+            request: Some(request),
         }
     }
 
@@ -115,7 +115,7 @@ impl Campaign {
         let mut campaign = Self {
             node,
             stage: Stage::Surveying,
-            order: None,
+            request: None,
         };
         campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
         tracing::warn!("the primary is unavailable; starting an election");
@@ -128,17 +128,20 @@ impl Campaign {
         follower: &mut Follower,
         survey: &mut Survey,
     ) -> CampaignProgress {
-        let setback = match self.advance(now, follower, survey) {
+        let error = match self.advance(now, follower, survey) {
             Ok(None) => return CampaignProgress::Wait(now + POLL_INTERVAL),
             Ok(Some(epoch)) => {
-                return CampaignProgress::Won(epoch, self.order.take().map(|order| order.reply));
+                return CampaignProgress::Won(
+                    epoch,
+                    self.request.take().map(|request| request.reply),
+                );
             }
-            Err(setback) => setback,
+            Err(error) => error,
         };
         self.node.shared.lock().is_campaigning = false;
         follower.follow_preferred_upstream(now);
-        match (setback, &self.order) {
-            (Setback::Transient(reason), Some(order)) if now < order.deadline => {
+        match (error, &self.request) {
+            (AttemptError::Transient(reason), Some(request)) if now < request.deadline => {
                 tracing::info!(reason, "retrying the promotion");
                 let delay = self
                     .node
@@ -151,10 +154,10 @@ impl Campaign {
                 };
                 CampaignProgress::Wait(now + delay)
             }
-            (Setback::Transient(reason) | Setback::Final(reason), _) => {
+            (AttemptError::Transient(reason) | AttemptError::Final(reason), _) => {
                 tracing::warn!(reason, "the promotion failed");
-                if let Some(order) = self.order.take() {
-                    let _ = order.reply.send(Err(AdminError::Refused(reason)));
+                if let Some(request) = self.request.take() {
+                    let _ = request.reply.send(Err(AdminError::Refused(reason)));
                 }
                 CampaignProgress::Ended
             }
@@ -167,10 +170,10 @@ impl Campaign {
         now: Duration,
         follower: &mut Follower,
         survey: &mut Survey,
-    ) -> Result<Option<EpochStart>, Setback> {
+    ) -> Result<Option<EpochStart>, AttemptError> {
         let database = self.node.get_database().filter(|_| !follower.is_seeding());
         let Some(database) = database else {
-            return Err(Setback::Final(
+            return Err(AttemptError::Final(
                 "this node is copying a checkpoint; promote it once it serves".into(),
             ));
         };
@@ -208,7 +211,7 @@ impl Campaign {
                 if last_progress.0 != own_rank {
                     *last_progress = (own_rank, now);
                 } else if now >= last_progress.1 + timings.election_timeout {
-                    return Err(Setback::Transient(format!(
+                    return Err(AttemptError::Transient(format!(
                         "cannot fetch the log from LSN {} through LSN {}",
                         own_rank.lsn, target.lsn
                     )));
@@ -218,7 +221,7 @@ impl Campaign {
             Stage::Pausing(plan, primary) if survey.is_complete() => {
                 let target = survey.get_answers().first().and_then(|state| state.log);
                 let target = target.ok_or_else(|| {
-                    Setback::Transient(format!(
+                    AttemptError::Transient(format!(
                         "the primary {} did not pause its writes",
                         primary.address
                     ))
@@ -229,13 +232,15 @@ impl Campaign {
                     last_progress: (own_rank, now),
                 }
             }
-            Stage::Settling(plan) if own.term >= plan.term => return Err(describe_rival(own.term)),
+            Stage::Settling(plan) if own.term >= plan.term => {
+                return Err(report_competing_candidate(own.term));
+            }
             Stage::Settling(plan)
                 if !plan
                     .proof
                     .is_met_by(&database, &plan.supporters.iter().collect::<Vec<_>>()) =>
             {
-                return Err(Setback::Transient(
+                return Err(AttemptError::Transient(
                     "the fetched frames name other voters".into(),
                 ));
             }
@@ -250,7 +255,7 @@ impl Campaign {
                 };
                 self.node.shared.lock().is_campaigning = true;
                 (self.node.cast_vote(now, &ballot))
-                    .map_err(|error| Setback::Final(error.to_string()))?;
+                    .map_err(|error| AttemptError::Final(error.to_string()))?;
                 let addresses = plan
                     .supporters
                     .iter()
@@ -279,11 +284,11 @@ impl Campaign {
         now: Duration,
         answers: &[MemberState],
         follower: &mut Follower,
-    ) -> Result<Stage, Setback> {
+    ) -> Result<Stage, AttemptError> {
         let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
         let own_rank = own
             .log
-            .ok_or_else(|| Setback::Final("this node has no database".into()))?;
+            .ok_or_else(|| AttemptError::Final("this node has no database".into()))?;
         let is_voter = |state: &MemberState| {
             memberships
                 .iter()
@@ -308,11 +313,11 @@ impl Campaign {
             .iter()
             .find(|state| state.standing == Standing::Primary && state.term == highest_term);
         let mut options = PromoteOptions::default();
-        if let Some(order) = &mut self.order {
-            options = order.options;
-            let initial_term = *order.initial_term.get_or_insert(highest_term);
+        if let Some(request) = &mut self.request {
+            options = request.options;
+            let initial_term = *request.initial_term.get_or_insert(highest_term);
             if let Some(primary) = primary.filter(|primary| primary.term > initial_term) {
-                return Err(Setback::Final(format!(
+                return Err(AttemptError::Final(format!(
                     "{} has become the primary of term {} meanwhile",
                     primary.peer.address, primary.term
                 )));
@@ -334,19 +339,19 @@ impl Campaign {
             .last()
             .map_or(0, |logged| logged.membership.sync_follower_count);
         if primary.is_some() && supporters.len() <= sync_follower_count {
-            return Err(Setback::Final(format!(
+            return Err(AttemptError::Final(format!(
                 "the new primary would wait for {sync_follower_count} followers, but only {} other voters answered",
                 supporters.len() - 1
             )));
         }
-        let proof = choose_proof(&support, options).map_err(Setback::Final)?;
+        let proof = choose_proof(&support, options).map_err(AttemptError::Final)?;
         let highest_lsn = supporters
             .iter()
             .map(|state| state.jump_lsn)
             .fold(target.lsn, Lsn::max);
         let jump_lsn = (!matches!(proof, Proof::Lossless)).then_some(highest_lsn + JUMP_LENGTH);
         if jump_lsn.is_some_and(|lsn| lsn + JUMP_LENGTH > MAX_LSN) {
-            return Err(Setback::Final(format!(
+            return Err(AttemptError::Final(format!(
                 "a jump from LSN {highest_lsn} would exhaust the LSNs"
             )));
         }
@@ -374,19 +379,19 @@ impl Campaign {
         database: &Database,
         answers: &[MemberState],
         is_over: bool,
-    ) -> Result<Option<EpochStart>, Setback> {
+    ) -> Result<Option<EpochStart>, AttemptError> {
         let vote = Vote {
             term: plan.term,
             candidate_id: own.peer.node_id,
         };
         if own.term > plan.term || !own.votes.contains(&vote) {
-            return Err(describe_rival(own.term));
+            return Err(report_competing_candidate(own.term));
         }
         let states = answers.iter().chain([own]);
         let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
         if !plan.proof.is_met_by(database, &supporters) {
             return match is_over {
-                true => Err(Setback::Transient(format!(
+                true => Err(AttemptError::Transient(format!(
                     "term {} got only {} votes",
                     plan.term,
                     supporters.len()
@@ -408,7 +413,7 @@ impl Campaign {
                 .followers
                 .retain(|peer| peer.node_id != record.node_id);
         });
-        result.map_err(|error| Setback::Final(error.to_string()))?;
+        result.map_err(|error| AttemptError::Final(error.to_string()))?;
         let id = self.node.shared.lock().random.random();
         Ok(Some(EpochStart {
             id,
@@ -419,6 +424,6 @@ impl Campaign {
     }
 }
 
-fn describe_rival(term: u64) -> Setback {
-    Setback::Transient(format!("another node is a candidate in term {term}"))
+fn report_competing_candidate(term: u64) -> AttemptError {
+    AttemptError::Transient(format!("another node is a candidate in term {term}"))
 }

@@ -130,11 +130,7 @@ impl Leader {
                 lsn: tracker.first_lsn,
                 may_lose_commits: epoch.jump_lsn.is_some(),
             };
-            self.pending = Some(PendingChange {
-                change,
-                reply,
-                deadline: now + COMMIT_TIMEOUT,
-            });
+            self.await_change(now, change, reply);
         }
     }
 
@@ -209,15 +205,17 @@ impl Leader {
     pub fn change_membership(&mut self, now: Duration, command: &AdminCommand, reply: AdminReply) {
         self.review_followers(now);
         match self.log_change(command) {
-            Ok(change) => {
-                self.pending = Some(PendingChange {
-                    change,
-                    reply,
-                    deadline: now + COMMIT_TIMEOUT,
-                })
-            }
+            Ok(change) => self.await_change(now, change, reply),
             Err(reason) => drop(reply.send(Err(AdminError::Refused(reason)))),
         }
+    }
+
+    fn await_change(&mut self, now: Duration, change: LoggedChange, reply: AdminReply) {
+        self.pending = Some(PendingChange {
+            change,
+            reply,
+            deadline: now + COMMIT_TIMEOUT,
+        });
     }
 
     fn log_change(&self, command: &AdminCommand) -> Result<LoggedChange, String> {

@@ -95,7 +95,7 @@ impl NodeState {
             log: database.map(get_log_rank),
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
-            is_serving: matches!((&shared.phase, &shared.halt), (Phase::Serving, None)),
+            is_serving: shared.is_serving(),
             moved_peers: shared.moved_peers.list_announced(),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),

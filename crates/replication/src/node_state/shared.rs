@@ -125,6 +125,10 @@ impl Shared {
             .map_or(0, Database::get_applied_lsn)
     }
 
+    pub fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Serving) && self.halt.is_none()
+    }
+
     pub fn is_synchronous(&self) -> bool {
         self.database
             .as_deref()

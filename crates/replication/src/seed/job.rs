@@ -35,7 +35,7 @@ pub(super) enum Task {
     Switch(DatabaseId),
 }
 
-/// The result of a [`SeedJob`], for [`Follower::finish_job`](crate::Follower::finish_job).
+/// The result of a [`SeedJob`], for [`Supervisor::finish_job`](crate::Supervisor::finish_job).
 pub struct SeedJobResult(pub(super) Result<(), SeedFailure>);
 
 impl SeedJob {

@@ -14,7 +14,6 @@ use waybill_wal::{CursorError, LogCursor, Lsn};
 use super::{Failure, SenderStep, fail};
 use crate::admission::Source;
 use crate::lag::ClockOffset;
-use crate::node_state::Phase;
 use crate::protocol::{Heartbeat, Message, OutputQueue, Report};
 use crate::seed::SeedSource;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
@@ -187,7 +186,7 @@ impl Stream {
             if let Some(status) = shared.followers.get_mut(&sender_id) {
                 status.sent_lsn = self.cursor.get_position().lsn;
             }
-            matches!((&shared.phase, &shared.halt), (Phase::Serving, None))
+            shared.is_serving()
         };
         let mark = node.get_newest_mark(now);
         let quorum_lsn = self.source.database.get_quorum_lsn();

@@ -345,10 +345,7 @@ impl Injector<'_> {
             self.cluster.partition_nodes(&[]);
         }
         // An outdated primary and the followers that meet it halt, but only until the election.
-        let is_serving = |info: &Result<Info>| {
-            info.as_ref()
-                .is_ok_and(|info| info.get_text("state") == "serving")
-        };
+        let is_serving = |info: &Result<Info>| info.as_ref().is_ok_and(|info| info.is_serving());
         let has_rejoined = wait_until(RECOVERY_TIMEOUT, || {
             Ok(self.fetch_infos().iter().all(is_serving))
         })?;
