@@ -19,6 +19,9 @@ use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
 use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
 
+/// Freeing a segment of this length costs the disk more than one further segment switch does.
+const ALWAYS_RECYCLED_BYTES: u64 = 4 << 20;
+
 /// The witnessed frames of an open log.
 #[derive(Debug)]
 pub struct Log {
@@ -208,8 +211,9 @@ impl Log {
             .sync_directory(&self.directory)
             .context("sync", &self.directory)?;
         let segment_bytes = self.choose_segment_bytes();
+        let min_bytes = (segment_bytes / 2).min(ALWAYS_RECYCLED_BYTES);
         let is_useful = |spare: &Spare| {
-            (segment_bytes / 2..=2 * segment_bytes).contains(&spare.length)
+            (min_bytes..=2 * segment_bytes).contains(&spare.length)
                 && spare.length >= 2 * BLOCK_BYTES
                 && self.spares.get_total_bytes() <= self.get_retained_bytes()
         };
