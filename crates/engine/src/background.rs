@@ -9,13 +9,11 @@ use tokio::sync::watch;
 use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 
+use crate::write_load::WriteLoadMeter;
 use crate::{Database, Stage};
 
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
-/// The node counts as idle after this long with less than `IDLE_LOG_BYTES` of new log.
-const IDLE_DELAY: Duration = Duration::from_secs(5);
-const IDLE_LOG_BYTES: u64 = 4 << 20;
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
 
 /// The newest durable checkpoint.
@@ -44,8 +42,7 @@ pub(crate) struct Background {
     pub is_following: AtomicBool,
     pub has_log_readers: AtomicBool,
     is_disk_low: AtomicBool,
-    /// The time and the written log bytes when the log last grew by `IDLE_LOG_BYTES`.
-    last_activity: Mutex<(Duration, u64)>,
+    write_load: Mutex<WriteLoadMeter>,
     scrub: Mutex<Scrub>,
 }
 
@@ -64,7 +61,7 @@ impl Background {
             is_following: AtomicBool::new(false),
             has_log_readers: AtomicBool::new(false),
             is_disk_low: AtomicBool::new(false),
-            last_activity: Mutex::new((now, 0)),
+            write_load: Mutex::new(WriteLoadMeter::new(now)),
             scrub: Mutex::new(scrub),
         }
     }
@@ -100,24 +97,18 @@ impl Database {
     }
 
     pub(crate) fn run_compaction(&self) -> Result<bool, StorageError> {
-        self.store.set_idle(self.is_idle());
+        let mut meter = self.background.write_load.lock();
+        let load = meter.update(
+            self.clock.get_monotonic_time(),
+            self.log.get_written_bytes(),
+        );
+        drop(meter);
+        self.store.set_write_load(load);
         let has_worked = self.store.run_compaction()?;
         if has_worked {
             self.signals.apply.notify();
         }
         Ok(has_worked)
-    }
-
-    fn is_idle(&self) -> bool {
-        let mut last_activity = self.background.last_activity.lock();
-        let (now, written_bytes) = (
-            self.clock.get_monotonic_time(),
-            self.log.get_written_bytes(),
-        );
-        if written_bytes >= last_activity.1 + IDLE_LOG_BYTES {
-            *last_activity = (now, written_bytes);
-        }
-        now >= last_activity.0 + IDLE_DELAY
     }
 
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {

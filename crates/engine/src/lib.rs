@@ -31,6 +31,7 @@ mod scheduling;
 mod signal;
 mod stage;
 mod workers;
+mod write_load;
 
 pub use catalog::{Catalog, Table};
 pub use clock::{Clock, SystemClock};

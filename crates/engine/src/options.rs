@@ -71,6 +71,12 @@ impl DatabaseOptions {
         log
     }
 
+    /// Returns the memory that is faulted in ahead of the memtables. The upper bound covers a
+    /// second of the difference between an import's demand and the speed of slow page faults.
+    pub(crate) fn get_page_reserve_bytes(&self) -> usize {
+        (self.memory_limit_bytes / 64).min(64 << 20) as usize
+    }
+
     /// Returns the limit on frames that are appended but not yet applied.
     pub(crate) fn get_pipeline_budget_bytes(&self) -> u64 {
         (self.memory_limit_bytes / 32).min(32 << 20)

@@ -33,7 +33,7 @@ const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// requests from a device that the primary may share.
 const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
 /// The idle time after each bulk request, as a multiple of its duration, while the log is active.
-const BULK_IDLE_RATIO: f64 = 1.0;
+const BULK_IDLE_RATIO: f64 = 3.0;
 /// The nice value of threads that no reply waits for.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -244,9 +244,12 @@ fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {
 /// Takes work off the commit path that must not wait behind the disk: it paces bulk I/O while the
 /// log is active and the store keeps up, and faults in the memory of future memtables.
 fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
-    while prepare_spare_page() {}
+    while prepare_spare_page(database.options.get_page_reserve_bytes()) {}
     let is_active = observe_log_activity(database);
-    let slack = (1.0 - 2.0 * database.store.get_pressure()).max(0.0);
+    let checkpoint_lsn = database.background.checkpoint.borrow().lsn;
+    let replay_bytes = database.log.get_bytes_after(checkpoint_lsn) as f64;
+    let overdue = replay_bytes / database.options.checkpoint_interval_bytes as f64 - 0.75;
+    let slack = (1.0 - overdue.max(2.0 * database.store.get_pressure())).max(0.0);
     set_bulk_idle_ratio(is_active.then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))
 }

@@ -7,7 +7,7 @@
 
 use std::alloc::{self, Layout};
 use std::ptr::{self, NonNull};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use rustix::mm::{self, MapFlags, ProtFlags};
@@ -16,18 +16,18 @@ use waybill_prefetch::CACHE_LINE_BYTES;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Limits the pool to 1 GiB. Recycled pages are used first, but only by other memtables.
 const MAX_SPARE_PAGE_COUNT: usize = 512;
-/// About 50 ms of writes at 400,000 commits per second.
-const PREPARED_PAGE_COUNT: usize = 8;
 const SMALL_PAGE_BYTES: usize = 4096;
 
 static SPARE_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
+static RESERVED_PAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
 static IS_POOL_USED: AtomicBool = AtomicBool::new(false);
 
-/// Background step that keeps a few huge pages resident, so that writers take no page faults while
-/// the process grows. Returns true if it prepared one. Inserts work without it, only slower.
-pub fn prepare_spare_page() -> bool {
-    let is_needed =
-        IS_POOL_USED.load(Ordering::Relaxed) && SPARE_PAGES.lock().len() < PREPARED_PAGE_COUNT;
+/// Background step that keeps `reserve_bytes` of huge pages resident, so that writers take no page
+/// faults while the process grows. Returns true if it prepared one. Inserts work without it.
+pub fn prepare_spare_page(reserve_bytes: usize) -> bool {
+    let page_count = reserve_bytes / HUGE_PAGE_BYTES;
+    RESERVED_PAGE_COUNT.store(page_count, Ordering::Relaxed);
+    let is_needed = IS_POOL_USED.load(Ordering::Relaxed) && SPARE_PAGES.lock().len() < page_count;
     if is_needed {
         let page = HugePage::map();
         for offset in (0..HUGE_PAGE_BYTES).step_by(SMALL_PAGE_BYTES) {
@@ -43,7 +43,8 @@ pub fn prepare_spare_page() -> bool {
 pub fn release_spare_pages() {
     let pop_surplus_page = || {
         let mut spare_pages = SPARE_PAGES.lock();
-        (spare_pages.len() > PREPARED_PAGE_COUNT).then(|| spare_pages.pop())?
+        (spare_pages.len() > RESERVED_PAGE_COUNT.load(Ordering::Relaxed))
+            .then(|| spare_pages.pop())?
     };
     while let Some(page) = pop_surplus_page() {
         page.unmap();

@@ -71,6 +71,7 @@ pub struct Memtable {
 struct Statistics {
     key_count: AtomicUsize,
     memory_bytes: AtomicUsize,
+    distinct_bytes: AtomicUsize,
 }
 
 impl Memtable {
@@ -109,6 +110,12 @@ impl Memtable {
     /// Returns the bytes allocated for the entries, the tree and the filter.
     pub fn get_memory_bytes(&self) -> u64 {
         self.statistics.memory_bytes.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns the length of the distinct keys and of the first value of each, which estimates
+    /// what a scan yields.
+    pub fn get_distinct_bytes(&self) -> u64 {
+        self.statistics.distinct_bytes.load(Ordering::Relaxed) as u64
     }
 
     /// Returns the number of distinct keys, including deleted ones.

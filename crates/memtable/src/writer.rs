@@ -19,6 +19,7 @@ pub struct MemtableWriter {
     memtable: Arc<Memtable>,
     filter_writer: FilterWriter,
     last_commit_lsn: u64,
+    distinct_bytes: usize,
 }
 
 impl MemtableWriter {
@@ -74,6 +75,7 @@ impl MemtableWriter {
                 };
                 if inserter.insert(entry, leaf_hint) {
                     self.filter_writer.add_key(filter, hashes[index]);
+                    self.distinct_bytes += entry.key.len() + entry.value.map_or(0, <[u8]>::len);
                 }
             }
         }
@@ -82,6 +84,9 @@ impl MemtableWriter {
         statistics
             .memory_bytes
             .store(memory_bytes, Ordering::Relaxed);
+        statistics
+            .distinct_bytes
+            .store(self.distinct_bytes, Ordering::Relaxed);
         statistics
             .key_count
             .store(self.filter_writer.get_key_count(), Ordering::Relaxed);

@@ -17,7 +17,7 @@ use crate::merge_plan::MergePlan;
 use crate::run::Run;
 use crate::run_builder::RunBuilder;
 use crate::scheduler::{Conditions, Job, Scheduler};
-use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, garbage};
+use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, WriteLoad, garbage};
 
 #[derive(Default)]
 pub(crate) struct Compactor {
@@ -25,7 +25,7 @@ pub(crate) struct Compactor {
     /// Cleared while the scheduler is known to have no job, which makes polling cheap.
     may_have_job: AtomicBool,
     is_interrupted: AtomicBool,
-    is_idle: AtomicBool,
+    write_load: Mutex<WriteLoad>,
     expiry_lsn: AtomicU64,
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
@@ -75,7 +75,7 @@ impl<S> Store<S> {
             if self.is_interrupted() {
                 return Ok(false);
             }
-            let is_idle = self.compactor.is_idle.load(Ordering::Relaxed);
+            let is_idle = *self.compactor.write_load.lock() == WriteLoad::Idle;
             let spare_budget_bytes = if is_idle { 0 } else { self.options.spare_bytes };
             let has_worked = self.compactor.warm_file()?
                 | self.directory.remove_excess_spare(spare_budget_bytes)?;
@@ -98,10 +98,9 @@ impl<S> Store<S> {
         self.compactor.is_interrupted.store(true, Ordering::Relaxed);
     }
 
-    /// States whether writes are rare enough that compaction should spend more disk bandwidth on
-    /// having fewer runs.
-    pub fn set_idle(&self, is_idle: bool) {
-        if self.compactor.is_idle.swap(is_idle, Ordering::Relaxed) != is_idle {
+    /// States how much disk bandwidth compaction should spend on having fewer runs.
+    pub fn set_write_load(&self, load: WriteLoad) {
+        if std::mem::replace(&mut *self.compactor.write_load.lock(), load) != load {
             self.compactor.may_have_job.store(true, Ordering::Release);
         }
     }
@@ -135,7 +134,7 @@ impl<S> Store<S> {
         }
         let result = self.update_shadow_masks().map(|()| {
             let conditions = Conditions {
-                is_idle: compactor.is_idle.load(Ordering::Relaxed),
+                write_load: *compactor.write_load.lock(),
                 expiry_lsn: compactor.expiry_lsn.load(Ordering::Relaxed),
             };
             // A step replaces its runs before it releases them, so the checkpoint is read second.

@@ -32,6 +32,18 @@ struct SealedSlot {
     /// Dangles once the table was dropped or the staging discarded.
     slot: Weak<LayerSlot>,
     memory_bytes: u64,
+    /// `memory_bytes` if the memtable is a staging's, and otherwise 0.
+    staged_bytes: u64,
+    /// An estimate of the length of its files.
+    expected_bytes: u64,
+}
+
+/// The memory of the sealed memtables.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct QueuedBytes {
+    pub total: u64,
+    /// The part of `total` that stagings have sealed.
+    pub staged: u64,
 }
 
 /// Tracks each memtable from its creation until its memory is freed.
@@ -42,7 +54,7 @@ pub(crate) struct FlushQueue {
     /// Oldest first. A slot that is being flushed is not here.
     sealed_slots: Mutex<VecDeque<SealedSlot>>,
     /// Includes the slots that are being flushed.
-    queued_bytes: AtomicU64,
+    queued_bytes: Mutex<QueuedBytes>,
     written_bytes: AtomicU64,
 }
 
@@ -70,9 +82,18 @@ impl FlushQueue {
     pub fn seal(&self, memtable: OpenMemtable) {
         let range_tombstones = memtable.slot.get_layer().get_range_tombstones().clone();
         let memory_bytes = memtable.get_memory_bytes() + range_tombstones.get_memory_bytes();
-        self.queued_bytes.fetch_add(memory_bytes, Ordering::Relaxed);
+        let staged_bytes = memtable.slot.origin.map_or(0, |_| memory_bytes);
+        let mut queued_bytes = self.queued_bytes.lock();
+        queued_bytes.total += memory_bytes;
+        queued_bytes.staged += staged_bytes;
         let slot = Arc::downgrade(&memtable.slot);
-        let sealed_slot = SealedSlot { slot, memory_bytes };
+        let expected_bytes = memtable.writer.get_memtable().get_distinct_bytes();
+        let sealed_slot = SealedSlot {
+            slot,
+            memory_bytes,
+            staged_bytes,
+            expected_bytes,
+        };
         self.sealed_slots.lock().push_back(sealed_slot);
     }
 
@@ -89,8 +110,8 @@ impl FlushQueue {
         sizes.sum()
     }
 
-    pub fn get_queued_bytes(&self) -> u64 {
-        self.queued_bytes.load(Ordering::Relaxed)
+    pub fn get_queued_bytes(&self) -> QueuedBytes {
+        *self.queued_bytes.lock()
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -116,21 +137,19 @@ impl<S> Store<S> {
             return Ok(false);
         };
         if let Some(slot) = sealed.slot.upgrade()
-            && let Err(error) = self.flush_slot(&slot, sealed.memory_bytes)
+            && let Err(error) = self.flush_slot(&slot, sealed.expected_bytes)
         {
             queue.sealed_slots.lock().push_front(sealed);
             return Err(error);
         }
-        queue
-            .queued_bytes
-            .fetch_sub(sealed.memory_bytes, Ordering::Relaxed);
+        let mut queued_bytes = queue.queued_bytes.lock();
+        queued_bytes.total -= sealed.memory_bytes;
+        queued_bytes.staged -= sealed.staged_bytes;
         Ok(true)
     }
 
-    fn flush_slot(&self, slot: &LayerSlot, memory_bytes: u64) -> Result<()> {
+    fn flush_slot(&self, slot: &LayerSlot, expected_bytes: u64) -> Result<()> {
         let layers = [slot.get_layer()];
-        // A file is about two thirds of the size of its memtable.
-        let expected_bytes = memory_bytes * 2 / 3;
         let mut builder = RunBuilder::new(
             &self.directory,
             slot.key_prefix,

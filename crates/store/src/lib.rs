@@ -48,6 +48,7 @@ pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
 pub use staging::{StagedRow, StagedView, Staging};
 pub use store::{Store, StoreStatistics, TableStatistics};
+pub use tiering::WriteLoad;
 pub use view::{LOOKUP_BATCH_LENGTH, View};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
 pub use waybill_sstable::interleave::run_interleaved;

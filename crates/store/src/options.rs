@@ -57,10 +57,14 @@ impl StoreOptions {
         }
     }
 
-    /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1.
-    pub(crate) fn get_flush_queue_limits(&self) -> (u64, u64) {
-        let regular_bytes = self.checkpoint_bytes + self.staging_bytes;
-        (regular_bytes, regular_bytes + self.checkpoint_bytes.max(1))
+    /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1. The part
+    /// of `staged_bytes` that one spill can have is free, so that an import slows no commit.
+    pub(crate) fn get_flush_queue_limits(&self, staged_bytes: u64) -> (u64, u64) {
+        let regular_bytes = self.checkpoint_bytes + staged_bytes.min(self.staging_bytes);
+        (
+            regular_bytes,
+            regular_bytes + 2 * self.checkpoint_bytes.max(1),
+        )
     }
 
     /// Returns the memory of one table's range tombstones at which all of its runs are merged.
@@ -77,7 +81,7 @@ impl StoreOptions {
     }
 
     pub(crate) fn get_cache_bytes(&self) -> u64 {
-        let (_, queued_bytes) = self.get_flush_queue_limits();
+        let (_, queued_bytes) = self.get_flush_queue_limits(self.staging_bytes);
         let memtable_bytes = self.checkpoint_bytes + self.staging_bytes + queued_bytes;
         self.memory_limit_bytes
             .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes())

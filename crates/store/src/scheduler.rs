@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables};
-use crate::tiering::{self, TableState};
+use crate::tiering::{self, TableState, WriteLoad};
 use crate::{StoreOptions, TableId, TableOptions, garbage};
 
 pub(crate) struct Job {
@@ -23,7 +23,7 @@ pub(crate) struct Job {
 /// The conditions that the owner of the store sets.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Conditions {
-    pub is_idle: bool,
+    pub write_load: WriteLoad,
     pub expiry_lsn: u64,
 }
 
@@ -92,7 +92,7 @@ impl Scheduler {
         let is_busy = |run: &Run| self.busy_runs.contains(&run.record.id);
         let table_state = TableState {
             expiring_bytes: table.options.expires.then(|| sum_lengths(runs)),
-            is_idle: conditions.is_idle,
+            write_load: conditions.write_load,
             has_too_many_runs: self.get_run_backlog(table) >= options.max_run_count,
         };
         let mut jobs = Vec::new();

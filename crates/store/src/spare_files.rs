@@ -18,7 +18,7 @@ impl SpareFiles {
 
     /// Takes the longest spare that a file of `expected_length` leaves little of.
     pub fn take_best_fit(&mut self, expected_length: u64) -> Option<u64> {
-        let max_length = expected_length + expected_length / 4;
+        let max_length = expected_length + expected_length / 8;
         let spare = *self.0.range(..=(max_length, u64::MAX)).next_back()?;
         self.0.take(&spare).map(|(_, number)| number)
     }

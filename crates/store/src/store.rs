@@ -15,7 +15,7 @@ use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
 use crate::compaction::Compactor;
 use crate::directory::{Directory, parse_file_name};
-use crate::flush::FlushQueue;
+use crate::flush::{FlushQueue, QueuedBytes};
 use crate::gaps::GapQueue;
 use crate::layer::Layer;
 use crate::manifest::RunRecord;
@@ -172,8 +172,8 @@ impl<S> Store<S> {
         let interpolate = |value: u64, (low, high): (u64, u64)| {
             value.saturating_sub(low) as f64 / (high - low) as f64
         };
-        let queue_limits = self.options.get_flush_queue_limits();
-        let flush_pressure = interpolate(self.flush_queue.get_queued_bytes(), queue_limits);
+        let QueuedBytes { total, staged } = self.flush_queue.get_queued_bytes();
+        let flush_pressure = interpolate(total, self.options.get_flush_queue_limits(staged));
         let max_run_count = self.options.max_run_count as u64;
         let run_limits = (max_run_count * 5 / 4, max_run_count * 5 / 2);
         flush_pressure.max(interpolate(self.compactor.get_run_backlog(), run_limits))
@@ -223,7 +223,7 @@ impl<S> Store<S> {
         }
         StoreStatistics {
             memtable_bytes: self.flush_queue.get_memtable_bytes(),
-            flush_queue_bytes: self.flush_queue.get_queued_bytes(),
+            flush_queue_bytes: self.flush_queue.get_queued_bytes().total,
             flushed_bytes: self.flush_queue.get_written_bytes(),
             compacted_bytes: self.compactor.get_written_bytes(),
             file_bytes: tables.iter().map(|table| table.file_bytes).sum(),

@@ -12,16 +12,30 @@ use crate::StoreOptions;
 const MAX_MERGE_INPUT_COUNT: usize = 64;
 /// Leaves each run at least four times as large as all newer ones together.
 const IDLE_MERGE_RATIO: f64 = 1.25;
+/// Saves a third of the rewrites, for up to twice the runs while the load lasts.
+const HEAVY_LOAD_RATIO_FACTOR: f64 = 2.1;
 /// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
 /// removed only once its newest row has expired.
 const EXPIRING_RUN_DIVISOR: u64 = 3;
+
+/// How much of the disk the commits need, which decides how eagerly runs are merged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WriteLoad {
+    /// Compaction spends disk bandwidth on having few runs.
+    Idle,
+    /// Neither idle nor heavy.
+    #[default]
+    Moderate,
+    /// Compaction saves disk bandwidth, within the limit on the number of runs.
+    Heavy,
+}
 
 /// The state of a table, as far as it affects the policy.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TableState {
     /// The total length of the table, if it expires.
     pub expiring_bytes: Option<u64>,
-    pub is_idle: bool,
+    pub write_load: WriteLoad,
     pub has_too_many_runs: bool,
 }
 
@@ -37,19 +51,22 @@ pub(crate) fn choose_merge(
             total <= small_bytes || (total as f64 >= ratio * largest as f64 && total <= max_bytes)
         })
     };
-    let range = match table.expiring_bytes {
-        Some(bytes) => find(
-            options.merge_ratio,
-            (bytes / EXPIRING_RUN_DIVISOR).max(options.file_bytes / 2),
-        ),
-        None if table.is_idle => find(IDLE_MERGE_RATIO.min(options.merge_ratio), u64::MAX),
-        None => find(options.merge_ratio, u64::MAX),
+    let ratio = match table.write_load {
+        WriteLoad::Idle if table.expiring_bytes.is_none() => {
+            IDLE_MERGE_RATIO.min(options.merge_ratio)
+        }
+        WriteLoad::Heavy => HEAVY_LOAD_RATIO_FACTOR * options.merge_ratio,
+        _ => options.merge_ratio,
     };
+    let max_bytes = table.expiring_bytes.map_or(u64::MAX, |bytes| {
+        (bytes / EXPIRING_RUN_DIVISOR).max(options.file_bytes / 2)
+    });
+    let range = find(ratio, max_bytes);
     if range.is_some() || !table.has_too_many_runs {
         return range;
     }
     // Any two runs satisfy the last ratio.
-    let mut ratios = [3.0, 2.0, 1.5, 1.0].into_iter();
+    let mut ratios = [5.0, 3.0, 2.0, 1.5, 1.0].into_iter();
     ratios.find_map(|ratio| find(ratio, u64::MAX))
 }
 
@@ -111,7 +128,7 @@ mod tests {
                 max_bytes = max_bytes.max(table_bytes);
                 let table = TableState {
                     expiring_bytes: live_flush_count.map(|_| table_bytes),
-                    is_idle: false,
+                    write_load: WriteLoad::Moderate,
                     has_too_many_runs: runs.len() >= options.max_run_count,
                 };
                 let Some(range) = choose_merge(&lengths, table, &options) else {

@@ -25,7 +25,7 @@ fn scattered_inserts_keep_run_count_and_write_amplification_low() {
     let statistics = fixture.store.get_statistics();
     assert!(statistics.compacted_bytes <= 3 * statistics.flushed_bytes);
 
-    fixture.store.set_idle(true);
+    fixture.store.set_write_load(waybill_store::WriteLoad::Idle);
     fixture.run_compactions();
     assert!(fixture.get_table_statistics().run_count <= 2);
     assert_matches_model(&fixture.store.get_view());

@@ -267,7 +267,7 @@ impl Fixture {
             stored_bytes <= referenced_bytes + self.options.spare_bytes,
             "stored_bytes={stored_bytes} referenced_bytes={referenced_bytes}"
         );
-        self.store.set_idle(true);
+        self.store.set_write_load(waybill_store::WriteLoad::Idle);
         self.run_compactions();
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
+use waybill_store::WriteLoad;
 use waybill_store::{
     IoMode, KeyPrefix, ReadError, RowWrite, StagedRow, Staging, StoreOptions, TableId,
     TableOptions, View,
@@ -145,7 +146,10 @@ impl Workload {
         match self.random.random_range(0..100) {
             0..18 => drop(store.run_flush()?),
             18..33 => drop(store.run_compaction()?),
-            33 => store.set_idle(self.random.random_ratio(1, 3)),
+            33 => store.set_write_load(
+                [WriteLoad::Idle, WriteLoad::Moderate, WriteLoad::Heavy]
+                    [self.random.random_range(0..3)],
+            ),
             _ => self.run_writer_step(),
         }
         Ok(())
