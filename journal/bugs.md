@@ -232,3 +232,14 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   and a follower of term 1 was taken for a directory that no promotion had touched.
 - **Fix:** a node that follows each primary and never had an upstream is a former primary, whatever its term.
 - **Test:** `primary_that_cannot_store_its_vote_restarts_with_its_command_line`.
+
+## One slow page ended a paged scan
+
+- **Symptom:** the demo's test once failed with a read timeout, at a load average of 190. It was not reproduced.
+- **Likely cause:** the demo's audit reads pages of 5,000 rows. Replies above 256 KiB are built on the blocking threads,
+  which run at nice 10. On two cores beside 12 busy loops, the audit of five nodes took 11.2 and 8.5 s, and 5.8 and 4.4 s
+  with those threads at nice 0. The clients never resent a read of a snapshot, so one page above 10 s was fatal, as was
+  any lost connection during an export.
+- **Fix:** a snapshot belongs to a node and not to a connection, so both clients now resend to that node. The niceness
+  stays: it protects the I/O threads.
+- **Tests:** `snapshot_read_is_resent_to_the_same_node`, `test_snapshot_survives_a_lost_reply`.

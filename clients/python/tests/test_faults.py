@@ -79,6 +79,14 @@ def test_reads_return_to_a_failed_follower_only_once_it_answers_a_probe(cluster,
     assert count_requests(b"INFO") >= 4
 
 
+def test_snapshot_survives_a_lost_reply(proxy, shipments):
+    with Client(proxy.address) as client:
+        client.commit(Transaction().put(shipments, "a", Shipment()))
+        with client.open_snapshot() as snapshot:
+            lose_replies(proxy, b"*", {0})
+            assert [row.key for row in snapshot.scan_all(Scan(shipments, limit=2))] == [b"a"]
+
+
 def test_unknown_outcome_can_be_resolved(proxy, client, shipments):
     proxy.is_reply_lost = lambda chunk: chunk.startswith(b":")
     with (

@@ -25,10 +25,12 @@ const SEARCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 
 /// The kind of node that a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Target {
+pub(crate) enum Target<'a> {
     Primary,
     /// A follower, or the primary while no follower is available.
     Reader,
+    /// The node at this address, which has answered an earlier request.
+    Node(&'a str),
 }
 
 /// The answer after which a search waits only for `SEARCH_GRACE_PERIOD`.
@@ -100,7 +102,7 @@ impl Router {
     }
 
     /// Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
-    pub async fn execute(&self, target: Target, command: &Command) -> Outcome {
+    pub async fn execute(&self, target: Target<'_>, command: &Command) -> Outcome {
         let deadline = Instant::now() + self.options.retry_timeout;
         let mut backoff = MIN_BACKOFF;
         let mut is_ambiguous = false;
@@ -139,6 +141,12 @@ impl Router {
         (connection.wait_with_timeout(self.options.request_timeout, operation)).await
     }
 
+    /// Sends `command` to `target` once.
+    pub async fn execute_once(&self, target: Target<'_>, command: &Command) -> Result<Value> {
+        let node = self.choose_node(target);
+        Ok(self.execute_on_node(&node, command).await?.0)
+    }
+
     async fn execute_on_node(&self, node: &Node, command: &Command) -> Result<(Value, Connection)> {
         let connection = node.get_connection(&self.options).await?;
         let reply = self.wait_for_reply(&connection, connection.execute_command(command));
@@ -174,11 +182,16 @@ impl Router {
         }
     }
 
-    fn choose_node(&self, target: Target) -> Arc<Node> {
+    fn choose_node(&self, target: Target<'_>) -> Arc<Node> {
         let topology = self.topology.read();
         let primary = &topology.nodes[topology.primary_index];
-        if target == Target::Primary {
-            return primary.clone();
+        match target {
+            Target::Primary => return primary.clone(),
+            Target::Node(address) => {
+                let node = topology.nodes.iter().find(|node| node.address == address);
+                return node.expect("nodes are never removed").clone();
+            }
+            Target::Reader => {}
         }
         let is_available = |node: &Arc<Node>| node.check_availability(&self.options);
         let nodes = topology.nodes.iter();
@@ -192,8 +205,8 @@ impl Router {
             .clone()
     }
 
-    async fn handle_failure(&self, target: Target, node: &Node, error: &Error) {
-        if target == Target::Reader {
+    async fn handle_failure(&self, target: Target<'_>, node: &Node, error: &Error) {
+        if target != Target::Primary {
             node.suspend();
         } else if let Error::Server(error) = error
             && let Some(address) = error.get_primary_address()

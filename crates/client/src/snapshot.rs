@@ -2,16 +2,17 @@
 
 use bytes::Bytes;
 
-use crate::{Client, Command, Connection, FromRow, Lsn, Query, ReadReply, Result, Scan, Value};
+use crate::router::Target;
+use crate::{Client, Command, FromRow, Lsn, Query, ReadReply, Result, Scan};
 
 /// One state of the database, pinned on one node.
 ///
-/// Its reads are not retried, because no other node has it. The node releases it on
-/// [`Snapshot::close`] or when it has been idle for too long.
+/// It survives a lost connection, but no other node has it. The node releases it on
+/// [`Snapshot::close`], at a restart, or when it has been idle for too long.
 #[derive(Debug)]
 pub struct Snapshot {
     client: Client,
-    connection: Connection,
+    address: String,
     id: Bytes,
     lsn: Lsn,
 }
@@ -24,7 +25,7 @@ impl Client {
         let [lsn, id] = reply.into_tuple()?;
         Ok(Snapshot {
             client: self.clone(),
-            connection,
+            address: connection.get_address().to_owned(),
             id: id.into_bytes()?,
             lsn: self.observe_lsn_reply(lsn)?,
         })
@@ -41,7 +42,9 @@ impl Snapshot {
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
         let mut command = Command::new("READ");
         command.add("SNAPSHOT").add(&self.id).add_queries(queries);
-        ReadReply::parse(self.execute(&command).await?, queries)
+        let router = self.client.get_router();
+        let outcome = router.execute(Target::Node(&self.address), &command).await;
+        ReadReply::parse(outcome.result?.0, queries)
     }
 
     /// Returns all rows in the range of `scan`, in pages of at most its limit.
@@ -55,13 +58,9 @@ impl Snapshot {
     /// Releases the snapshot.
     pub async fn close(self) -> Result<()> {
         let mut command = Command::new("SNAPSHOT.CLOSE");
-        self.execute(command.add(&self.id)).await.map(drop)
-    }
-
-    async fn execute(&self, command: &Command) -> Result<Value> {
-        let reply = self.connection.execute_command(command);
         let router = self.client.get_router();
-        router.wait_for_reply(&self.connection, reply).await
+        let reply = router.execute_once(Target::Node(&self.address), command.add(&self.id));
+        reply.await.map(drop)
     }
 }
 

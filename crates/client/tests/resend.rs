@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use waybill_client::{
-    Client, ClientOptions, Error, ErrorCode, ReplyParser, Row, Transaction, Value,
+    Client, ClientOptions, Error, ErrorCode, Query, ReplyParser, Row, Transaction, Value,
 };
 
 /// In a script, or as a role: close the connection instead of replying.
@@ -169,6 +169,18 @@ async fn reads_return_to_a_failed_follower_only_once_it_answers_a_probe() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     assert_eq!(silent.get_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn snapshot_read_is_resent_to_the_same_node() {
+    let primary = MockNode::start("primary", &[]).await;
+    let script = ["*2\r\n:9\r\n:5", DISCONNECT, EMPTY_READ];
+    let follower = MockNode::start("follower", &script).await;
+    let client = Client::connect([&primary.address, &follower.address]).await;
+    let snapshot = client.unwrap().open_snapshot().await.unwrap();
+    let reply = snapshot.read(&[Query::get("t", "k")]).await.unwrap();
+    assert_eq!(reply.lsn, 9);
+    assert_eq!(follower.get_requests()[1..], ["READ SNAPSHOT 5 GET t k"; 2]);
 }
 
 #[tokio::test]

@@ -52,7 +52,7 @@ class Router:
         """When a search last ended, and the primary that it found, if it found one."""
         self._find_primary(grace_period=None)
 
-    def execute(self, target: Target, command: Command) -> tuple[Any, Node]:
+    def execute(self, target: Target | Node, command: Command) -> tuple[Any, Node]:
         """Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
 
         Returns the reply and its node. The raised error is ambiguous if any attempt was.
@@ -61,7 +61,7 @@ class Router:
         backoff = MIN_BACKOFF_S
         is_ambiguous = False
         while True:
-            node = self._primary if target is Target.PRIMARY else self._choose_reader()
+            node = self._choose_node(target)
             check_node = partial(self._check_primary, node, time.monotonic())
             try:
                 reply = node.execute_command(
@@ -83,7 +83,11 @@ class Router:
         for node in self._nodes.values():
             node.close()
 
-    def _choose_reader(self) -> Node:
+    def _choose_node(self, target: Target | Node) -> Node:
+        if isinstance(target, Node):
+            return target
+        if target is Target.PRIMARY:
+            return self._primary
         nodes = list(self._nodes.values())
         available = [node for node in nodes if self._check_availability(node)]
         candidates = [node for node in available if node is not self._primary] or available or nodes
@@ -105,9 +109,9 @@ class Router:
             self._fetch_rank(node.address)
             node.next_probe_time = None
 
-    def _handle_failure(self, target: Target, node: Node, error: WaybillError) -> None:
+    def _handle_failure(self, target: Target | Node, node: Node, error: WaybillError) -> None:
         is_overloaded = isinstance(error, ServerError) and error.code == "TRYAGAIN"
-        if target is Target.READER:
+        if target is not Target.PRIMARY:
             node.next_probe_time = node.next_probe_time or time.monotonic() + PROBE_INTERVAL_S
         elif isinstance(error, ServerError) and (address := error.primary_address):
             self._set_primary(address)

@@ -15,12 +15,13 @@ from waybill.table import Row, T, encode_integer
 class Snapshot:
     """The state of the database at `lsn`, pinned on one node. Use it in a `with` statement.
 
-    Its reads are not retried, because no other node has it.
+    It survives a lost connection, but no other node has it.
     """
 
     def __init__(self, session: Session) -> None:
         (lsn, snapshot_id), self._node = session.execute_read(b"SNAPSHOT.OPEN", [])
         self.lsn: int = lsn
+        self._router = session.router
         self._id = encode_integer(snapshot_id)
 
     def __enter__(self) -> Snapshot:
@@ -32,7 +33,7 @@ class Snapshot:
     def read(self, *queries: Query[Any]) -> ReadReply:
         """Runs `queries` on the snapshot."""
         command = [b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)]
-        return ReadReply(queries, self._node.execute_command(command))
+        return ReadReply(queries, self._router.execute(self._node, command)[0])
 
     def scan_all(self, scan: Scan[T]) -> Iterator[Row[T]]:
         """Yields all rows in the range of `scan`, which it fetches in pages of `scan.limit`."""
