@@ -81,20 +81,24 @@ keys, large values and wide commits. Coverage was not measured again.
 ## Planted bugs
 
 `scripts/plant-bugs.sh` applies each patch to a temporary copy and runs only the simulation's quick tests.
-The table is from `078cb3f`. At `02d79db` all ten were caught again, a few by another subset of checks.
+The table is from `e2ec3fe`. The last three must also fail a directed test, because which seeds reach a rule
+changes with the code.
 
 | Patch | Caught by |
 |---|---|
 | `acknowledge-before-witness` | `WitnessedBeforeExposure` |
 | `ship-before-fsync` | `FollowerPrefix`, `WitnessedBeforeExposure` |
 | `trim-at-corrupt-frame` | `DamageDetected` |
-| `apply-chain-early` | `ViewEqualsModel`, `Serializability` |
+| `apply-chain-early` | `ViewEqualsModel` |
 | `repeat-frame-on-resume` | `Convergence`: the running checksum refuses the frame, so the follower is stuck but right |
 | `report-lsn-too-high` | `ViewEqualsModel` |
 | `skip-directory-sync` | `NoFalseError`, `DamageDetected`: the witness turns the lost segment into a halt |
 | `skip-witness-sync` | `WitnessedBeforeExposure` |
 | `skip-table-file-sync` | `NoFalseError`, `DamageDetected` |
 | `skip-tail-rewrite` | `NoFalseError`; it takes a failed sync, a restart and then a power loss |
+| `commit-with-too-few-syncs` | `NoFalseError`, and `commit_waits_for_the_last_of_its_followers` |
+| `replay-uncommitted-frames` | `FollowerPrefix`, and `recovery_replays_no_frame_that_lacks_its_quorum` |
+| `vote-for-shorter-log` | `Durability`, and `vote_goes_only_to_a_log_that_is_at_least_as_advanced` |
 
 ## Fuzzing
 

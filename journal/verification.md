@@ -132,3 +132,17 @@ Checked at d806794. No database source changed between it and 2caa709.
 | `large-log --scale 0.01` and `lagging-follower --scale 0.1`; not repeated at full size | Passed |
 | `waybill-simulation failover --seed 700000 --seed-count 1500` | 34,055 crashes, no violation |
 | `waybill-simulation --seed 700000` and on | **Finding 7** |
+
+### After the open-log cut and the search for moved members
+
+Release builds of `e2ec3fe`, on a busy machine. None had a violation.
+
+| Run | Size |
+|---|---|
+| `waybill-simulation random`, from seed 707000 | 3,000 seeds, 111,600 crashes |
+| `waybill-simulation failover`, from seeds 101600 and 200000 | 3,700 seeds. The first 1,500 had 1,300 address changes and 1,330 old disks |
+| `waybill-simulation disk-faults`, from seed 5000 | 9 seeds, 29,043 cases |
+| `waybill-checker failover --scale 0.1`, 10 faults, no exemption | A follower removed diverged frames 6 times. No running follower failed a read |
+
+On the way there, four of the first 1,700 failover seeds failed; they are in `bugs.md`. Before a fault was added for it,
+600 failover seeds had restored one old disk, so earlier runs say little about old disks in that mode.
