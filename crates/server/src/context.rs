@@ -12,6 +12,7 @@ use waybill_replication::{Node, Unavailable};
 
 use crate::ServeOptions;
 use crate::budget::MemoryBudget;
+use crate::cold_reads::ColdReader;
 use crate::security::Security;
 use crate::snapshots::Snapshots;
 
@@ -24,6 +25,7 @@ pub struct ServerContext {
     pub options: ServeOptions,
     pub security: Security,
     pub budget: Arc<MemoryBudget>,
+    pub cold_reader: ColdReader,
     pub snapshots: Snapshots,
     /// Limits the digests that run at once, as each reads the whole database.
     pub digest_permits: Arc<Semaphore>,
@@ -44,6 +46,7 @@ impl ServerContext {
         budget_bytes: u64,
     ) -> Self {
         Self {
+            cold_reader: ColdReader::start(options.get_io_thread_count()),
             node,
             options,
             security,

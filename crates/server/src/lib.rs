@@ -1,10 +1,11 @@
 //! The server process: one port for clients and replication.
 //!
 //! Each connection stays on one I/O thread, which parses its requests, prefetches its commits and
-//! answers its reads from memory. Whatever would wait for the disk moves to a blocking thread, so a
-//! cold read delays no other connection.
+//! answers its reads from memory. It never waits for the disk: a missing block is read
+//! asynchronously, and long operations move to a blocking thread.
 
 mod budget;
+mod cold_reads;
 mod command_docs;
 mod connection;
 mod context;

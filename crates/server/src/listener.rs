@@ -17,7 +17,7 @@ use crate::security::Security;
 
 /// Lets thousands of clients reconnect at once after a restart.
 const LISTEN_BACKLOG: u32 = 4096;
-/// The disk reads that the connections of one I/O thread can have in progress.
+/// The long reads that the connections of one I/O thread can have in progress.
 const BLOCKING_THREAD_COUNT: usize = 32;
 /// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
 const BLOCKING_THREAD_NICENESS: i32 = 10;
@@ -86,10 +86,7 @@ fn start_io_thread() -> io::Result<Handle> {
         .enable_all()
         .max_blocking_threads(BLOCKING_THREAD_COUNT)
         .thread_name("disk-read")
-        .on_thread_start(|| {
-            // On Linux this affects only the calling thread. A failure costs only latency.
-            let _ = rustix::process::nice(BLOCKING_THREAD_NICENESS);
-        })
+        .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
         .build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new()

@@ -12,7 +12,7 @@ use waybill_protocol::{ProtocolVersion, ReplyWriter};
 use crate::budget::{GRANULARITY_BYTES, Reservation};
 use crate::counters;
 
-/// A reply that a blocking thread has encoded, and the reservation of its memory.
+/// A reply that another task has encoded, and the reservation of its memory.
 pub type DeferredReply = (Vec<u8>, Reservation);
 
 enum PendingReply {

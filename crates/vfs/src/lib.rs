@@ -5,10 +5,12 @@
 //! - A create, rename or removal is durable only after [`FileSystem::sync_directory`] returns.
 
 mod aligned_buffer;
+mod cache_misses;
 mod error;
 mod os;
 mod pacing;
 mod page_cache;
+mod read_ring;
 mod sealed_file;
 
 use std::any::Any;
@@ -18,11 +20,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use aligned_buffer::AlignedBuffer;
+pub use cache_misses::CacheMisses;
 pub use error::{IoContext, StorageError};
 pub use os::OsFileSystem;
 pub use pacing::{
     BULK_REQUEST_BYTES, prioritize_bulk_requests, run_bulk_request, set_bulk_idle_ratio,
 };
+pub use read_ring::ReadRing;
 pub use sealed_file::{SealedFormat, replace_file};
 
 /// Alignment of the offsets, lengths and buffers of direct I/O.

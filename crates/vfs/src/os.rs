@@ -13,6 +13,7 @@ use std::time::UNIX_EPOCH;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use crate::cache_misses::read_or_record_miss;
 use crate::page_cache::PageCacheReader;
 use crate::{Advice, BULK_REQUEST_BYTES, File, FileSystem, OpenMode, run_bulk_request};
 
@@ -37,7 +38,7 @@ impl FileSystem for OsFileSystem {
             .open(path);
         match result {
             Ok(file) => Ok(Arc::new(OsFile {
-                file,
+                file: Arc::new(file),
                 page_cache: PageCacheReader::default(),
             })),
             // `EINVAL` means that the file system has no direct I/O.
@@ -105,7 +106,7 @@ impl FileSystem for OsFileSystem {
 
 #[derive(Debug)]
 struct OsFile {
-    file: fs::File,
+    file: Arc<fs::File>,
     page_cache: PageCacheReader,
 }
 
@@ -128,7 +129,9 @@ impl File for OsFile {
     }
 
     fn try_read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        self.page_cache.try_read_at(&self.file, buffer, offset)
+        read_or_record_miss(&self.file, buffer, offset, |buffer| {
+            self.page_cache.try_read_at(&self.file, buffer, offset)
+        })
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

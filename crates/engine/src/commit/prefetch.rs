@@ -32,7 +32,7 @@ struct Lookup {
 
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
-    /// its commit. After [`WouldBlock`], the call can be repeated with [`IoMode::Blocking`].
+    /// its commit. After [`WouldBlock`], the call can be repeated.
     pub(crate) fn prefetch(
         &mut self,
         pin: Arc<()>,
@@ -43,8 +43,8 @@ impl CommitBatch {
         if io_mode == IoMode::CacheOnly && lookups.len() > MAX_CACHE_ONLY_ROW_COUNT {
             return Err(WouldBlock);
         }
-        // A repeated call skips the attempt that has failed.
-        if !self.is_cold {
+        // A blocking call skips the attempt that has failed.
+        if !self.is_cold || io_mode != IoMode::Blocking {
             self.is_cold = self
                 .prefetch_rows(&lookups, view, IoMode::CacheOnly)
                 .is_err();

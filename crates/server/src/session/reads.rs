@@ -7,16 +7,22 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_digest, convert_storage_error};
-use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions};
+use waybill_protocol::{
+    Arguments, Error, ErrorCode, OwnedArguments, ProtocolVersion, ReadOptions, ReplyWriter,
+};
+use waybill_vfs::CacheMisses;
 
 use super::feed::write_column_definition;
 use super::{Failure, Session};
 use crate::budget::Reservation;
+use crate::context::ServerContext;
 use crate::counters;
 use crate::read::{try_write_read_reply, write_read_reply};
+use crate::reply_queue::DeferredReply;
 
 /// How long `DB.DIGEST AT` waits for its LSN.
 const DIGEST_LSN_TIMEOUT: Duration = Duration::from_secs(60);
+const TYPICAL_REPLY_BYTES: usize = 2048;
 
 impl Session<'_> {
     pub(super) async fn read(
@@ -42,23 +48,21 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Answers from memory if that is quick, and otherwise from a blocking thread.
+    /// Answers from memory if that is quick, and otherwise from a task.
     fn read_from_view(&mut self, view: &Arc<View>, queries: Arguments<'_>) {
-        if try_write_read_reply(view, queries.clone(), &mut self.get_writer()) {
+        let mut misses = CacheMisses::default();
+        let mut writer = self.get_writer();
+        if misses.run_attempt(|| try_write_read_reply(view, queries.clone(), &mut writer)) {
             return;
         }
-        let (view, queries, version) = (
+        let replies = &mut self.transport.replies;
+        replies.push_read(tokio::spawn(complete_read(
+            self.context.clone(),
             view.clone(),
             OwnedArguments::from(&queries),
-            self.transport.replies.version,
-        );
-        let mut reservation = Reservation::new(self.context.budget.clone());
-        self.transport.replies.push_read(spawn_blocking(move || {
-            (
-                write_read_reply(&view, queries.get_arguments(), version, &mut reservation),
-                reservation,
-            )
-        }));
+            replies.version,
+            misses,
+        )));
     }
 
     /// Waits for the connection's earlier writes, and returns the database if it serves reads.
@@ -188,6 +192,31 @@ impl Session<'_> {
         self.get_writer().write_integer(lsn);
         Ok(())
     }
+}
+
+/// Returns the reply to a read whose first attempt has ended with `misses`.
+async fn complete_read(
+    context: Arc<ServerContext>,
+    view: Arc<View>,
+    queries: OwnedArguments,
+    version: ProtocolVersion,
+    misses: CacheMisses,
+) -> DeferredReply {
+    let mut reservation = Reservation::new(context.budget.clone());
+    let mut output = Vec::with_capacity(TYPICAL_REPLY_BYTES);
+    let attempt = || {
+        let mut writer = ReplyWriter::new(&mut output, version);
+        try_write_read_reply(&view, queries.get_arguments(), &mut writer)
+    };
+    if context.cold_reader.repeat_attempt(misses, attempt).await {
+        reservation.resize(output.len());
+        return (output, reservation);
+    }
+    let task = spawn_blocking(move || {
+        let output = write_read_reply(&view, queries.get_arguments(), version, &mut reservation);
+        (output, reservation)
+    });
+    task.await.expect("a read has panicked")
 }
 
 fn reject_unreached_lsn(database: &Database, lsn: u64, timeout: Duration) -> Error {

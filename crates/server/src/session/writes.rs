@@ -7,6 +7,7 @@ use tokio::task::spawn_blocking;
 use waybill_engine::{Catalog, CommitBatch, Database, ImportPart, WriteRequest};
 use waybill_protocol::{Arguments, Error, OwnedArguments};
 use waybill_store::IoMode;
+use waybill_vfs::CacheMisses;
 
 use super::{Failure, Session};
 use crate::import_pacing::wait_for_followers;
@@ -78,8 +79,27 @@ impl Session<'_> {
         let Some((database, mut batch)) = self.commits.take() else {
             return Ok(());
         };
-        if !database.prefetch(&mut batch, IoMode::CacheOnly) {
-            return Box::pin(self.submit_from_blocking_thread(database, batch, |_, _| {})).await;
+        let mut misses = CacheMisses::default();
+        if !misses.run_attempt(|| database.prefetch(&mut batch, IoMode::CacheOnly)) {
+            return Box::pin(self.submit_cold_commits(database, batch, misses)).await;
+        }
+        self.submit_to(&database, WriteRequest::Commits(batch));
+        Ok(())
+    }
+
+    /// Completes a prefetch whose first attempt has ended with `misses`, and submits the batch.
+    async fn submit_cold_commits(
+        &mut self,
+        database: Arc<Database>,
+        mut batch: CommitBatch,
+        misses: CacheMisses,
+    ) -> io::Result<()> {
+        let attempt = || database.prefetch(&mut batch, IoMode::CacheOnly);
+        let prefetch = self.context.cold_reader.repeat_attempt(misses, attempt);
+        if !self.transport.wait_for(prefetch).await? {
+            return self
+                .submit_from_blocking_thread(database, batch, |_, _| {})
+                .await;
         }
         self.submit_to(&database, WriteRequest::Commits(batch));
         Ok(())
