@@ -16,6 +16,8 @@ use crate::cache::FileId;
 use crate::extent::PAGE_BYTES;
 
 const WAY_COUNT: usize = 5;
+/// Over all sets, the refused keys number 1.6 times the pages of the capacity.
+const REFUSED_KEY_COUNT: usize = 4;
 /// The table has twice as many ways as the capacity has pages, so that few sets overflow.
 const CAPACITY_BYTES_PER_SET: u64 = (WAY_COUNT * PAGE_BYTES / 2) as u64;
 /// Segments are allocated on first use, which keeps a large table out of the start-up time.
@@ -49,8 +51,15 @@ impl Entry {
 pub type ExtentKey = (FileId, u32);
 
 #[derive(Default)]
+struct Ways {
+    entries: [Option<Entry>; WAY_COUNT],
+    /// The fingerprints of the last keys that were offered and not admitted, newest first.
+    refused_keys: [u16; REFUSED_KEY_COUNT],
+}
+
+#[derive(Default)]
 #[repr(align(64))]
-struct Set(Mutex<[Option<Entry>; WAY_COUNT]>);
+struct Set(Mutex<Ways>);
 
 const _: () = assert!(size_of::<Set>() == 4 * CACHE_LINE_BYTES);
 
@@ -104,11 +113,29 @@ impl ExtentCache {
     pub fn get(&self, key: ExtentKey) -> Option<Bytes> {
         let set = self.get_set(self.get_set_index(key))?;
         let mut ways = set.0.lock();
-        let entry = ways.iter_mut().flatten().find(|entry| entry.has_key(key))?;
+        let entry = ways
+            .entries
+            .iter_mut()
+            .flatten()
+            .find(|entry| entry.has_key(key))?;
         entry.use_count = MAX_USE_COUNT.min(entry.use_count + 1);
         // Overlaps the CPU cache misses on the header and on the reference count.
         prefetch(&entry.bytes[..4 * CACHE_LINE_BYTES]);
         Some(entry.bytes.clone())
+    }
+
+    /// Returns whether an extent that was just read should be inserted, which it should if it was
+    /// also read recently. Most extents of cold or short-lived files are read only once.
+    pub fn admit(&self, key: ExtentKey) -> bool {
+        // The high bits of the hash select the set. An unused fingerprint is 0.
+        let fingerprint = hash_key(key) as u16 | 1;
+        let mut ways = self.get_or_create_set(self.get_set_index(key)).0.lock();
+        let is_repeated = ways.refused_keys.contains(&fingerprint);
+        if !is_repeated {
+            ways.refused_keys.rotate_right(1);
+            ways.refused_keys[0] = fingerprint;
+        }
+        is_repeated
     }
 
     pub fn insert(&self, key: ExtentKey, bytes: Bytes) {
@@ -131,6 +158,7 @@ impl ExtentCache {
             Some(other) => 2 + other.use_count,
         };
         let way = ways
+            .entries
             .iter_mut()
             .min_by_key(get_rank)
             .expect("a set has ways");
@@ -145,7 +173,7 @@ impl ExtentCache {
 
     pub fn remove(&self, key: ExtentKey) {
         if let Some(set) = self.get_set(self.get_set_index(key)) {
-            for way in &mut *set.0.lock() {
+            for way in &mut set.0.lock().entries {
                 if way.as_ref().is_some_and(|entry| entry.has_key(key)) {
                     self.clear_way(way);
                 }
@@ -160,7 +188,7 @@ impl ExtentCache {
             let Some(set) = self.get_set(hand / WAY_COUNT % self.set_count) else {
                 continue;
             };
-            match &mut set.0.lock()[hand % WAY_COUNT] {
+            match &mut set.0.lock().entries[hand % WAY_COUNT] {
                 Some(entry) if entry.use_count > 0 => entry.use_count -= 1,
                 way if has_excess() => self.clear_way(way),
                 _ => {}
@@ -176,10 +204,9 @@ impl ExtentCache {
         }
     }
 
-    /// The hasher is fixed so that evictions, and hence reads, are reproducible.
     #[inline]
     fn get_set_index(&self, key: ExtentKey) -> usize {
-        ((u128::from(FixedState::default().hash_one(key)) * self.set_count as u128) >> 64) as usize
+        ((u128::from(hash_key(key)) * self.set_count as u128) >> 64) as usize
     }
 
     #[inline]
@@ -193,6 +220,12 @@ impl ExtentCache {
         &self.segments[index / SETS_PER_SEGMENT].get_or_init(create_segment)
             [index % SETS_PER_SEGMENT]
     }
+}
+
+/// The hasher is fixed so that evictions, and hence reads, are reproducible.
+#[inline]
+fn hash_key(key: ExtentKey) -> u64 {
+    FixedState::default().hash_one(key)
 }
 
 #[cfg(test)]
@@ -232,6 +265,19 @@ mod tests {
         assert_eq!(cache.get_used_bytes(), CAPACITY_BYTES / 4);
         (0..PAGE_COUNT).for_each(|page| cache.remove((1, page)));
         assert_eq!(cache.get_used_bytes(), 0);
+    }
+
+    #[test]
+    fn admits_a_key_only_if_it_was_offered_recently() {
+        let cache = ExtentCache::new(CAPACITY_BYTES);
+        let count_admitted = |file_id, page_count| {
+            let pages = 0..page_count;
+            pages.filter(|&page| cache.admit((file_id, page))).count()
+        };
+        assert_eq!(count_admitted(1, 100), 0);
+        assert_eq!(count_admitted(1, 100), 100);
+        assert!(count_admitted(2, 10 * PAGE_COUNT) < 10);
+        assert_eq!(count_admitted(1, 100), 0);
     }
 
     #[test]

@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use waybill_prefetch::prefetch;
 use waybill_vfs::StorageError;
 
 use crate::descriptor::Descriptor;
@@ -18,9 +17,9 @@ const MAX_CACHE_ONLY_BYTES: usize = 128 << 10;
 pub struct ExtentReader {
     pub footer: Footer,
     pub descriptor: Descriptor,
-    /// One bit per page, set once the extent that starts there has been requested. It tells which
-    /// extents to admit to the cache, and which to remove from it on drop.
-    requested_pages: Box<[AtomicU64]>,
+    /// One bit per page, set once the extent that starts there has been admitted to the cache. It
+    /// tells which extents to remove from it on drop.
+    admitted_pages: Box<[AtomicU64]>,
 }
 
 impl ExtentReader {
@@ -29,7 +28,7 @@ impl ExtentReader {
         Self {
             footer,
             descriptor,
-            requested_pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
+            admitted_pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 
@@ -38,28 +37,21 @@ impl ExtentReader {
     pub fn prefetch_cache_entry(&self, extent: Extent) {
         let Descriptor { cache, file_id, .. } = &self.descriptor;
         cache.extents.prefetch((*file_id, extent.first_page));
-        prefetch(&self.requested_pages[extent.first_page as usize / 64]);
     }
 
     /// As `read_extent`, through the evicting cache.
-    ///
-    /// An extent is admitted on its second request. Most extents of a short-lived file are
-    /// requested at most once, and the page cache holds them anyway.
     pub fn read_cached_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
         let Descriptor { cache, file_id, .. } = &self.descriptor;
         let key = (*file_id, extent.first_page);
-        cache.extents.prefetch(key);
-        let word = &self.requested_pages[extent.first_page as usize / 64];
-        let mask = 1 << (extent.first_page % 64);
-        if word.load(Relaxed) & mask == 0 {
-            word.fetch_or(mask, Relaxed);
-            return self.read_extent(extent, mode);
-        }
         if let Some(bytes) = cache.extents.get(key) {
             return Ok(bytes);
         }
         let bytes = self.read_extent(extent, mode)?;
-        cache.extents.insert(key, bytes.clone());
+        if cache.extents.admit(key) {
+            let word = &self.admitted_pages[extent.first_page as usize / 64];
+            word.fetch_or(1 << (extent.first_page % 64), Relaxed);
+            cache.extents.insert(key, bytes.clone());
+        }
         Ok(bytes)
     }
 
@@ -117,7 +109,7 @@ impl ExtentReader {
 impl Drop for ExtentReader {
     fn drop(&mut self) {
         let Descriptor { cache, file_id, .. } = &self.descriptor;
-        for (word, first_page) in self.requested_pages.iter_mut().zip((0..).step_by(64)) {
+        for (word, first_page) in self.admitted_pages.iter_mut().zip((0..).step_by(64)) {
             let mut bits = *word.get_mut();
             while bits != 0 {
                 cache

@@ -49,7 +49,8 @@ fn cache_only_read_fails_until_its_blocks_are_cached() {
         get_row(&table, &key, CacheOnly),
         Err(ReadError::WouldBlock)
     ));
-    for mode in [Blocking, CacheOnly] {
+    // The second read admits the block.
+    for mode in [Blocking, Blocking, CacheOnly] {
         assert_eq!(
             get_row(&table, &key, mode).unwrap().as_ref(),
             fixture.model.get(&key)
