@@ -19,6 +19,7 @@ mod builder;
 mod cache;
 mod cursor;
 mod descriptor;
+mod excerpt;
 mod extent;
 mod extent_cache;
 mod filter;

@@ -68,7 +68,10 @@ impl<'a> RunCursor<'a> {
                     {
                         continue;
                     }
-                    file.sstable.scan(start, plan.reverse, mode)?
+                    match prefix {
+                        Some(prefix) => file.sstable.scan_prefix(prefix, start, plan.reverse, mode)?,
+                        None => file.sstable.scan(start, plan.reverse, mode)?,
+                    }
                 }
             };
             if cursor.get_entry().is_some() {
