@@ -193,7 +193,7 @@ async fn start_query<'a>(
                 Some(&range.lower)
             };
             if let Some(start) = start.filter(|start| !start.is_empty()) {
-                view.prefetch_scan(table.id, start, &range.lower, range.upper.as_deref()).await;
+                view.prefetch_scan(table.id, start).await;
             }
             Ok(None)
         }

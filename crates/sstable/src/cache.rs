@@ -30,7 +30,6 @@ type DescriptorCache = Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>;
 /// Bounds the memory and the descriptors of the files that are opened with it.
 pub struct BlockCache {
     pub(crate) extents: ExtentCache,
-    pub(crate) excerpts: ExtentCache,
     pub(crate) descriptors: DescriptorCache,
     /// The number of files that hold their own descriptor, outside `descriptors`.
     pinned_descriptor_count: AtomicU64,
@@ -54,7 +53,6 @@ impl BlockCache {
         let pinned_descriptor_limit = descriptor_limit / 2;
         Arc::new(Self {
             extents: ExtentCache::new(capacity_bytes),
-            excerpts: ExtentCache::with_set_bytes(capacity_bytes / 2, 2048),
             descriptors: create_descriptor_cache(descriptor_limit - pinned_descriptor_limit),
             pinned_descriptor_count: AtomicU64::new(0),
             pinned_descriptor_limit,
@@ -128,10 +126,8 @@ impl BlockCache {
     fn resize(&self, reserved_bytes: u64, scale: f64) {
         self.reserved_bytes.store(reserved_bytes, Relaxed);
         let unreserved_bytes = self.capacity_bytes - reserved_bytes;
-        let evicting_bytes = (unreserved_bytes as f64 * scale) as u64;
-        let excerpt_bytes = evicting_bytes / 2 * u64::from(crate::excerpt::get_mode() > 0);
-        self.excerpts.set_capacity(excerpt_bytes);
-        self.extents.set_capacity(evicting_bytes - excerpt_bytes);
+        self.extents
+            .set_capacity((unreserved_bytes as f64 * scale) as u64);
     }
 }
 

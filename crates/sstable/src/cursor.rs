@@ -67,20 +67,6 @@ impl<'a> Cursor<'a> {
         includes_key: bool,
     ) -> Result<(), ReadError> {
         self.load_block(extent)?;
-        self.seek_in_block(key, includes_key)
-    }
-
-    /// As `seek`, in an excerpt. Its page counts are 0, so it has no neighbors.
-    pub(crate) fn seek_in_excerpt(&mut self, excerpt: Bytes, key: &[u8], includes_key: bool) -> Result<(), ReadError> {
-        (self.block, self.block_page) = (excerpt, self.reader.footer.data_page_count);
-        self.seek_in_block(key, includes_key)
-    }
-
-    pub(crate) fn get_block(&self) -> &[u8] {
-        &self.block
-    }
-
-    fn seek_in_block(&mut self, key: &[u8], includes_key: bool) -> Result<(), ReadError> {
         let block = Block::new(&self.block);
         let entry_count = block.count_keys_below(key, includes_key == self.reverse);
         block.prefetch_entries(entry_count, self.reverse);

@@ -81,11 +81,7 @@ pub struct ExtentCache {
 
 impl ExtentCache {
     pub fn new(max_capacity_bytes: u64) -> Self {
-        Self::with_set_bytes(max_capacity_bytes, CAPACITY_BYTES_PER_SET)
-    }
-
-    pub fn with_set_bytes(max_capacity_bytes: u64, set_bytes: u64) -> Self {
-        let set_count = (max_capacity_bytes / set_bytes).max(1) as usize;
+        let set_count = (max_capacity_bytes / CAPACITY_BYTES_PER_SET).max(1) as usize;
         let segment_count = set_count.div_ceil(SETS_PER_SEGMENT);
         Self {
             segments: (0..segment_count).map(|_| OnceLock::new()).collect(),
@@ -114,14 +110,6 @@ impl ExtentCache {
         }
     }
 
-    pub fn prefetch_contents(&self, key: ExtentKey) {
-        if let Some(set) = self.get_set(self.get_set_index(key))
-            && let Some(entry) = set.0.lock().entries.iter().flatten().find(|entry| entry.has_key(key))
-        {
-            prefetch(&entry.bytes[..4 * CACHE_LINE_BYTES]);
-        }
-    }
-
     pub fn get(&self, key: ExtentKey) -> Option<Bytes> {
         let set = self.get_set(self.get_set_index(key))?;
         let mut ways = set.0.lock();
@@ -132,7 +120,7 @@ impl ExtentCache {
             .find(|entry| entry.has_key(key))?;
         entry.use_count = MAX_USE_COUNT.min(entry.use_count + 1);
         // Overlaps the CPU cache misses on the header and on the reference count.
-        prefetch(&entry.bytes[..entry.bytes.len().min(4 * CACHE_LINE_BYTES)]);
+        prefetch(&entry.bytes[..4 * CACHE_LINE_BYTES]);
         Some(entry.bytes.clone())
     }
 

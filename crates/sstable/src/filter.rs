@@ -40,10 +40,6 @@ impl<'a> HashedKey<'a> {
         self.bytes
     }
 
-    pub(crate) fn get_hash(&self) -> u64 {
-        self.hash
-    }
-
     #[inline]
     pub(crate) fn get_probe(&self, page_count: u32) -> Probe {
         Probe::new(self.hash, page_count)

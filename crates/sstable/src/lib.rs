@@ -19,7 +19,6 @@ mod builder;
 mod cache;
 mod cursor;
 mod descriptor;
-mod excerpt;
 mod extent;
 mod extent_cache;
 mod filter;

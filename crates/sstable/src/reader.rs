@@ -39,12 +39,6 @@ impl ExtentReader {
         cache.extents.prefetch((*file_id, extent.first_page));
     }
 
-    /// Starts loading the first lines of `extent`, if it is cached.
-    pub fn prefetch_cached_extent(&self, extent: Extent) {
-        let Descriptor { cache, file_id, .. } = &self.descriptor;
-        cache.extents.prefetch_contents((*file_id, extent.first_page));
-    }
-
     /// As `read_extent`, through the evicting cache.
     pub fn read_cached_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
         let Descriptor { cache, file_id, .. } = &self.descriptor;

@@ -11,7 +11,6 @@ use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 use crate::block::{Block, EntryHeader};
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
-use crate::excerpt::Subject;
 use crate::extent::{self, Extent};
 use crate::footer::{FOOTER_BYTES, extend_digest};
 use crate::interleave::{run_alone, yield_to_others};
@@ -130,7 +129,7 @@ impl Sstable {
         if !self.may_contain(key, mode)? {
             return Ok(None);
         }
-        run_alone(self.find_entry(key, mode))
+        run_alone(self.find_entry(key.get_bytes(), mode))
     }
 
     /// Returns a cursor at the first entry from `start` on, which is an upper bound if `reverse`.
@@ -141,37 +140,6 @@ impl Sstable {
         mode: IoMode,
     ) -> Result<Cursor<'_>, ReadError> {
         self.create_cursor(start, reverse, mode, None)
-    }
-
-    /// As [`Self::scan`], but the cursor may end after the keys with `prefix`.
-    pub fn scan_prefix(&self, prefix: &HashedKey, start: Bound<&[u8]>, reverse: bool, mode: IoMode) -> Result<Cursor<'_>, ReadError> {
-        let subject = Subject::Prefix(prefix);
-        if let Bound::Included(key) | Bound::Excluded(key) = start
-            && let Some(excerpt) = self.reader.find_excerpt(subject)
-        {
-            let mut cursor = Cursor::new(&self.reader, reverse, mode, None);
-            cursor.seek_in_excerpt(excerpt, key, matches!(start, Bound::Included(_)))?;
-            return Ok(cursor);
-        }
-        let cursor = self.scan(start, reverse, mode)?;
-        if cursor.get_entry().is_some() {
-            self.reader.add_excerpt(subject, cursor.get_block());
-        }
-        Ok(cursor)
-    }
-
-    /// Starts the memory accesses of the search for an excerpt of `key`.
-    pub fn prefetch_excerpt(&self, key: &HashedKey, is_prefix: bool) {
-        self.reader.prefetch_excerpt(if is_prefix { Subject::Prefix(key) } else { Subject::Key(key) });
-    }
-
-    /// Loads what a cursor at `key` reads first, if that is in memory. See [`crate::interleave`].
-    pub async fn prefetch_seek(&self, key: &[u8]) {
-        if let Ok(Some(extent)) = self.find_data_block(key, false, IoMode::CacheOnly).await {
-            self.reader.prefetch_cache_entry(extent);
-            yield_to_others().await;
-            self.reader.prefetch_cached_extent(extent);
-        }
     }
 
     /// Returns a blocking forward cursor that uses large reads and does not cache data blocks.
@@ -217,15 +185,9 @@ impl Sstable {
     /// Returns the entry of `key` without probing the filter. See [`crate::interleave`].
     pub async fn find_entry(
         &self,
-        key: &HashedKey<'_>,
+        key: &[u8],
         mode: IoMode,
     ) -> Result<Option<StoredValue>, ReadError> {
-        let subject = Subject::Key(key);
-        if let Some(block) = self.reader.find_excerpt(subject) {
-            let header = Block::new(&block).get_entry_header(0);
-            return Ok(Some(StoredValue { block, header }));
-        }
-        let key = key.get_bytes();
         let Some(extent) = self.find_data_block(key, true, mode).await? else {
             return Ok(None);
         };
@@ -234,9 +196,6 @@ impl Sstable {
         let bytes = self.reader.read_cached_extent(extent, mode)?;
         let header = find_last_entry_below(&bytes, key, true).await;
         let header = header.filter(|header| header.get_entry(&bytes).0 == key);
-        if header.is_some() {
-            self.reader.add_excerpt(subject, &bytes);
-        }
         Ok(header.map(|header| StoredValue {
             block: bytes,
             header,

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use waybill_memtable::{Entry, Memtable};
 use waybill_prefetch::prefetch;
 use waybill_sstable::interleave::yield_to_others;
-use waybill_sstable::{HashedKey, IoMode, ReadError, Sstable};
+use waybill_sstable::{IoMode, ReadError, Sstable};
 
 use crate::key::LookupKey;
 use crate::layer::{Layer, LayerEntry};
@@ -49,8 +49,7 @@ pub(crate) async fn find_entry<'a>(
                 }
                 match candidates.pop().expect("each run has a candidate") {
                     Some(file) if file.may_contain(&key.hashed, mode)? => {
-                        file.prefetch_excerpt(&key.hashed, false);
-                        file.find_entry(&key.hashed, mode).await?.map(LayerEntry::Stored)
+                        file.find_entry(bytes, mode).await?.map(LayerEntry::Stored)
                     }
                     _ => None,
                 }
@@ -110,37 +109,4 @@ pub(crate) async fn prefetch_scan(layers: &[Layer], start: &[u8]) {
             }
         }
     }
-}
-
-/// Loads the filters that a scan of `prefix` probes, and the path to `start` in the runs that match.
-pub(crate) async fn prefetch_prefix_scan(layers: &[Layer], prefix: &[u8], start: &[u8]) {
-    static MODE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("X_PF").map_or(0, |value| value.parse().unwrap_or(0))
-    });
-    if *MODE == 0 { return; }
-    let prefix = HashedKey::new(prefix);
-    let runs = layers.iter().filter_map(Layer::as_run);
-    let files = runs.filter_map(|run| run.files.get(run.find_file_index(prefix.get_bytes())));
-    let mut files: SmallVec<[&Sstable; 12]> = files.map(|file| &*file.sstable).collect();
-    files.iter().for_each(|file| file.prefetch_filter_address(&prefix));
-    yield_to_others().await;
-    files.iter().for_each(|file| file.prefetch_filter(&prefix));
-    yield_to_others().await;
-    if *MODE == 1 { return; }
-    files.retain(|file| file.may_contain_prefix(&prefix, IoMode::CacheOnly).unwrap_or(false));
-    if *MODE == 2 {
-        return files.iter().for_each(|file| file.prefetch_excerpt(&prefix, true));
-    }
-    let seek = async |index: usize| if let Some(file) = files.get(index) { file.prefetch_seek(start).await };
-    join(seek(0), join(seek(1), seek(2))).await;
-}
-
-pub(crate) async fn join(first: impl Future<Output = ()>, second: impl Future<Output = ()>) {
-    let (mut first, mut second) = (std::pin::pin!(first), std::pin::pin!(second));
-    let (mut a, mut b) = (false, false);
-    std::future::poll_fn(|context| {
-        a = a || first.as_mut().poll(context).is_ready();
-        b = b || second.as_mut().poll(context).is_ready();
-        if a && b { std::task::Poll::Ready(()) } else { std::task::Poll::Pending }
-    }).await
 }

@@ -68,10 +68,7 @@ impl<'a> RunCursor<'a> {
                     {
                         continue;
                     }
-                    match prefix {
-                        Some(prefix) => file.sstable.scan_prefix(prefix, start, plan.reverse, mode)?,
-                        None => file.sstable.scan(start, plan.reverse, mode)?,
-                    }
+                    file.sstable.scan(start, plan.reverse, mode)?
                 }
             };
             if cursor.get_entry().is_some() {

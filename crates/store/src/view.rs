@@ -92,14 +92,9 @@ impl<S> View<S> {
     }
 
     /// Prepares a [`Self::scan`] whose first key is near `start`. A future for [`run_interleaved`].
-    pub async fn prefetch_scan(&self, table: TableId, start: &[u8], lower: &[u8], upper: Option<&[u8]>) {
+    pub async fn prefetch_scan(&self, table: TableId, start: &[u8]) {
         if let Some(table) = self.find_table(table) {
-            let runs = async {
-                if let Some(prefix) = table.key_prefix.get_scan_prefix(lower, upper) {
-                    crate::lookup::prefetch_prefix_scan(&table.layers, prefix, start).await
-                }
-            };
-            crate::lookup::join(prefetch_scan(&table.layers, start), runs).await;
+            prefetch_scan(&table.layers, start).await;
         }
     }
 
