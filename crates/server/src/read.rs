@@ -142,7 +142,13 @@ fn write_results(
         let lookups = group
             .iter()
             .map(|(table, query)| start_query(view, table, query, io_mode));
+        // The scans run even after a lookup has missed, so that their disk reads overlap with it.
+        let mut has_missed = false;
         for ((table, query), row) in group.iter().zip(run_interleaved(lookups)) {
+            if let Err(ReadError::WouldBlock) = row {
+                has_missed = true;
+                continue;
+            }
             match (query, row?) {
                 (Query::Get { key, .. }, Some(row)) => {
                     check_length(writer.get_offset() + row.get_value().len())?;
@@ -169,6 +175,9 @@ fn write_results(
             }
             check_length(writer.get_offset())?;
         }
+        if has_missed {
+            return Err(Interruption::WouldBlock);
+        }
         result_count += group.len();
     }
     writer.end_unsized_array(results, result_count);
@@ -187,14 +196,9 @@ async fn start_query<'a>(
         Query::Scan {
             range, is_reverse, ..
         } => {
-            let start = if *is_reverse {
-                range.upper.as_ref()
-            } else {
-                Some(&range.lower)
-            };
-            if let Some(start) = start.filter(|start| !start.is_empty()) {
-                view.prefetch_scan(table.id, start).await;
-            }
+            let (lower, upper) = (&range.lower, range.upper.as_deref());
+            view.prefetch_scan(table.id, lower, upper, *is_reverse)
+                .await;
             Ok(None)
         }
     }

@@ -8,6 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -31,6 +32,8 @@ type DescriptorCache = Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>;
 pub struct BlockCache {
     pub(crate) extents: ExtentCache,
     pub(crate) descriptors: DescriptorCache,
+    /// The reads of all files that the page cache could not serve.
+    pub(crate) page_cache_miss_count: CachePadded<AtomicU64>,
     /// The number of files that hold their own descriptor, outside `descriptors`.
     pinned_descriptor_count: AtomicU64,
     pinned_descriptor_limit: u64,
@@ -54,6 +57,7 @@ impl BlockCache {
         Arc::new(Self {
             extents: ExtentCache::new(capacity_bytes),
             descriptors: create_descriptor_cache(descriptor_limit - pinned_descriptor_limit),
+            page_cache_miss_count: CachePadded::default(),
             pinned_descriptor_count: AtomicU64::new(0),
             pinned_descriptor_limit,
             capacity_bytes,

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_vfs::{Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError};
 
@@ -23,6 +24,7 @@ pub struct Descriptor {
     pub file_id: FileId,
     file_system: SharedFileSystem,
     pinned_file: Option<Arc<dyn File>>,
+    initial_miss_count: u64,
 }
 
 impl Descriptor {
@@ -48,6 +50,7 @@ impl Descriptor {
             file_id,
             file_system: file_system.clone(),
             pinned_file,
+            initial_miss_count: cache.page_cache_miss_count.load(Relaxed),
         };
         Ok((descriptor, footer))
     }
@@ -87,10 +90,24 @@ impl Descriptor {
             IoMode::Blocking => file.read_exact_at(buffer, offset).map(|()| true),
         };
         let is_complete = classify_result(result, "read", &self.path, offset)?;
-        if !is_complete && mode == IoMode::ReadAhead {
+        if is_complete {
+            return Ok(());
+        }
+        self.cache.page_cache_miss_count.fetch_add(1, Relaxed);
+        if mode == IoMode::ReadAhead {
             self.read_ahead(pages.first_page, pages.page_count)?;
         }
-        is_complete.then_some(()).ok_or(ReadError::WouldBlock)
+        Err(ReadError::WouldBlock)
+    }
+
+    /// Evicts the file from the page cache if any file has missed it since this one was opened.
+    pub fn release_scarce_page_cache(&self) {
+        if self.cache.page_cache_miss_count.load(Relaxed) > self.initial_miss_count
+            && let Ok(file) = self.get_file(IoMode::Blocking)
+        {
+            // A failure leaves the eviction to the kernel.
+            let _ = file.advise(Advice::DontNeed, 0, 0);
+        }
     }
 
     fn get_file(&self, mode: IoMode) -> Result<Cow<'_, Arc<dyn File>>, ReadError> {

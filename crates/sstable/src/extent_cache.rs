@@ -184,15 +184,21 @@ impl ExtentCache {
     fn evict_excess(&self) {
         let has_excess = || self.get_used_bytes() > self.clock.capacity_bytes.load(Relaxed);
         while has_excess() {
-            let hand = self.clock.hand.fetch_add(1, Relaxed);
-            let Some(set) = self.get_set(hand / WAY_COUNT % self.set_count) else {
-                continue;
-            };
-            match &mut set.0.lock().entries[hand % WAY_COUNT] {
-                Some(entry) if entry.use_count > 0 => entry.use_count -= 1,
-                way if has_excess() => self.clear_way(way),
-                _ => {}
+            // Threads that race can pass a way twice, which only ages it sooner.
+            let mut hand = self.clock.hand.load(Relaxed);
+            let set_index = hand / WAY_COUNT % self.set_count;
+            let mut ways = self.get_set(set_index).map(|set| set.0.lock());
+            // Most ways are empty while indexes and filters take most of the capacity.
+            for way_index in hand % WAY_COUNT..WAY_COUNT {
+                match ways.as_mut().map(|ways| &mut ways.entries[way_index]) {
+                    _ if !has_excess() => break,
+                    Some(Some(entry)) if entry.use_count > 0 => entry.use_count -= 1,
+                    Some(way) => self.clear_way(way),
+                    None => {}
+                }
+                hand += 1;
             }
+            self.clock.hand.fetch_max(hand, Relaxed);
         }
     }
 

@@ -37,6 +37,12 @@ impl Section {
         self.pages.end - self.pages.start
     }
 
+    /// Returns the location of the page at `page_index` of the section.
+    #[inline]
+    pub fn get_page(&self, page_index: u32) -> Extent {
+        Extent::from_page(self.pages.start + page_index)
+    }
+
     /// Returns the extent at `page_index` of the section if it is pinned and loaded.
     #[inline]
     pub fn get_pinned_extent(&self, page_index: u32) -> Option<&Bytes> {

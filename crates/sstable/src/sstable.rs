@@ -92,12 +92,15 @@ impl Sstable {
     }
 
     /// Starts the memory access of a later filter probe for `key`, so that the probes of several
-    /// files overlap. Does nothing unless the filter is pinned.
+    /// files overlap.
     #[inline]
     pub fn prefetch_filter(&self, key: &HashedKey) {
         let probe = key.get_probe(self.filter.get_page_count());
-        if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
-            prefetch(&page[probe.line_offset]);
+        match self.filter.get_pinned_extent(probe.page_index) {
+            Some(page) => prefetch(&page[probe.line_offset]),
+            None => self
+                .reader
+                .prefetch_cache_entry(self.filter.get_page(probe.page_index)),
         }
     }
 
@@ -108,10 +111,8 @@ impl Sstable {
         if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
             return Ok(probe.is_match(page));
         }
-        let page = self.reader.footer.get_filter_pages().start + probe.page_index;
-        let page = self
-            .filter
-            .read_extent(&self.reader, Extent::from_page(page), mode)?;
+        let extent = self.filter.get_page(probe.page_index);
+        let page = self.filter.read_extent(&self.reader, extent, mode)?;
         Ok(probe.is_match(&page))
     }
 
@@ -172,6 +173,12 @@ impl Sstable {
             ));
         }
         Ok(())
+    }
+
+    /// Declares that the file stays on disk but is not read again. Where memory is scarce, its pages
+    /// make room for those of live files. Elsewhere they stay, which makes overwriting it cheaper.
+    pub fn retire(&self) {
+        self.reader.descriptor.release_scarce_page_cache();
     }
 
     /// Loads the filter and the index, each only if the budget allows pinning it.

@@ -173,12 +173,13 @@ impl Directory {
         let mut files = std::mem::take(&mut *self.obsolete_files.lock());
         let has_files = !files.is_empty();
         while let Some(file) = files.last_mut() {
-            let length = file
-                .sstable
-                .take()
-                .map_or(0, |sstable| sstable.get_info().length);
-            if length >= min_spare_bytes {
-                self.spares.lock().add(file.number, length);
+            if let Some(sstable) = file.sstable.take()
+                && sstable.get_info().length >= min_spare_bytes
+            {
+                sstable.retire();
+                self.spares
+                    .lock()
+                    .add(file.number, sstable.get_info().length);
                 files.pop();
                 continue;
             }

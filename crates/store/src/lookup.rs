@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use waybill_memtable::{Entry, Memtable};
 use waybill_prefetch::prefetch;
 use waybill_sstable::interleave::yield_to_others;
-use waybill_sstable::{IoMode, ReadError, Sstable};
+use waybill_sstable::{HashedKey, IoMode, ReadError, Sstable};
 
 use crate::key::LookupKey;
 use crate::layer::{Layer, LayerEntry};
@@ -98,15 +98,29 @@ async fn prefetch_filters<'a>(
     }
 }
 
-/// Loads the memtable nodes that a scan from `start` reads first.
-pub(crate) async fn prefetch_scan(layers: &[Layer], start: &[u8]) {
+/// Loads the memtable nodes that a scan from `start` reads first, and the filters' lines for its
+/// `prefix`.
+pub(crate) async fn prefetch_scan(layers: &[Layer], start: &[u8], prefix: Option<HashedKey<'_>>) {
+    let mut searches = SmallVec::<[_; 4]>::new();
+    let mut files = SmallVec::<[&Sstable; 12]>::new();
     for layer in layers {
-        if let Layer::Memory(memtable, _) = layer
-            && let Some(mut search) = memtable.begin_descent(start)
-        {
-            while search.advance() {
-                yield_to_others().await;
+        match (layer, &prefix) {
+            (Layer::Memory(memtable, _), _) => searches.extend(memtable.begin_descent(start)),
+            (Layer::Run(run), Some(prefix)) => {
+                if let Some(file) = run.files.get(run.find_file_index(prefix.get_bytes())) {
+                    file.sstable.prefetch_filter_address(prefix);
+                    files.push(&file.sstable);
+                }
             }
+            (Layer::Run(_), None) => {}
         }
+    }
+    if let Some(prefix) = &prefix {
+        yield_to_others().await;
+        files.iter().for_each(|file| file.prefetch_filter(prefix));
+    }
+    while !searches.is_empty() {
+        searches.retain(|search| search.advance());
+        yield_to_others().await;
     }
 }

@@ -70,11 +70,6 @@ impl<'a> Merge<'a> {
             skip_count: 0,
             gap_finder: GapFinder::new(plan.min_gap_length),
         };
-        if let Some(prefix) = plan.get_prefix() {
-            let runs = layers.iter().filter_map(Layer::as_run);
-            let files = runs.filter_map(|run| run.files.get(run.find_file_index(plan.range.lower)));
-            files.for_each(|file| file.sstable.prefetch_filter(prefix));
-        }
         for (layer_index, layer) in layers.iter().enumerate() {
             let range_tombstones = layer.get_range_tombstones();
             if !range_tombstones.is_empty() {

@@ -91,10 +91,20 @@ impl<S> View<S> {
         Ok(entry.and_then(Row::from_entry))
     }
 
-    /// Prepares a [`Self::scan`] whose first key is near `start`. A future for [`run_interleaved`].
-    pub async fn prefetch_scan(&self, table: TableId, start: &[u8]) {
-        if let Some(table) = self.find_table(table) {
-            prefetch_scan(&table.layers, start).await;
+    /// Prepares a [`Self::scan`] with the same arguments. A future for [`run_interleaved`].
+    pub async fn prefetch_scan(
+        &self,
+        table: TableId,
+        lower: &[u8],
+        upper: Option<&[u8]>,
+        reverse: bool,
+    ) {
+        let start = if reverse { upper } else { Some(lower) };
+        if let Some(table) = self.find_table(table)
+            && let Some(start) = start.filter(|start| !start.is_empty())
+        {
+            let prefix = table.key_prefix.get_scan_prefix(lower, upper);
+            prefetch_scan(&table.layers, start, prefix.map(HashedKey::new)).await;
         }
     }
 
