@@ -252,26 +252,28 @@ async fn run_connection(
         let can_receive = decoded.is_none();
         let can_report = is_accepted && !channel.output.has_remaining();
         tokio::select! {
-            biased;
-            _ = reports.tick(), if can_report => {
-                channel.output.push_message(&Message::Report(Report {
-                    sent_at: Timestamp(0),
-                    durable_lsn: 0,
-                    applied_lsn: 0,
-                    heartbeat_time: None,
-                    offers_vote: false,
-                }));
-            }
-            Some(message) = output.recv() => channel.output.push_message(&message),
-            Ok(permit) = input.reserve(), if !can_receive => {
-                permit.send(Ok(decoded.take().expect("a message is waiting")));
-            }
-            result = transfer_bytes(&mut stream, &mut channel, can_receive) => {
-                if let Err(error) = result {
-                    break error;
+                    biased;
+                    _ = reports.tick(), if can_report => {
+                        channel.output.push_message(&Message::Report(Report {
+                            sent_at: Timestamp(0),
+                            durable_lsn: 0,
+                            applied_lsn: 0,
+                            heartbeat_time: None,
+                            offers_vote: false,
+        has_paused: false,
+        downstream_backlog_bytes: 0,
+                        }));
+                    }
+                    Some(message) = output.recv() => channel.output.push_message(&message),
+                    Ok(permit) = input.reserve(), if !can_receive => {
+                        permit.send(Ok(decoded.take().expect("a message is waiting")));
+                    }
+                    result = transfer_bytes(&mut stream, &mut channel, can_receive) => {
+                        if let Err(error) = result {
+                            break error;
+                        }
+                    }
                 }
-            }
-        }
     };
     // The receiver is dropped only together with this task.
     let _ = input.send(Err(CopyError::from_cause(error))).await;

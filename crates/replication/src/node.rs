@@ -117,6 +117,11 @@ impl Node {
         self.driver.state.get_lag(self.driver.get_time())
     }
 
+    /// See [`NodeState::get_backlog_bytes`].
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.driver.state.get_backlog_bytes()
+    }
+
     /// Describes the node.
     pub fn get_status(&self) -> NodeStatus {
         self.driver.state.get_status(self.driver.get_time())

@@ -8,6 +8,9 @@ use waybill_wal::{DatabaseId, Lsn};
 
 use crate::{NodeId, Peer, Role};
 
+/// With more unsent log, a follower is catching up after an outage, or its link is always too slow.
+const MAX_BACKLOG_BYTES: u64 = 128 << 20;
+
 /// Where a node is in its life cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -51,6 +54,10 @@ pub struct FollowerStatus {
     pub applied_lsn: Lsn,
     /// The time since the follower last both read and reported.
     pub idle_time: Duration,
+    /// The backlog below the follower in its last report.
+    pub downstream_backlog_bytes: u64,
+    /// Whether frames are compressed, because the link was recently too slow for them.
+    pub is_compressed: bool,
 }
 
 /// The progress of a checkpoint copy.
@@ -179,6 +186,17 @@ impl NodeStatus {
 }
 
 impl FollowerStatus {
+    /// Returns the bytes that a new frame waits behind on its way to the most delayed node at or
+    /// below this follower, or 0 if the follower is not keeping up for another reason.
+    pub(crate) fn get_path_backlog_bytes(&self, unsent_bytes: u64) -> u64 {
+        match self.state {
+            StreamState::Streaming if unsent_bytes < MAX_BACKLOG_BYTES => {
+                unsent_bytes.saturating_add(self.downstream_backlog_bytes)
+            }
+            _ => 0,
+        }
+    }
+
     fn format_info_value(&self) -> String {
         let state = match self.state {
             StreamState::Streaming => "streaming",
@@ -186,13 +204,43 @@ impl FollowerStatus {
             StreamState::Stalled => "stalled",
         };
         format!(
-            "address={},node_id={},state={state},sent_lsn={},durable_lsn={},applied_lsn={},idle_ms={}",
+            "address={},node_id={},state={state},sent_lsn={},durable_lsn={},applied_lsn={},idle_ms={},compressed={}",
             self.peer.address,
             self.peer.node_id,
             self.sent_lsn,
             self.durable_lsn,
             self.applied_lsn,
             self.idle_time.as_millis(),
+            u8::from(self.is_compressed),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backlog_adds_up_along_a_path_of_followers_that_keep_up() {
+        let get_backlog_bytes = |state, unsent_bytes| {
+            let follower = FollowerStatus {
+                peer: Peer {
+                    node_id: NodeId(1),
+                    address: String::new(),
+                },
+                state,
+                sent_lsn: 0,
+                durable_lsn: 0,
+                applied_lsn: 0,
+                idle_time: Duration::ZERO,
+                downstream_backlog_bytes: 500,
+                is_compressed: false,
+            };
+            follower.get_path_backlog_bytes(unsent_bytes)
+        };
+        assert_eq!(get_backlog_bytes(StreamState::Streaming, 20), 520);
+        assert_eq!(get_backlog_bytes(StreamState::Streaming, 1 << 30), 0);
+        assert_eq!(get_backlog_bytes(StreamState::Stalled, 20), 0);
+        assert_eq!(get_backlog_bytes(StreamState::Seeding, 20), 0);
     }
 }

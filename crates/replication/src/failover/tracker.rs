@@ -185,6 +185,8 @@ mod tests {
                 applied_lsn: 0,
                 heartbeat_time: None,
                 offers_vote: true,
+                has_paused: false,
+                downstream_backlog_bytes: 0,
             };
             tracker.record_report(Duration::ZERO, &create_peer(index), report);
             assert_eq!(

@@ -173,6 +173,19 @@ impl NodeState {
         shared.lag.get_lag(now, applied_lsn)
     }
 
+    /// Returns the most unsent log along any path from this node to a direct or cascaded follower.
+    /// It ignores followers that are stalled, seeding or far behind.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        let shared = self.shared.lock();
+        let Some(database) = &shared.database else {
+            return 0;
+        };
+        let backlogs = shared.followers.values().map(|follower| {
+            follower.get_path_backlog_bytes(database.get_log().get_bytes_after(follower.sent_lsn))
+        });
+        backlogs.max().unwrap_or(0)
+    }
+
     /// Returns whether a follower that has reached its upstream may serve. In a synchronous cluster
     /// that upstream may be a stale follower, so the node must either hold all that was acknowledged
     /// before its start, or be a voter that shows at least what it showed before.

@@ -41,7 +41,7 @@ impl From<Duration> for Timestamp {
     }
 }
 
-/// A message. Bulk data travels beside it as an attachment, which is never copied or re-encoded.
+/// A message. Bulk data travels beside it as an attachment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// The first message of a follower.
@@ -99,6 +99,11 @@ pub enum Message {
     },
     /// The answer to a `Request`.
     Response(MemberState),
+    /// `Frames` with a Zstandard frame as its attachment. The decoder converts it to `Frames`.
+    CompressedFrames {
+        /// The length of the decompressed attachment.
+        length: usize,
+    },
 }
 
 /// Introduces a follower.
@@ -213,6 +218,10 @@ pub struct Report {
     pub heartbeat_time: Option<Timestamp>,
     /// Whether the follower has caught up and may become a voter.
     pub offers_vote: bool,
+    /// Whether the follower has paused reading since its last report, because it could not keep up.
+    pub has_paused: bool,
+    /// The longest backlog on any path below the follower; see [`crate::NodeState::get_backlog_bytes`].
+    pub downstream_backlog_bytes: u64,
 }
 
 /// Describes a pinned checkpoint and the frames that stream alongside it.

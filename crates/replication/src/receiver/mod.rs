@@ -56,6 +56,8 @@ pub(crate) struct Receiver {
     /// The last time at which a message had arrived or the follower was not reading.
     last_received_at: Duration,
     received_bytes: u64,
+    /// Whether the follower has stopped reading since its last report.
+    has_paused: bool,
     next_report_at: Duration,
     last_heartbeat: Option<Heartbeat>,
     /// The durable LSN and the heartbeat time in the last report.
@@ -94,6 +96,7 @@ impl Receiver {
             stage: Stage::AwaitingAccept,
             last_received_at: now,
             received_bytes: 0,
+            has_paused: false,
             next_report_at: now,
             catch_up_target: None,
             caught_up_at: None,
@@ -135,7 +138,9 @@ impl Receiver {
         seed: &mut Option<Seed>,
     ) -> Result<Duration, Interruption> {
         let received_bytes = self.channel.input.get_received_bytes();
-        if received_bytes != self.received_bytes || !self.can_receive(seed.as_ref()) {
+        let is_paused = !self.can_receive(seed.as_ref());
+        self.has_paused |= is_paused;
+        if received_bytes != self.received_bytes || is_paused {
             self.received_bytes = received_bytes;
             self.last_received_at = now;
         }
@@ -433,6 +438,8 @@ impl Receiver {
             applied_lsn: database.map_or(0, Database::get_applied_lsn),
             heartbeat_time: self.reported.1,
             offers_vote,
+            has_paused: std::mem::take(&mut self.has_paused),
+            downstream_backlog_bytes: self.node.get_backlog_bytes(),
         }));
     }
 }

@@ -1,6 +1,7 @@
 //! Serves one connection from a peer: the handshake of a follower, then frames, heartbeats and a
 //! seed; or one request.
 
+mod compression;
 mod stream;
 
 use std::sync::Arc;

@@ -11,6 +11,7 @@ use bytes::{Buf, Bytes};
 use waybill_store::IoMode;
 use waybill_wal::{CursorError, LogCursor, Lsn};
 
+use super::compression::FrameCompressor;
 use super::{Failure, SenderStep, fail};
 use crate::admission::Source;
 use crate::lag::ClockOffset;
@@ -18,8 +19,6 @@ use crate::protocol::{Heartbeat, Message, OutputQueue, Report};
 use crate::seed::SeedSource;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
 
-/// The frame bytes of one send.
-const MAX_SEND_BYTES: usize = 1 << 20;
 /// The time without progress after which a follower is shown as stalled.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
@@ -28,6 +27,7 @@ pub(super) struct Stream {
     pub seed: Option<SeedSource>,
     pub status: FollowerStatus,
     cursor: LogCursor,
+    compressor: FrameCompressor,
     clock_offset: ClockOffset,
     sent_lineage: Vec<Peer>,
     /// Whether commits wait for this follower, so that its frames must not be delayed.
@@ -60,6 +60,8 @@ impl Stream {
             durable_lsn: if seed.is_none() { sent_lsn } else { 0 },
             applied_lsn: 0,
             idle_time: Duration::ZERO,
+            downstream_backlog_bytes: 0,
+            is_compressed: false,
         };
         Self {
             source,
@@ -69,6 +71,7 @@ impl Stream {
             seed,
             status,
             cursor,
+            compressor: FrameCompressor::default(),
             clock_offset,
             sent_lineage: Vec::new(),
             next_send_at: now,
@@ -88,7 +91,11 @@ impl Stream {
         self.clock_offset = ClockOffset::new(report.sent_at, now);
         self.status.durable_lsn = report.durable_lsn;
         self.status.applied_lsn = report.applied_lsn;
+        self.status.downstream_backlog_bytes = report.downstream_backlog_bytes;
         self.last_report_at = now;
+        if report.has_paused {
+            self.compressor.handle_follower_pause();
+        }
     }
 
     pub fn poll(
@@ -103,6 +110,7 @@ impl Stream {
             self.sent_bytes = output.get_sent_bytes();
             self.last_progress_at = now;
         }
+        self.compressor.observe_link(now, output);
         if now >= self.next_refresh_at {
             self.refresh(node, sender_id, now, output)?;
         }
@@ -140,6 +148,7 @@ impl Stream {
             ));
         }
         self.status.sent_lsn = self.cursor.get_position().lsn;
+        self.status.is_compressed = self.compressor.is_active();
         self.status.state = match self.seed {
             _ if self.status.idle_time >= STALL_THRESHOLD => StreamState::Stalled,
             Some(_) => StreamState::Seeding,
@@ -185,6 +194,7 @@ impl Stream {
             // Imports are paced by this, so it cannot wait for the next refresh.
             if let Some(status) = shared.followers.get_mut(&sender_id) {
                 status.sent_lsn = self.cursor.get_position().lsn;
+                status.downstream_backlog_bytes = self.status.downstream_backlog_bytes;
             }
             shared.is_serving()
         };
@@ -214,7 +224,7 @@ impl Stream {
         }
         let has_backlog = self.cursor.get_position().lsn < durable_lsn;
         if !frames.is_empty() {
-            output.push_message_with_attachment(&Message::Frames, frames);
+            self.compressor.push_frames(frames, output);
             self.frames_sent_at = now;
             self.next_send_at = if has_backlog || self.awaits_follower {
                 now
@@ -244,13 +254,14 @@ impl Stream {
     /// Returns the bytes of the next frames, or `None` if `io_mode` forbids the needed disk read.
     fn read_frames(&mut self, io_mode: IoMode) -> Result<Option<Vec<Bytes>>, Failure> {
         let (mut parts, mut length) = (Vec::new(), 0);
-        while length < MAX_SEND_BYTES {
-            let batch = match self.cursor.read_cached(MAX_SEND_BYTES - length) {
+        let max_length = self.compressor.get_send_bytes();
+        while length < max_length {
+            let batch = match self.cursor.read_cached(max_length - length) {
                 Some(batch) => batch,
                 // Frames before a damaged one are sent before the damage is reported.
                 None if length > 0 => break,
                 None if io_mode == IoMode::CacheOnly => return Ok(None),
-                None => match self.cursor.read_batch(MAX_SEND_BYTES) {
+                None => match self.cursor.read_batch(max_length) {
                     Ok(batch) => batch,
                     Err(CursorError::Storage(error)) => return Err(error.into()),
                     Err(CursorError::Truncated) => {

@@ -115,3 +115,21 @@ fn cycle_never_streams() {
     cluster.wait_until(|cluster| cluster.get_last_error(1).contains("cycle"));
     assert_eq!(cluster.get_status(1).state, State::CatchingUp);
 }
+
+#[test]
+fn slow_link_below_relays_is_compressed_and_shows_in_the_backlog_of_the_primary() {
+    let mut cluster = create_chain();
+    let get_backlog_bytes = |cluster: &Cluster| cluster.get_node(PRIMARY).get_backlog_bytes();
+    let is_compressed =
+        |cluster: &Cluster, index| cluster.get_status(index).followers[0].is_compressed;
+    cluster.machines[3].link.bytes_per_tick = Some(5000);
+    cluster.commit_rows("row", 400, 10_000);
+    cluster.wait_for_convergence(2);
+    cluster.wait_until(|cluster| get_backlog_bytes(cluster) > 1 << 20);
+
+    cluster.wait_until(|cluster| is_compressed(cluster, 2));
+    assert!(!is_compressed(&cluster, PRIMARY));
+    cluster.wait_for_convergence(3);
+    assert!(cluster.machines[3].link.delivered_bytes < 3_500_000);
+    cluster.wait_until(|cluster| get_backlog_bytes(cluster) == 0);
+}

@@ -143,7 +143,7 @@ impl Session<'_> {
                 .map_err(io::Error::from)??
         };
         let request = WriteRequest::AddImportPart(part);
-        let pacing = wait_for_followers(&self.context.node, &database, request.get_size_bytes());
+        let pacing = wait_for_followers(&self.context.node, request.get_size_bytes());
         self.transport.wait_for(pacing).await?;
         self.submit_to(&database, request);
         Ok(())
