@@ -6,6 +6,7 @@ mod backup;
 mod chains;
 mod change_feed;
 mod cluster_commands;
+mod cold_reads;
 mod failover;
 mod format_fixtures;
 mod harness;

@@ -1,0 +1,63 @@
+//! Reads and commits whose blocks are in no cache.
+
+use std::fs::File;
+
+use rustix::fs::{Advice, fadvise};
+
+use crate::harness::{Node, assert_contains};
+
+/// More runs than one operation may read through the ring, unless compaction merges them first.
+const RUN_COUNT: usize = 20;
+const ROWS_PER_RUN: usize = 200;
+
+/// Has no effect on a file system that lives in memory.
+fn evict_table_files(node: &Node) {
+    for path in node.disk.list_files("store", ".sst") {
+        // Compaction may have removed the file.
+        if let Ok(file) = File::open(path) {
+            fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+        }
+    }
+}
+
+#[test]
+fn cold_pipeline_gets_the_replies_of_a_warm_one_in_order() {
+    let mut primary = Node::create_primary("");
+    let mut client = primary.connect();
+    for run_index in 0..RUN_COUNT {
+        client.put_rows(&format!("{run_index}/"), ROWS_PER_RUN);
+        client.execute("DB.CHECKPOINT");
+    }
+    let mut reads = Vec::new();
+    for run_index in 0..RUN_COUNT {
+        reads.push(format!(
+            "READ GET t {run_index}/00100 SCAN t PREFIX {run_index}/ REV LIMIT 10"
+        ));
+        reads.push(format!(
+            "READ SCAN t PREFIX {run_index}/ LIMIT {}",
+            10 * run_index
+        ));
+    }
+    let reads: Vec<&str> = reads.iter().map(String::as_str).collect();
+    let execute_reads = |primary: &Node| -> Vec<String> {
+        let mut client = primary.connect();
+        client.send(&reads);
+        let remove_lsn = |reply: String| reply.split_once(' ').unwrap().1.to_owned();
+        reads.iter().map(|_| remove_lsn(client.receive())).collect()
+    };
+    let expected = execute_reads(&primary);
+    assert_contains(&expected[0], "0/00190");
+
+    primary.kill();
+    primary.start();
+    evict_table_files(&primary);
+    assert!(execute_reads(&primary) == expected);
+
+    evict_table_files(&primary);
+    let mut client = primary.connect();
+    for run_index in 0..RUN_COUNT {
+        let key = format!("{run_index}/00150");
+        let reply = client.execute(&format!("COMMIT - INSERT t {key} 0"));
+        assert_contains(&reply, "CONFLICT");
+    }
+}
