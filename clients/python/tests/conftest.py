@@ -52,7 +52,7 @@ def run_cluster(
 ) -> Iterator[Cluster]:
     """Runs `waybill cluster`, which restarts a node that is killed."""
     command = [BINARY, "cluster", "--data-dir", data_directory, "--followers", str(follower_count)]
-    command += ["--base-port", "0", "--memory-limit", "256MiB", "--log-retention", "64MiB"]
+    command += ["--base-port", "0", "--memory-limit", "512MiB", "--log-retention", "64MiB"]
     command += ["--", *serve_options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as supervisor:
         try:

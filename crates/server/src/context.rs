@@ -77,7 +77,7 @@ impl ServerContext {
                 let database = self.node.get_database();
                 database.is_some_and(|database| {
                     database.get_store_statistics().memtable_bytes
-                        > self.options.memory_limit / 8 * 3
+                        > self.options.get_memory_limit_bytes() / 8 * 3
                 })
             };
             self.snapshots

@@ -92,7 +92,7 @@ impl ServerError {
 /// Near the memory limit it calls `release_free_heap`, which should make the global allocator return
 /// its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
-    let memory_limit = options.memory_limit;
+    let memory_limit = options.get_memory_limit_bytes();
     memory_governor::prepare_process(memory_limit);
     let security = Security::load(&options.security)?;
     let connector = options.security.load_connector()?;

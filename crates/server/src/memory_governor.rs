@@ -11,8 +11,6 @@ use std::time::Duration;
 use waybill_replication::Node;
 use waybill_store::release_spare_pages;
 
-/// Smaller limits only shrink the budgets, which is useful in tests.
-const MIN_RELIABLE_LIMIT_BYTES: u64 = 256 << 20;
 /// Below this limit, the partly used huge pages of the threads' heaps waste too much of it.
 const MIN_LIMIT_FOR_HUGE_PAGES_BYTES: u64 = 2 << 30;
 /// Fractions of the limit. Above the second, memory is released; below the first, the cache grows.
@@ -25,13 +23,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Must be called before the node allocates.
 pub fn prepare_process(limit_bytes: u64) {
-    if limit_bytes < MIN_RELIABLE_LIMIT_BYTES {
-        tracing::warn!(
-            limit_bytes,
-            "under load, the process can exceed a memory limit below {} MiB",
-            MIN_RELIABLE_LIMIT_BYTES >> 20
-        );
-    }
     if limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES_BYTES
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {

@@ -11,7 +11,9 @@ use waybill_replication::{NodeOptions, ReplicationTimings};
 
 use crate::{HttpOptions, SecurityOptions};
 
-const MIN_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+/// A busy node exceeds a lower limit; see `journal/scaling.md`.
+const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
+const MIN_TEST_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
 /// Five heartbeats.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -46,9 +48,13 @@ pub struct ServeOptions {
     /// Start a primary from a copied directory although a known follower is unreachable
     #[arg(long, conflicts_with = "follow")]
     pub trust_copied_directory: bool,
-    /// Memory of the process, without the page cache
-    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_memory_limit)]
-    pub memory_limit: u64,
+    /// Memory of the process, without the page cache; at least 512MiB
+    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_memory_limit::<MIN_MEMORY_LIMIT_BYTES>)]
+    memory_limit: u64,
+    /// Replaces `--memory-limit` with one that need not be kept, so that tests reach spills,
+    /// flushes and full buffers with little data
+    #[arg(long, hide = true, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_TEST_MEMORY_LIMIT_BYTES>)]
+    test_memory_limit: Option<u64>,
     /// Log kept for followers, beyond what recovery needs [default: 4GiB, but 256MiB on a follower
     /// whose log nobody reads]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -108,7 +114,7 @@ impl ServeOptions {
             trust_copied_directory: self.trust_copied_directory,
             connector,
             database: DatabaseOptions {
-                memory_limit_bytes: self.memory_limit,
+                memory_limit_bytes: self.get_memory_limit_bytes(),
                 log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
                 leaf_log_retention_bytes: self
                     .log_retention
@@ -126,6 +132,10 @@ impl ServeOptions {
                 ..ReplicationTimings::default()
             },
         }
+    }
+
+    pub(crate) fn get_memory_limit_bytes(&self) -> u64 {
+        self.test_memory_limit.unwrap_or(self.memory_limit)
     }
 
     pub(crate) fn get_io_thread_count(&self) -> usize {
@@ -150,12 +160,10 @@ fn parse_election_timeout(text: &str) -> Result<Duration, String> {
     }
 }
 
-fn parse_memory_limit(text: &str) -> Result<u64, String> {
-    match parse_size(text)? {
-        ..MIN_MEMORY_LIMIT_BYTES => Err(format!(
-            "the minimum is {}MiB",
-            MIN_MEMORY_LIMIT_BYTES >> 20
-        )),
-        size_bytes => Ok(size_bytes),
+fn parse_memory_limit<const MIN_BYTES: u64>(text: &str) -> Result<u64, String> {
+    let size_bytes = parse_size(text)?;
+    match size_bytes >= MIN_BYTES {
+        true => Ok(size_bytes),
+        false => Err(format!("expected at least {}MiB", MIN_BYTES >> 20)),
     }
 }

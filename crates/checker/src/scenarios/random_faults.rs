@@ -25,7 +25,7 @@ pub fn run_scenario(
         // The small values force re-seeds, spills of staged imports, and frequent checkpoints.
         let serve_arguments = [
             format!(
-                "--memory-limit={}",
+                "--test-memory-limit={}",
                 choose_item(&mut random, &["128MiB", "256MiB", "1GiB"])
             ),
             format!(

@@ -20,7 +20,7 @@ fn add_large_part(client: &mut Connection, import_id: u64, part_index: usize) {
 fn kill_at_frame_1500_of_chain_drops_only_chain() {
     const PART_COUNT: usize = 100;
     // The staged rows exceed this limit, so they also occupy spill files.
-    let arguments = "--memory-limit 128MiB";
+    let arguments = "--test-memory-limit 128MiB";
     let mut primary = Node::create_primary(arguments);
     let followers = [(); 2]
         .map(|()| Node::create_follower_on(Disk::create_plain(), &primary.address, arguments));
@@ -212,7 +212,7 @@ fn follower_killed_at_every_checkpoint_step_matches_model_at_its_lsn() {
 fn import_of_200_mb_takes_bounded_share_of_each_group() {
     const PART_COUNT: usize = 17;
     const MAX_SHARE_BYTES: u64 = (1 << 20) + (128 << 10);
-    let mut primary = Node::create_primary("--memory-limit 256MiB");
+    let mut primary = Node::create_primary("--test-memory-limit 256MiB");
     let load = Load::start(&primary);
     let import_id = primary.connect().execute_for_number("IMPORT.BEGIN");
     // Parts of 12 MB show that the bound does not come from the size of a part.

@@ -109,7 +109,7 @@ fn unsynced_group_without_its_first_sector_is_trimmed() {
 #[test]
 fn garbage_or_old_frames_after_last_synced_block_are_trimmed() {
     const GARBAGE_BYTES: usize = 256 << 10;
-    let mut primary = Node::create_primary("--memory-limit 128MiB");
+    let mut primary = Node::create_primary("--test-memory-limit 128MiB");
     let mut random = SmallRng::seed_from_u64(1);
     for round_index in 0..3 {
         let mut client = primary.connect();

@@ -79,6 +79,7 @@ fn invalid_file_is_a_usage_error_that_names_the_file() {
         ("insecure-no-auth = 'no'", "must be true or false"),
         ("listen = 1.5", "must be a string or an integer"),
         ("memory-limit = 'much'", "expected a size"),
+        ("memory-limit = '511MiB'", "expected at least 512MiB"),
         ("allow-stale-reads = true", "--follow"),
         ("\nnot toml s3cret", "line 2"),
     ] {

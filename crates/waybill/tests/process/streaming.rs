@@ -102,7 +102,7 @@ fn throttled_reseed_finishes_while_several_times_the_retention_is_written() {
 #[test]
 fn frozen_follower_shows_as_stalled_costs_bounded_resources_and_recovers() {
     let primary = Node::create_primary(
-        "--memory-limit 256MiB --log-retention 8MiB --checkpoint-interval 8MiB",
+        "--test-memory-limit 256MiB --log-retention 8MiB --checkpoint-interval 8MiB",
     );
     let follower = Node::create_follower(&primary.address);
     let mut client = primary.connect();

@@ -26,7 +26,7 @@ impl TestCluster {
 
     /// As [`Self::start`], with space-separated options for every node.
     pub fn start_with(directory: &Path, follower_count: usize, serve_options: &str) -> Self {
-        let arguments = "cluster --base-port 0 --memory-limit 256MiB --log-retention 64MiB";
+        let arguments = "cluster --base-port 0 --memory-limit 512MiB --log-retention 64MiB";
         let mut supervisor = build_command(arguments)
             .args(["--followers", &follower_count.to_string(), "--data-dir"])
             .arg(directory)
