@@ -12,7 +12,8 @@ use crate::StoreOptions;
 const MAX_MERGE_INPUT_COUNT: usize = 64;
 /// Leaves each run at least four times as large as all newer ones together.
 const IDLE_MERGE_RATIO: f64 = 1.25;
-/// Saves a third of the rewrites, for up to twice the runs while the load lasts.
+/// Under heavy load, eight flushed runs are merged in place of four. Longer runs keep their ratio:
+/// they may be uncached, and each then costs a scan one disk read.
 const HEAVY_LOAD_RATIO_FACTOR: f64 = 2.1;
 /// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
 /// removed only once its newest row has expired.
@@ -48,6 +49,15 @@ pub(crate) fn choose_merge(
     let small_bytes = options.file_bytes / 64;
     let find = |ratio: f64, max_bytes: u64| {
         find_widest_range(lengths, |total, largest| {
+            let is_deferred = table.write_load == WriteLoad::Heavy
+                && !table.has_too_many_runs
+                && largest <= options.file_bytes / 2;
+            let ratio = ratio
+                * if is_deferred {
+                    HEAVY_LOAD_RATIO_FACTOR
+                } else {
+                    1.0
+                };
             total <= small_bytes || (total as f64 >= ratio * largest as f64 && total <= max_bytes)
         })
     };
@@ -55,7 +65,6 @@ pub(crate) fn choose_merge(
         WriteLoad::Idle if table.expiring_bytes.is_none() => {
             IDLE_MERGE_RATIO.min(options.merge_ratio)
         }
-        WriteLoad::Heavy => HEAVY_LOAD_RATIO_FACTOR * options.merge_ratio,
         _ => options.merge_ratio,
     };
     let max_bytes = table.expiring_bytes.map_or(u64::MAX, |bytes| {
@@ -66,7 +75,7 @@ pub(crate) fn choose_merge(
         return range;
     }
     // Any two runs satisfy the last ratio.
-    let mut ratios = [5.0, 3.0, 2.0, 1.5, 1.0].into_iter();
+    let mut ratios = [3.0, 2.0, 1.5, 1.0].into_iter();
     ratios.find_map(|ratio| find(ratio, u64::MAX))
 }
 
@@ -164,6 +173,18 @@ mod tests {
                 assert!(commit_ids.space_amplification < 1.5);
             }
         }
+    }
+
+    #[test]
+    fn heavy_load_defers_only_the_merges_of_short_runs() {
+        let table = TableState {
+            write_load: WriteLoad::Heavy,
+            ..TableState::default()
+        };
+        let choose = |lengths: &[u64]| choose_merge(lengths, table, &StoreOptions::default());
+        assert_eq!(choose(&[40_000_000; 7]), None);
+        assert_eq!(choose(&[40_000_000; 8]), Some(0..8));
+        assert_eq!(choose(&[320_000_000; 4]), Some(0..4));
     }
 
     #[test]
