@@ -223,6 +223,11 @@ impl Database {
     /// Requests a checkpoint of the current state. The result is its LSN, once it is durable.
     pub fn request_checkpoint(&self) -> impl Future<Output = Result<Lsn, StorageError>> + use<> {
         let lsn = self.load_view().get_lsn();
+        // A failed flush is retried now, so that the result is not an error from before the request.
+        self.background
+            .checkpoint
+            .send_modify(|status| status.error = None);
+        self.signals.flush.notify();
         let mut status = self.background.checkpoint.subscribe();
         self.pipeline.is_checkpoint_requested.store(true, SeqCst);
         self.signals.apply.notify();
