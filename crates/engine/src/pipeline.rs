@@ -109,7 +109,6 @@ impl Pipeline {
             prefetch_pins: PrefetchPins::default(),
             staged_imports: ArcSwap::default(),
             appended_bytes: AtomicU64::new(0),
-
             is_primary: AtomicBool::new(false),
             unapplied_bytes: gate.get_held_bytes().into(),
             gate: Mutex::new(gate),
@@ -246,6 +245,7 @@ impl Database {
         if batches.is_empty() {
             return Ok(false);
         }
+        writer.set_deferrable(!self.is_sync_awaited());
         let group = writer.write_group(&batches)?;
         self.pipeline.synced.lock().push(group);
         Ok(true)

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use waybill_store::prepare_spare_page;
 use waybill_vfs::{StorageError, prioritize_bulk_requests, set_bulk_idle_ratio};
 
+use crate::ThreadClass::{Background, Foreground, Pipeline};
 use crate::signal::{Signal, Signals};
 use crate::{Database, Stage, ThreadClass};
 
@@ -29,11 +30,16 @@ const MAX_INLINE_BYTES: u64 = 1536;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
 /// submission would cost the connections more than the sequencing does.
 const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
-/// The minimum time between a follower's groups. No reply waits for them, and each takes up to six
-/// requests from a device that the primary may share.
-const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
+/// The time between a follower's groups is this multiple of a group's write time, within the
+/// bounds. No reply waits for them, and each takes six requests from a device that may be shared.
+const FOLLOWER_GROUP_INTERVAL_RATIO: u32 = 10;
+const MIN_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// The idle time after each bulk request, as a multiple of its duration, while the log is active.
 const BULK_IDLE_RATIO: f64 = 3.0;
+/// The idle time shrinks once a restart would replay more than this fraction of the checkpoint
+/// interval, and is zero one interval later.
+const REGULAR_REPLAY_FRACTION: f64 = 0.75;
 /// The nice value of threads that no reply waits for.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -44,6 +50,8 @@ pub struct Workers {
     threads: Vec<JoinHandle<()>>,
 }
 
+/// Selects the signal that wakes a worker.
+type GetSignal = fn(&Signals) -> &Signal;
 /// Runs steps, and returns how long to wait for a signal before the next call.
 type Step = fn(&Database) -> Result<Duration, StorageError>;
 
@@ -55,64 +63,27 @@ impl Database {
             is_stopping: Arc::default(),
             threads: Vec::new(),
         };
-        workers.spawn(
-            "sequence",
-            ThreadClass::Pipeline,
-            |signals| &signals.sequence,
-            run_sequence_step,
-        );
-        workers.spawn(
-            "write",
-            ThreadClass::Pipeline,
-            |signals| &signals.write,
-            run_write_step,
-        );
-        workers.spawn(
-            "witness",
-            ThreadClass::Pipeline,
-            |signals| &signals.witness,
-            run_witness_step,
-        );
-        workers.spawn(
-            "apply",
-            ThreadClass::Pipeline,
-            |signals| &signals.apply,
-            |database| run_step(database, Stage::Apply),
-        );
-        workers.spawn(
-            "maintain",
-            ThreadClass::Foreground,
-            |signals| &signals.maintain,
-            run_maintenance_step,
-        );
-        workers.spawn(
-            "pace",
-            ThreadClass::Foreground,
-            |signals| &signals.maintain,
-            run_pacing_step,
-        );
-        workers.spawn(
-            "scrub",
-            ThreadClass::Background(BACKGROUND_NICENESS),
-            |signals| &signals.scrub,
-            |database| run_step(database, Stage::Scrub),
-        );
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        for _ in 0..(core_count / 2).clamp(1, 2) {
-            workers.spawn(
-                "flush",
-                ThreadClass::Background(BACKGROUND_NICENESS / 2),
-                |signals| &signals.flush,
-                run_flush_step,
-            );
-        }
-        for _ in 0..(core_count / 2).clamp(2, 4) {
-            workers.spawn(
-                "compact",
-                ThreadClass::Background(BACKGROUND_NICENESS),
-                |signals| &signals.compact,
-                |database| run_step(database, Stage::Compact),
-            );
+        let (flush_count, compact_count) =
+            ((core_count / 2).clamp(1, 2), (core_count / 2).clamp(2, 4));
+        let (urgent, deferrable) = (
+            Background(BACKGROUND_NICENESS / 2),
+            Background(BACKGROUND_NICENESS),
+        );
+        #[rustfmt::skip]
+        let groups: [(&str, usize, ThreadClass, GetSignal, Step); _] = [
+            ("sequence", 1, Pipeline, |all| &all.sequence, run_sequence_step),
+            ("write", 1, Pipeline, |all| &all.write, run_write_step),
+            ("witness", 1, Pipeline, |all| &all.witness, run_witness_step),
+            ("apply", 1, Pipeline, |all| &all.apply, |database| run_step(database, Stage::Apply)),
+            ("maintain", 1, Foreground, |all| &all.maintain, run_maintenance_step),
+            ("pace", 1, Foreground, |all| &all.maintain, run_pacing_step),
+            ("flush", flush_count, urgent, |all| &all.flush, run_flush_step),
+            ("compact", compact_count, deferrable, |all| &all.compact, |database| run_step(database, Stage::Compact)),
+            ("scrub", 1, deferrable, |all| &all.scrub, |database| run_step(database, Stage::Scrub)),
+        ];
+        for (name, count, class, get_signal, step) in groups {
+            (0..count).for_each(|_| workers.spawn(name, class, get_signal, step));
         }
         workers
     }
@@ -137,13 +108,7 @@ impl Workers {
         database.pipeline.abandon_requests();
     }
 
-    fn spawn(
-        &mut self,
-        name: &str,
-        class: ThreadClass,
-        get_signal: fn(&Signals) -> &Signal,
-        step: Step,
-    ) {
+    fn spawn(&mut self, name: &str, class: ThreadClass, get_signal: GetSignal, step: Step) {
         let (database, is_stopping) = (self.database.clone(), self.is_stopping.clone());
         let run = move || {
             class.apply();
@@ -215,7 +180,10 @@ fn run_write_step(database: &Database) -> Result<Duration, StorageError> {
     }
     database.signals.witness.notify();
     if !database.is_sync_awaited() && database.has_pipeline_capacity() {
-        thread::sleep(FOLLOWER_GROUP_INTERVAL.saturating_sub(start_time.elapsed()));
+        let write_time = start_time.elapsed();
+        let interval = (FOLLOWER_GROUP_INTERVAL_RATIO * write_time)
+            .clamp(MIN_FOLLOWER_GROUP_INTERVAL, MAX_FOLLOWER_GROUP_INTERVAL);
+        thread::sleep(interval.saturating_sub(write_time));
     }
     Ok(Duration::ZERO)
 }
@@ -246,9 +214,9 @@ fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {
 fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
     while prepare_spare_page(database.options.get_page_reserve_bytes()) {}
     let is_active = observe_log_activity(database);
-    let checkpoint_lsn = database.background.checkpoint.borrow().lsn;
-    let replay_bytes = database.log.get_bytes_after(checkpoint_lsn) as f64;
-    let overdue = replay_bytes / database.options.checkpoint_interval_bytes as f64 - 0.75;
+    let replay_bytes = database.log.get_bytes_after(database.get_checkpoint_lsn()) as f64;
+    let overdue =
+        replay_bytes / database.options.checkpoint_interval_bytes as f64 - REGULAR_REPLAY_FRACTION;
     let slack = (1.0 - overdue.max(2.0 * database.store.get_pressure())).max(0.0);
     set_bulk_idle_ratio(is_active.then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))

@@ -8,7 +8,9 @@
 
 use std::sync::Arc;
 
-use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES, File, IoContext, OpenMode, StorageError};
+use waybill_vfs::{
+    AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, File, IoContext, OpenMode, StorageError,
+};
 
 use crate::segment::{
     BLOCK_BYTES, Location, Segment, SegmentHeader, align_up, format_segment_name,
@@ -47,6 +49,8 @@ pub struct LogWriter {
     buffer: AlignedBuffer,
     buffer_offset: u64,
     buffer_length: usize,
+    /// The length at which `buffer` is written.
+    max_write_bytes: usize,
     /// The file offset up to which the segment is synced.
     synced_offset: u64,
     failure: Option<StorageError>,
@@ -73,9 +77,20 @@ impl LogWriter {
             buffer: AlignedBuffer::default(),
             buffer_offset: offset,
             buffer_length: 0,
+            max_write_bytes: BUFFER_BYTES,
             synced_offset: offset,
             failure: None,
         })
+    }
+
+    /// Sets whether nothing waits for the next groups. They are then written in smaller requests,
+    /// which lets another process's sync pass between them.
+    pub fn set_deferrable(&mut self, is_deferrable: bool) {
+        self.max_write_bytes = if is_deferrable {
+            BULK_REQUEST_BYTES
+        } else {
+            BUFFER_BYTES
+        };
     }
 
     /// Writes and syncs `batches`. After an error, every later call returns the same error,
@@ -133,12 +148,13 @@ impl LogWriter {
 
     fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let free = &mut self.buffer.get_slice(BUFFER_BYTES)[self.buffer_length..];
+            let buffer = self.buffer.get_slice(BUFFER_BYTES);
+            let free = &mut buffer[self.buffer_length..self.max_write_bytes];
             let (head, rest) = bytes.split_at(bytes.len().min(free.len()));
             free[..head.len()].copy_from_slice(head);
             self.buffer_length += head.len();
             bytes = rest;
-            if self.buffer_length == BUFFER_BYTES {
+            if self.buffer_length == self.max_write_bytes {
                 self.flush_buffer()?;
             }
         }
