@@ -13,14 +13,14 @@ import sys
 from pathlib import Path
 
 from clusters import PeerCluster, Settings, WaybillCluster
-from measurements import COLUMNS, FIGURES, Session
+from measurements import COLUMNS, FIGURES, Session, add_steal_time
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent.parent
 DEFAULT_RATES = {
-    "waybill": [60_000, 100_000, 150_000, 200_000],
-    "postgres": [10_000, 15_000, 20_000],
-    "valkey": [10_000, 15_000, 20_000],
+    "waybill": [40_000, 100_000, 125_000, 150_000],
+    "postgres": [10_000, 15_000],
+    "valkey": [20_000, 30_000],
 }
 
 
@@ -39,7 +39,7 @@ def measure_system(cluster, options, round_index):
             if needs_new_cluster:
                 session.recreate_cluster()
                 needs_new_cluster = False
-            for row in getattr(session, f"measure_{figure}")():
+            for row in add_steal_time(getattr(session, f"measure_{figure}")()):
                 writer.writerow(row_start + [format_field(row.get(name)) for name in COLUMNS])
         except (RuntimeError, OSError, subprocess.SubprocessError) as error:
             is_timeout = isinstance(error, subprocess.TimeoutExpired)

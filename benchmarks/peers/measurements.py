@@ -7,6 +7,7 @@ import shutil
 import signal
 import statistics
 import subprocess
+import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,11 +19,12 @@ LEDGERBENCH = Path(__file__).resolve().parent / "ledgerbench/target/release/ledg
 # README.md defines the columns.
 COLUMNS = [
     *("variant", "value", "commit_rate", "p50_ms", "p99_ms", "max_ms", "read_p99_ms", "lag_ms"),
-    *("primary_cpu_us", "follower_cpu_us", "written_bytes"),
+    *("primary_cpu_us", "follower_cpu_us", "written_bytes", "steal_percent"),
 ]
 BASE_COMMIT_RATE = 40_000
 READ_RATE = 150_000
 WARM_UP_S = 1
+POSTGRES_WARM_UP_S = 15
 # A cluster is recreated before a run that starts with less free disk space.
 MIN_FREE_BYTES = 10 << 30
 
@@ -45,9 +47,14 @@ class Session:
         self.run_ledgerbench(["preload"], followers=[], is_retried=self.is_waybill)
         self.wait_for_followers()
         self.cluster.truncate_log()
+        if self.cluster.system == "postgres":
+            # The first change of each page after a checkpoint logs the whole page.
+            self.run_peer_load("max", 300, 16, 0, False, POSTGRES_WARM_UP_S)
 
-    def prepare_run(self):
-        if shutil.disk_usage(self.options.work_directory).free < MIN_FREE_BYTES:
+    def prepare_run(self, is_independent=False):
+        """An independent run of Waybill starts from the preloaded rows. A peer stays warm."""
+        is_disk_low = shutil.disk_usage(self.options.work_directory).free < MIN_FREE_BYTES
+        if is_disk_low or (is_independent and self.is_waybill):
             self.recreate_cluster()
         self.wait_for_followers()
 
@@ -166,7 +173,7 @@ class Session:
 
     def create_backlog(self, commit_count):
         """Freezes the last follower until the primary has about `commit_count` more commits."""
-        self.prepare_run()
+        self.prepare_run(is_independent=True)
         initial_sum = self.run_ledgerbench(["sum-counters"])["counter_sum"]
         self.cluster.signal_node(self.follower_indexes[-1], signal.SIGSTOP)
         deadline = time.monotonic() + self.options.timeout
@@ -194,6 +201,7 @@ class Session:
     def measure_ledger_load(self):
         """The value is 1 if the rate passes. Only Waybill also runs an import."""
         for rate in self.options.rates[self.cluster.system]:
+            self.prepare_run(is_independent=True)
             report, row = self.run_load(
                 rate,
                 depth=16 if self.is_waybill else 1,
@@ -203,13 +211,16 @@ class Session:
             )
             yield row | {"variant": rate, "value": int(report["has_passed"])}
 
-    def measure_peak_depth_16(self):
-        _, row = self.run_load("max")
-        yield row | {"value": row["commit_rate"], "commit_rate": None}
+    def run_closed_loop(self, depth):
+        self.prepare_run(is_independent=True)
+        _, row = self.run_load("max", depth=depth)
+        return row | {"value": row["commit_rate"], "commit_rate": None}
 
     def measure_peak_depth_1(self):
-        _, row = self.run_load("max", depth=1)
-        yield row | {"value": row["commit_rate"], "commit_rate": None}
+        yield self.run_closed_loop(depth=1)
+
+    def measure_peak_depth_16(self):
+        yield self.run_closed_loop(depth=16)
 
     def measure_peak_reads(self):
         report, row = self.run_load(0, read_rate="max")
@@ -224,9 +235,9 @@ class Session:
 
     def measure_restart(self):
         """Kills the primary at peak load and times the first commit after it."""
-        self.prepare_run()
+        self.prepare_run(is_independent=True)
         with self.run_background_commits():
-            time.sleep(self.options.duration)
+            time.sleep(2 * self.options.duration)
             start = time.monotonic()
             self.cluster.kill_primary()
         self.cluster.start_nodes()
@@ -264,9 +275,40 @@ class Session:
         yield {"variant": "limit", "value": file_megabytes / duration_s}
         self.cluster.start_nodes()
 
+    def measure_follower_fault(self):
+        """The value is commit p99 at peak, with a follower that fails 1 s into the run."""
+        if not self.is_waybill:
+            return
+        signals = {"none": signal.SIGCONT, "frozen": signal.SIGSTOP, "killed": signal.SIGKILL}
+        arguments = ["--no-discovery", "--commit-rate", "max", "--read-rate", 0]
+        arguments += ["--import-interval", 0, "--duration", self.options.duration]
+        for variant, signal_number in signals.items():
+            self.prepare_run(is_independent=True)
+            timer_arguments = (self.follower_indexes[-1], signal_number)
+            threading.Timer(WARM_UP_S + 1, self.cluster.signal_node, timer_arguments).start()
+            report = self.run_generator(self.build_waybill_command(arguments))[-1]["commits"]
+            row = {"variant": variant, "value": report["latency_ms"]["p99"]}
+            yield row | {"commit_rate": report["rate"], "max_ms": report["latency_ms"]["max"]}
+        self.recreate_cluster()
+
 
 # In order of definition: reads follow the commits that create events.
 FIGURES = [name.removeprefix("measure_") for name in vars(Session) if name.startswith("measure_")]
+
+
+def read_cpu_ticks():
+    """Returns the time for which the CPUs waited for a hypervisor, and their whole time."""
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    return ticks[7], sum(ticks)
+
+
+def add_steal_time(rows):
+    """Adds to each row the share of CPU time that the host withheld while it was measured."""
+    initial = read_cpu_ticks()
+    for row in rows:
+        final = read_cpu_ticks()
+        yield row | {"steal_percent": 100 * (final[0] - initial[0]) / max(final[1] - initial[1], 1)}
+        initial = final
 
 
 def time_uncached_command(command, paths, stdout):
