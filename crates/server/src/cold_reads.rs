@@ -13,11 +13,11 @@ use waybill_vfs::{CacheMisses, ReadRing};
 
 /// A tracking read needs one round for each run that holds some of its rows.
 const MAX_ROUND_COUNT: usize = 16;
-const MAX_LOADED_BYTES: usize = 256 << 10;
+const MAX_LOADED_BYTES: usize = 128 << 10;
 /// With `MAX_LOADED_BYTES`, bounds the memory of loaded blocks.
-const MAX_OPERATION_COUNT: usize = 256;
-/// One ring's thread submits about 70,000 reads/s, which several I/O threads take to consume.
-const IO_THREADS_PER_RING: usize = 4;
+const MAX_OPERATION_COUNT: usize = 512;
+/// One ring's thread submits at most 70,000 reads/s, about what two I/O threads consume.
+const IO_THREADS_PER_RING: usize = 2;
 /// A ring gets this many requests before the next gets any, because larger batches cost less.
 const PREFERRED_REQUEST_COUNT: usize = 16;
 

@@ -8,8 +8,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use tokio::task::spawn_blocking;
 use waybill_replication::Node;
-use waybill_store::release_spare_pages;
+use waybill_store::{lacks_cache_pages, prepare_cache_pages, release_spare_pages};
 
 /// Below this limit, the partly used huge pages of the threads' heaps waste too much of it.
 const MIN_LIMIT_FOR_HUGE_PAGES_BYTES: u64 = 2 << 30;
@@ -45,7 +46,13 @@ pub async fn govern_memory(node: &Node, limit_bytes: u64, release_free_heap: fn(
         if let Some(database) = node.get_database() {
             database.set_cache_scale(cache_scale);
         }
-        let is_busy = usage > LOW_USAGE;
+        let mut is_busy = usage > LOW_USAGE;
+        if !is_busy && limit_bytes >= MIN_LIMIT_FOR_HUGE_PAGES_BYTES && lacks_cache_pages() {
+            is_busy = true;
+            if let Ok(Err(error)) = spawn_blocking(prepare_cache_pages).await {
+                tracing::warn!(%error, "cannot map pages for the block cache");
+            }
+        }
         tokio::time::sleep(if is_busy {
             BUSY_INTERVAL
         } else {

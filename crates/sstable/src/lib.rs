@@ -25,6 +25,7 @@ mod filter;
 mod footer;
 pub mod interleave;
 mod key_prefix;
+mod page_pool;
 mod reader;
 mod section;
 mod sstable;
@@ -39,6 +40,7 @@ pub use cache::BlockCache;
 pub use cursor::Cursor;
 pub use filter::HashedKey;
 pub use key_prefix::KeyPrefix;
+pub use page_pool::{lacks_cache_pages, prepare_cache_pages};
 pub use sstable::{Sstable, StoredValue};
 
 /// The maximum length of a key.
