@@ -54,7 +54,7 @@ impl CommitBatch {
                 return Err(WouldBlock);
             }
             if lookups.len() >= MIN_READ_AHEAD_ROW_COUNT {
-                self.start_disk_reads(&lookups, view);
+                self.probe_rows(&lookups, view, IoMode::ReadAhead);
             }
             self.prefetch_rows(&lookups, view, IoMode::Blocking)?;
         }
@@ -62,14 +62,13 @@ impl CommitBatch {
         Ok(())
     }
 
-    /// Lets the disk reads of all rows overlap. Errors recur when the rows are prefetched.
-    fn start_disk_reads(&self, lookups: &[Lookup], view: &View) {
-        for slot in lookups.iter().filter_map(|&lookup| self.get_slot(lookup)) {
-            let _ = view.get(
-                slot.table,
-                slot.key.get_bytes(&self.arena),
-                IoMode::ReadAhead,
-            );
+    /// Looks up rows only to provoke their misses, so that the disk reads overlap. Errors recur when
+    /// the rows are prefetched.
+    fn probe_rows(&self, lookups: &[Lookup], view: &View, io_mode: IoMode) {
+        for group in lookups.chunks(LOOKUP_BATCH_LENGTH) {
+            let slots = group.iter().filter_map(|&lookup| self.get_slot(lookup));
+            let keys = slots.map(|slot| (slot.table, slot.key.get_bytes(&self.arena)));
+            view.get_many(keys, io_mode);
         }
     }
 
@@ -82,7 +81,9 @@ impl CommitBatch {
         let initial_length = self.arena.len();
         // The commit of the last stored row, and the length of the arena before its first row.
         let mut commit_start = (None, initial_length);
+        let mut later_lookups = lookups;
         for group in lookups.chunks(LOOKUP_BATCH_LENGTH) {
+            later_lookups = &later_lookups[group.len()..];
             let group: SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]> = group
                 .iter()
                 .copied()
@@ -117,6 +118,7 @@ impl CommitBatch {
                     Err(ReadError::Storage(error)) => Err(convert_storage_error(&error)),
                     Err(ReadError::WouldBlock) => {
                         self.arena.truncate(initial_length);
+                        self.probe_rows(later_lookups, view, io_mode);
                         return Err(WouldBlock);
                     }
                 };
