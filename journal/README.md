@@ -22,6 +22,7 @@ current ones.
 | Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
 | | [Scaling](scaling.md) | What broke with little memory and on separate machines? |
+| | [Stream compression](stream-compression.md) | When is it worth compressing the log for a follower? |
 | | [Backup](backup.md) | How are backup, restore and repair built on the log? |
 | Product | [Change feed](change-feed.md) | How does a feed page through an import? |
 | | [Import and export](import-export.md) | How is a file never applied twice? |

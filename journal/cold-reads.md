@@ -3,8 +3,8 @@
 ## Problem
 
 The ledger is far larger than memory, so cache misses must neither waste the disk nor delay the
-requests that hit. An I/O thread tries each read with `RWF_NOWAIT`, and hands a miss to one of its 32
-blocking threads.
+requests that hit. In the first design, an I/O thread tried each read with `RWF_NOWAIT`, and handed a
+miss to one of its 32 blocking threads. [A ring](#a-ring-in-place-of-blocking-threads-8f89bd6) has since replaced them for short reads.
 
 All figures are from one 8-core VM that also ran the generator: 56 million shipments (12 to 16 GB) in a
 cgroup of 1,300 MiB, with `--memory-limit 1GiB`. The variants were switches in one binary.
@@ -28,9 +28,7 @@ and only then returns `EAGAIN`. So every cold read was submitted by an I/O threa
 Two alternating rounds, not three. `cachestat` is a second system call for every hit in the page cache,
 so a file uses it only until it has had 256 hits in a row. Kernels before 6.5 behave as before.
 
-"Cold reads do not delay hot ones" is still **missed**: they share eight saturated cores. Not built:
-`io_uring`, which would remove two thread switches per miss; and `O_DIRECT` with our own cache only,
-which would remove the kernel's reclaim but lose the page cache across restarts.
+Cold reads still delayed hot ones, because they saturated all eight cores.
 
 ## Overlapping the reads of a batch
 
@@ -56,17 +54,91 @@ expected several times, not 20%; the rest was not profiled. At 15,000 files that
 above the target of 2 s. Opening files on first use would remove the cost, but a missing or swapped
 file would then no longer stop the start.
 
-## Unexplained
+## A regression that was none
 
-The last build (86384d2) reached only 86,000 to 90,000 cold reads/s on the same VM, against 117,000 to
-130,000 above. In between, the block cache lost 25 MB of 198, huge pages were turned off at this limit
-(see [scaling](scaling.md)), the cache's table was replaced, the data was loaded again, and 25 minutes
-passed on a shared host. Nothing separates these causes. Against `fio`'s 167,000 reads/s, the earlier
-figure meets the target of 70% and the later one misses it.
+Build 86384d2 reached 86,000 to 90,000 cold reads/s, against 117,000 to 130,000 above and one `fio` run
+at 167,000. We suspected a change in between. But on one VM within 15 minutes, one binary of that
+design gave 75,000 to 114,000, and `fio` on the same files 88,000 to 124,000. The host sets both, so
+`fio` now runs immediately before each measurement. By that method the old design already reached 69
+to 101%. It needed seven of the eight cores for it.
 
-The five-node run with `--mix recent` did not improve: commit p99 was 49 and 81 ms before, and 35 and 96
-after. Reads went from followers that kept up (p99 of 4 to 7 ms) to two or three that did not. They had 4 cores, shared
-with their generator. The data had aged from 8 runs to 14 and from 14,000 disk reads/s to 20,000. That mix
-is much colder than its "5%": its million recent shipments are scattered over 12 GB by their keys, one
-per block, so until they are rewritten they need 4 GB of cache, and 38 to 53% of the reads were matched
-by a disk read. A cache of rows would hold them in 250 MB. That is the next thing to try.
+## A ring in place of blocking threads (8f89bd6)
+
+`fio` showed what a read costs on these VMs. One at a time it took 65 µs of CPU, mostly the
+notification of the virtual disk. In batches of 16 it took 5 µs, and one thread reached the disk's
+limit. Every blocking thread paid the full price, and two context switches.
+
+| Option | Verdict |
+|---|---|
+| A ring on each I/O thread | Not built. Batches would be small, and page allocation and reclaim would stall hot reads |
+| Reads as `async` functions down to the file | Not built. Cursors and merges are shared with compaction, and the simulation would need an executor |
+| `O_DIRECT` | Not built. It would save about 9 of the ring thread's 14 µs per read, but a large machine would never warm its page cache |
+| **Record the misses, load them on a shared ring, repeat the operation** | Chosen. No layer between the server and the file changes |
+
+The tests ran the ring's thread count as a switch. Cold reads/s on two VMs, one run each:
+
+| Variant | VM 1 | VM 2 | Cores, VM 1 | p99 in ms, VM 1 |
+|---|---|---|---|---|
+| Blocking threads, now `ThreadClass::Background` | 92,000 | 75,000 | 6.9 | 40 |
+| One ring, 64 reads in flight | 69,000 | 57,000 | 4.5 | 20 |
+| One ring, 128 in flight | 73,000 | 56,000 | 4.1 | 20 |
+| Two rings | 102,000 | 77,000 | 6.1 | 16 |
+
+**Wrong guess:** that one thread would do, as in `fio`. In a full cgroup each buffered read also
+allocates a page and reclaims another. `ThreadClass::Background` in place of a bare `nice` changed nothing
+that we could measure: 92,000 and 75,000 against 97,000 to 103,000 and 72,000 to 76,000 some minutes earlier.
+
+Three alternating runs for each row, with `fio` before each pair:
+
+| | `fio` | Cold reads/s | Cached p99 beside 50,000 cold/s, ms | Beside saturating ones |
+|---|---|---|---|---|
+| Blocking threads | 124, 91, 121 thousand | 114, 92, 83 thousand | 19, 14, 17 | 26, 39, 28 |
+| Two rings | | 99, 86, 85 thousand | 2.3, 2.8, 3.4 | 5.9, 4.4, 4.6 |
+| Blocking threads, later | 88, 94, 101 thousand | 75, 77, 102 thousand | | |
+| **Four rings** (c9d58da) | | 96, 117, 109 thousand | 3.7, 1.3, 2.8 | 8.0, 7.3, 10 |
+
+A ring gets 16 requests before the next gets any, so at low rates the batches stay large.
+
+**The cost.** Closed-loop cold commits fell from 80,000-93,000/s to 68,000-82,000, because a batch of
+16 commits needed a round for each 16 lookups. Finding all its misses in one attempt (a729fba) gave 78,000,
+74,000 and 61,000 against 87,000, 83,000 and 76,000 for blocking threads. So they remain 10 to 20% slower. Compaction is
+starved in that test and tables reach 60 to 70 runs, which makes the repeated lookups expensive. We accept
+it for the latency under an open loop.
+
+## The ledger load with `--mix recent`
+
+That mix is much colder than its "5%". Its million recent shipments are scattered by their keys, one
+per block, and their events over all runs, so they need several GB of cache. With 5 to 8 runs a node made
+11,000 disk reads/s, and with 12 to 18 runs 20,000 to 35,000.
+
+With commits, reads and the generator on one 8-core VM, commit p99 stayed at 15 to 100 ms with every
+variant. We traced three suspects. Reclaim took at most 4 ms, and disk reads 1.6 ms at p99. But the I/O
+threads spent 23 s runnable for 29 s running, and reached 85% of a core in bursts. Their profile is flat:
+1.8 reads from the page cache per operation, and TLB misses. So that VM is too small for both roles.
+`docs/scaling.md` has the five-node figures. There, alternating, the primary's p99 in the windows
+without an import was 10.1, 7.1, 8.9, 10.6, 13.7 and 8.6 ms with rings, and 13.4, 16.9, 14.8 and 16.4 without.
+
+| Change | Effect alone | Kept |
+|---|---|---|
+| Admit a block only if it was read recently (37849e2). The old mark never expired, and the repetition of a miss counted as a second read | Not separated from the noise. Resident memory under cold reads fell from 250 to 165 MiB, which the page cache gains | Yes |
+| Evict obsolete files from the page cache (b9ea522) | Disk reads/s, in thousands: 24.9 to 23.0, 25.5 to 21.0, 21.3 to 20.4, 25.5 to 19.5 | Yes |
+| After a scan misses in one run, load its next two runs too | No less CPU, no better p99, up to 20% more disk reads. Never committed | No |
+| Pin each I/O thread to a core | Commit p99 from 31 to 26 ms, in one run | No |
+| Twice the memory limit in the same cgroup | About 50% more disk reads: the page cache is worth more than our cache | No |
+
+## A cache of hot rows and prefixes, second attempt
+
+[The first](read-path.md#a-cache-of-hot-rows-and-prefixes) cached results, and writes invalidated them.
+This one, built in 22058fa and removed in 429b1ad, cached *excerpts*: a small block with one file's entry
+for a key, or its entries for a prefix. Files never change, so the writer was not involved. An excerpt
+takes a tenth of the memory of its block, and a hit skips the index. Excerpts got half of the evicting cache.
+
+| | Without | Admit always | Admit on the second read |
+|---|---|---|---|
+| Disk reads/s at 1 GiB, two VMs, thousands | 24, 10 | 22, 11 | 23, 14 |
+| The same at 2 GiB, two runs each | 41, 53, 32, 43 | 49, 56, 39, 50 | |
+| CPU per warm read, µs, median of each run | 11.3, 10.8, 12.2 | 11.1, 11.3, 12.4 | 11.6, 12.1, 12.0 |
+
+The data aged from run to run, which favours the left column, but nothing suggests a gain. We had expected
+one. But the shipments that miss are written about as often as they are read, so a commit or a merge
+moves the row to another file before its excerpt is used. The primary never reads a version twice.

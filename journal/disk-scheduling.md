@@ -79,8 +79,7 @@ follower's syncs, CPU lists, and 256 MiB of retention on the primary.
 
 ## Not built
 
-- **Compression.** The ledger's values are base64 of random bytes, which LZ4 cannot shrink. An entropy
-  coder could save at most a quarter. This is computed; no compressor was tried on the log or the stream.
+- **Compression** of the log. [Stream compression](stream-compression.md) has the ratios and the CPU cost.
 - **Leaving values in the log** and flushing only keys would remove most of the 370 bytes per commit.
   It is the one remaining step that moves the roofline much, and it would make truncation depend on
   garbage collection.

@@ -87,3 +87,30 @@ a hot shipment follow a write. And the reads that do hit were the cheap ones alr
 256 MiB and about 0.2 µs per commit on the apply thread, which bounds the commit rate of every
 node. The ledger always has commits, and the closed loop meets its target without it, so it was removed.
 It would pay on a follower whose data rarely changes.
+
+A cache that writes do not invalidate [gained nothing either](cold-reads.md#a-cache-of-hot-rows-and-prefixes-second-attempt).
+
+## TLB misses
+
+A closed-loop read cost 10.7 to 11.5 µs in the peer comparison, and the target was well under 10. **It
+is missed.** The test here is one 8-core VM, 4 I/O threads, 2 million shipments after 3.4 million commits,
+7 runs and 180 MB of memtables, restored for each run. Figures are the I/O threads' CPU per read in µs, as the
+median of three 3 s windows after a warm-up, for each alternating run.
+
+| Variant | CPU per read |
+|---|---|
+| Switches in one binary (22058fa): none | 11.3, 10.8, 12.2 |
+| A scan's filters are prefetched beside the `GET` (kept, b9ea522) | 10.3, 10.8, 11.5 |
+| Also the index descents of its first three runs | 12.3, 11.4, 12.3 |
+| Separate binaries: before all of this (dedc4ab) | 11.5, 10.7, 10.9 |
+| With that prefetch, but a heap without huge pages (0216470) | 11.8, 12.8, 12.1 |
+| **Cached blocks in a pool of huge pages** (c9d58da) | 11.1, 11.7, 12.1 |
+
+**Wrong guess:** that overlapping more cache misses would pay. In the annotated profile the samples
+sit on the first prefetch instruction of each new block. That points to a TLB miss, which in a VM is a
+nested page walk and stalls the prefetch itself. The kernel has 28%, and no function has more than 8%.
+
+The heap lost its huge pages to keep their faults off the commit path, which cost reads about 10%. The pool
+wins back about half of that, and in the first window, while the cache fills, 11.4 to 13.8 µs against 14.1 to 15.4.
+What is left on small pages is the cache's table, the reference counts and the memtables' filters. Fewer
+runs, or one block per shipment for all its events, would touch fewer pages; neither was built.

@@ -1,0 +1,59 @@
+# Compression of the replication stream
+
+## Problem
+
+A commit is about 500 bytes for each follower. On separate machines the link limits imports and catch-up,
+and we did not know whether it also sets commit p99. The ledger's values are random text with six bits
+per character, so only an entropy coder shrinks them, but each commit repeats its keys.
+
+## Codecs
+
+8 MB of log in blocks of 40 kB, one send at 40,000 commits/s; `zstd -b` and `lz4 -b` on one core of a
+4-core EPYC VM, one run each. "Text" is commits of the same shape whose values are English words.
+
+| Codec | Ledger: ratio | MB/s in, out | Text: ratio | MB/s in, out |
+|---|---|---|---|---|
+| LZ4 | 1.26 | 785, 5,339 | 1.81 | 330, 2,034 |
+| Zstandard -1, which does not encode literals | 1.31 | 319, 1,954 | 2.06 | 137, 542 |
+| **Zstandard 1** | 1.57 | 170, 691 | 2.28 | 123, 473 |
+| Zstandard 3 | 1.57 | 111, 979 | 2.43 | 107, 446 |
+
+We had computed that an entropy coder could save a quarter at most. It saves 36%, with the repeated keys.
+
+## On and off
+
+A primary, four followers and a generator on their own VMs, 40,000 commits/s and one 200 MB import. The
+variants were a switch in one binary, alternating. The links carried 77 to 214 MB/s.
+
+| | Off | Level 1, always | Level -1, always |
+|---|---|---|---|
+| Sent by the primary, MB/s | 159, 159, 160 | 107, 107, 108 | 133 |
+| Cores of its sender threads | 0.18, 0.16, 0.15 | 0.98, 0.95, 0.93 | 0.75 |
+| Commit p99 without the import, ms | 17, 23, 14 | 16, 15, 15 | 23 |
+| Commit p99 with it | 36, 48, 58 | 42, 35, 28 | 38 |
+| Import, s | 3.3, 3.4, 3.4 | 3.7, 3.3, 3.2 | 3.1 |
+
+With one follower's link capped at 250 Mbit/s:
+
+| | Off | On while that link is blocked |
+|---|---|---|
+| Import, s | 16.7, 17.1, 17.5 | 7.6, 7.4, 7.6 |
+| Maximum lag, ms | 362, 354, 472 | 258, 272, 255 |
+
+## Decision (c3053ba)
+
+Always on, it costs six times the sender's CPU for a change in latency that is within the noise, and its
+two threads would limit four followers to about 170,000 commits/s. On a slow link it more than halves an
+import, because the commits' share of the link shrinks too. So each sender decides for itself.
+
+- It compresses for two minutes after a window in which its socket was full for most of the time and
+  drained below 50 MB/s.
+- The first rule was 150 MB/s over 100 ms. It turned on for most of the uncapped links above at every
+  import, and took 0.5 to 0.9 cores for nothing. The tables were measured with that rule.
+- A follower that cannot keep up also fills the socket. It reports that, and compression ends.
+- A compressed send is at most 128 KiB, so that it delays the thread's other followers by under 1 ms.
+
+The frames keep their own checksums, which the follower verifies after decompression.
+
+Not built: compressing a batch once for all followers, whose sends start at different frames; and
+compressing the log itself, which would put 3 µs per commit on the path to every sync.
