@@ -307,6 +307,8 @@ impl NodeState {
             None => None,
         };
         let start = log.get_start_position();
+        // A relay can also cut its log meanwhile, and a frame that it has lost is no sign of a fork.
+        let durable_lsn = durable_lsn.min(log.get_durable_position().lsn);
         let upstream = UpstreamHistory {
             role,
             database_id: source.database_id,

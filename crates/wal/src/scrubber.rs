@@ -34,6 +34,8 @@ impl LogScrubber {
             Err(CursorError::Truncated) => *cursor = LogCursor::open_at_start(log),
             Err(CursorError::Storage(error)) => return Err(error),
         }
+        // A cut can have removed the frame at which the pass was to end.
+        *end_lsn = log.get_durable_position().lsn.min(*end_lsn);
         let is_complete = cursor.get_position().lsn >= *end_lsn;
         if is_complete {
             self.pass = None;

@@ -1,6 +1,6 @@
 //! Discarding the last frames of an open log.
 
-use waybill_wal::{CursorError, LogOptions, OpenedLog};
+use waybill_wal::{CursorError, LogOptions, LogScrubber, OpenedLog};
 
 use crate::harness::{TINY_OPTIONS, TestLog, build_batch, get_origin};
 
@@ -45,4 +45,23 @@ fn cut_at_any_frame_ends_only_the_cursors_past_it_and_survives_power_loss() {
         assert!(matches!(result, Err(CursorError::Truncated)), "{result:?}");
         test_log.recover(&file_system.simulate_power_loss());
     }
+}
+
+#[test]
+fn scrub_completes_a_pass_whose_last_frame_was_cut() {
+    let (_, mut test_log) = TestLog::create(0);
+    let kept = test_log.commit_frames(&[3000; 2]).unwrap();
+    test_log.commit_frames(&[3000; 2]).unwrap();
+    let OpenedLog {
+        log,
+        writer,
+        witness,
+        ..
+    } = &mut test_log.opened;
+    let mut scrubber = LogScrubber::new(log);
+    assert!(!scrubber.run_step(1).unwrap());
+
+    log.cut(kept, writer, witness).unwrap();
+
+    assert!(scrubber.run_step(1).unwrap());
 }
