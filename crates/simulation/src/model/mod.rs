@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use waybill_engine::Epoch;
 use waybill_wal::{Frame, FrameKind, LogPosition, Lsn};
 
 use crate::violation::{ensure, violation};
@@ -57,6 +58,7 @@ pub struct Model {
     /// Each time at which the highest acknowledged LSN rose, and that LSN.
     acknowledgements: Vec<(Duration, Lsn)>,
     commit_id_retention: Duration,
+    epochs: Vec<Epoch>,
     /// The frames that committed only with the epoch frame of a later term, which ends each range.
     inherited_lsns: Vec<Range<Lsn>>,
 }
@@ -74,6 +76,7 @@ impl Model {
             first_chunk_lsn: None,
             requests: Vec::new(),
             acknowledgements: Vec::new(),
+            epochs: Vec::new(),
             inherited_lsns: Vec::new(),
             commit_id_retention: settings.database.commit_id_retention,
         }
@@ -95,20 +98,32 @@ impl Model {
             .is_some_and(|entry| entry.position == position)
     }
 
-    /// Records that the next frames commit in the term that starts at `term_start_lsn`.
-    pub fn record_committing_term(&mut self, term_start_lsn: Lsn) {
-        let lsns = self.get_last_entry().position.lsn + 1..term_start_lsn;
-        self.inherited_lsns
-            .extend((!lsns.is_empty()).then_some(lsns));
+    /// Records the epochs of a log that has just committed the frames through `quorum_lsn`, before
+    /// they are appended.
+    pub fn record_epochs(&mut self, epochs: &[Epoch], quorum_lsn: Lsn) {
+        let committed_count = epochs.partition_point(|epoch| epoch.first_lsn <= quorum_lsn);
+        self.epochs = epochs[..committed_count].to_vec();
+        let term = self.epochs.last().map(|epoch| epoch.term);
+        if let Some(first_epoch) = epochs.iter().find(|epoch| Some(epoch.term) == term) {
+            let lsns = self.get_last_entry().position.lsn + 1..first_epoch.first_lsn;
+            self.inherited_lsns
+                .extend((!lsns.is_empty()).then_some(lsns));
+        }
     }
 
-    /// Returns how much a node must keep of a log that agrees with the history through `last_lsn`.
+    /// Returns how much a node must keep of a log that ends at `last_lsn` in the epoch `epoch_id`:
+    /// all that it shares with the history, whether or not the node knows that to be committed.
     ///
     /// A copy of an inherited frame is part of no quorum until the epoch frame follows it. Before
     /// that, the log of a term in between may still replace it, as in Raft.
-    pub fn get_irrevocable_lsn(&self, last_lsn: Lsn) -> Lsn {
-        let inherited = (self.inherited_lsns.iter()).find(|lsns| lsns.contains(&last_lsn));
-        inherited.map_or(last_lsn, |lsns| lsns.start - 1)
+    pub fn get_irrevocable_lsn(&self, epoch_id: u64, last_lsn: Lsn) -> Option<Lsn> {
+        let index = self.epochs.iter().rposition(|epoch| epoch.id == epoch_id)?;
+        let next_epoch = self.epochs.get(index + 1);
+        let shared_lsn = last_lsn
+            .min(next_epoch.map_or(Lsn::MAX, |epoch| epoch.previous_lsn))
+            .min(self.get_last_entry().position.lsn);
+        let inherited = (self.inherited_lsns.iter()).find(|lsns| lsns.contains(&shared_lsn));
+        Some(inherited.map_or(shared_lsn, |lsns| lsns.start - 1))
     }
 
     /// Returns the highest LSN that a client had received before `time`.

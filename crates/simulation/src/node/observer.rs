@@ -9,6 +9,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{NodeStatus, Role, State};
 use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
 
+use crate::model::Model;
 use crate::reads::{ReadFailure, check_random_read, check_whole_view};
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
@@ -20,9 +21,22 @@ const READ_BATCH_BYTES: usize = 1 << 20;
 /// What a node has revealed about its disk. It outlives crashes, but not a change of the disk.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
+    /// The node must keep the frames through this LSN.
     pub durable_lsn: Lsn,
+    /// The epoch id and the LSN of the last durable frame.
+    log_end: Option<(u64, Lsn)>,
     applied_lsn: Lsn,
     term: u64,
+}
+
+impl Progress {
+    /// Requires the node to keep those of its frames that have committed by now. A later primary
+    /// may remove the others.
+    fn require_committed_frames(&mut self, model: &Model) {
+        let log_end = self.log_end;
+        let lsn = log_end.and_then(|(epoch_id, lsn)| model.get_irrevocable_lsn(epoch_id, lsn));
+        self.durable_lsn = self.durable_lsn.max(lsn.unwrap_or(0));
+    }
 }
 
 /// Watches one process.
@@ -64,6 +78,7 @@ impl Observer {
         progress: &mut Progress,
     ) -> Result<(), ReadFailure> {
         let durable = database.get_log().get_durable_position();
+        progress.require_committed_frames(&world.model);
         if durable.lsn < progress.durable_lsn {
             let (index, expected) = (self.index, progress.durable_lsn);
             return Err(violation!(
@@ -116,12 +131,6 @@ impl Observer {
         let (log, quorum_lsn) = (database.get_log(), database.get_quorum_lsn());
         let last = world.model.get_last_entry().position;
         if quorum_lsn > last.lsn {
-            let epochs = database.get_epochs();
-            let last_epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= quorum_lsn);
-            let term = last_epoch.map(|epoch| epoch.term);
-            if let Some(first_epoch) = epochs.iter().find(|epoch| Some(epoch.term) == term) {
-                world.model.record_committing_term(first_epoch.first_lsn);
-            }
             self.cursor = None;
             return self.extend_history(world, database);
         }
@@ -163,6 +172,9 @@ impl Observer {
             }
         };
         let quorum_lsn = database.get_quorum_lsn();
+        world
+            .model
+            .record_epochs(&database.get_epochs(), quorum_lsn);
         while cursor.get_position().lsn < quorum_lsn {
             let batch = cursor
                 .read_batch(READ_BATCH_BYTES)
@@ -227,16 +239,15 @@ impl Observer {
             Freshness,
             "node {index} is back at LSN {applied_lsn} after {progress:?}"
         );
-        // A later primary may remove frames that are not committed.
-        let irrevocable_lsn = match model.contains_position(durable) {
-            true => model.get_irrevocable_lsn(durable.lsn),
-            false => 0,
-        };
+        let epochs = database.get_epochs();
+        let epoch = epochs.iter().rfind(|epoch| epoch.first_lsn <= durable.lsn);
         *progress = Progress {
-            durable_lsn: progress.durable_lsn.max(applied_lsn).max(irrevocable_lsn),
+            durable_lsn: progress.durable_lsn.max(applied_lsn),
+            log_end: epoch.map(|epoch| (epoch.id, durable.lsn)),
             applied_lsn,
             ..*progress
         };
+        progress.require_committed_frames(model);
         world.record_value(appended.checksum ^ applied_lsn);
         Ok(())
     }
