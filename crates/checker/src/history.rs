@@ -15,7 +15,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 
-use crate::resp::{format_message, get_error_code, get_reported_lsn, parse_number};
+use crate::resp::{
+    format_message, get_error_code, get_reported_lsn, is_indeterminate, parse_number,
+};
 
 /// One request and its reply.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,9 +43,8 @@ impl Exchange {
         get_error_code(&self.reply)
     }
 
-    /// Whether the request may or may not have taken effect, at any time after it was sent.
     pub fn is_indeterminate(&self) -> bool {
-        self.reply.is_empty() || self.get_error_code() == Some(b"UNKNOWN")
+        is_indeterminate(&self.reply)
     }
 
     pub fn overlaps(&self, period: &Range<Duration>) -> bool {

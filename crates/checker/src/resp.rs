@@ -195,6 +195,19 @@ pub fn format_message(message: &[u8]) -> String {
     words.join(" ") + suffix
 }
 
+/// Whether the request may or may not have taken effect, at any time after it was sent.
+pub fn is_indeterminate(reply: &[u8]) -> bool {
+    reply.is_empty() || get_error_code(reply) == Some(b"UNKNOWN")
+}
+
+/// Whether the node did not execute the request, but it or another one may do so later.
+pub fn is_refusal(reply: &[u8]) -> bool {
+    matches!(
+        get_error_code(reply),
+        Some(b"LOADING" | b"TRYAGAIN" | b"READONLY" | b"DIVERGED")
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -18,9 +18,12 @@ pub struct LoadArguments {
     /// Determines the requests, the order of each node's faults, and what survives a power loss.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Multiplies all rates and sizes. At 1: 40,000 commits/s on 300 connections, 200 MB imports.
+    /// Multiplies all rates and sizes. At 1: 300 connections and 200 MB imports.
     #[arg(long, default_value_t = 1.0, value_parser = parse_scale)]
     pub scale: f64,
+    /// Scan commits per second at scale 1.
+    #[arg(long, default_value_t = 40_000)]
+    pub commit_rate: u64,
     /// Tracking reads per second at scale 1. Each takes about 1.5 KB of memory in the history.
     #[arg(long, default_value_t = 20_000)]
     pub read_rate: u64,
@@ -37,7 +40,7 @@ fn parse_scale(text: &str) -> Result<f64> {
 
 impl LoadArguments {
     pub fn get_options(&self) -> LoadOptions {
-        LoadOptions::with_scale(self.scale, self.read_rate)
+        LoadOptions::with_scale(self.scale, self.commit_rate, self.read_rate)
     }
 }
 

@@ -43,6 +43,7 @@ pub enum Command<'a> {
     },
     Read {
         min_lsn: u64,
+        max_lag_ms: Option<u64>,
         snapshot_id: Option<&'a [u8]>,
         queries: Arguments<'a>,
     },
@@ -142,10 +143,11 @@ impl<'a> Command<'a> {
             },
             b"READ" => {
                 let min_lsn = rest.take_min_lsn()?;
-                rest.take_option(b"MAXLAG");
+                let max_lag_ms = rest.take_option(b"MAXLAG").map(parse_number).transpose()?;
                 let snapshot_id = rest.take_option(b"SNAPSHOT");
                 Self::Read {
                     min_lsn,
+                    max_lag_ms,
                     snapshot_id,
                     queries: rest,
                 }

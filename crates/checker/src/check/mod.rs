@@ -6,6 +6,7 @@
 
 mod command;
 mod compare;
+mod hidden_commits;
 mod imports;
 mod model;
 mod order;
@@ -20,6 +21,7 @@ use std::fmt::{self, Write};
 use anyhow::{Context, Result};
 
 use crate::history::Exchange;
+use crate::resp::{is_null, is_refusal};
 use command::Command;
 use order::Timeline;
 
@@ -42,7 +44,10 @@ pub enum Promise {
     ConnectionOrder,
     /// A node never reports a lower LSN than it has reported before, also after a restart.
     MonotonicReads,
+    /// A read reports at least the LSN in its `MINLSN`.
     MinLsn,
+    /// A read includes every commit that any node had revealed `MAXLAG` before the read was sent.
+    MaxLag,
     /// All reads of a snapshot report its LSN.
     Snapshot,
     /// The conditions of every commit hold in the state before its LSN.
@@ -146,7 +151,11 @@ fn check_reply_forms(entries: &[Entry], report: &mut Report) {
     {
         let has_lsn = exchange.get_reported_lsn().is_some_and(|lsn| lsn < 1 << 53);
         let is_valid = match (exchange.get_error_code(), command) {
-            (Some(b"LOADING" | b"TRYAGAIN" | b"READONLY" | b"DIVERGED" | b"UNKNOWN"), _) => true,
+            _ if is_refusal(&exchange.reply) => true,
+            (Some(b"UNKNOWN"), command) => !matches!(
+                command,
+                Command::Read { .. } | Command::OpenSnapshot { .. } | Command::ListTables
+            ),
             (Some(b"CONFLICT"), command) => matches!(command, Command::Commit { .. }),
             // The load never sends these in a form that could be invalid.
             (
@@ -154,7 +163,7 @@ fn check_reply_forms(entries: &[Entry], report: &mut Report) {
                 Command::Resolve { .. } | Command::DefineColumns { .. } | Command::ListTables,
             ) => false,
             (Some(code), _) => code == b"ERR",
-            (None, Command::Resolve { .. }) => has_lsn || crate::resp::is_null(&exchange.reply),
+            (None, Command::Resolve { .. }) => has_lsn || is_null(&exchange.reply),
             (None, Command::AddImportPart { .. } | Command::AbortImport { .. }) => {
                 exchange.reply == "+OK\r\n"
             }

@@ -134,6 +134,16 @@ impl<'a> Timeline<'a> {
             .get_before(exchange.sent_ns)
     }
 
+    /// Returns the lowest LSN that the `MAXLAG` of a read allows.
+    fn get_lag_floor(&self, exchange: &Exchange, command: &Command) -> Bound<'a> {
+        let &Command::Read { max_lag_ms, .. } = command else {
+            return None;
+        };
+        // A node may round its lag down to whole milliseconds.
+        let max_lag_ns = (max_lag_ms? + 1) * 1_000_000;
+        (self.cluster_floor).get_before(exchange.sent_ns.checked_sub(max_lag_ns)?)
+    }
+
     /// Returns the LSNs of the states against which the primary can have executed a write.
     pub fn get_write_window(&self, exchange: &Exchange) -> RangeInclusive<u64> {
         let (previous, next) = self.get_neighbors(exchange);
@@ -205,6 +215,7 @@ impl<'a> Timeline<'a> {
             };
             let bounds = [
                 (Promise::MinLsn, Some((min_lsn, exchange))),
+                (Promise::MaxLag, self.get_lag_floor(exchange, command)),
                 (Promise::MonotonicReads, self.get_node_floor(exchange)),
                 (Promise::ConnectionOrder, self.get_neighbors(exchange).0),
             ];

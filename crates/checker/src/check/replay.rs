@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 
 use super::command::{Command, Operation, Query};
 use super::compare::{Comparator, compare_tables};
+use super::hidden_commits::HiddenCommits;
 use super::imports::Imports;
 use super::model::{Model, Rejection, Transaction};
 use super::order::Timeline;
@@ -46,8 +47,7 @@ struct Replay<'a, 'r> {
     pending_errors: Vec<PendingError<'a>>,
     /// Tables whose definition is unknown in a range of LSNs, because a reply to DDL was lost.
     uncertain_tables: Vec<(&'a [u8], RangeInclusive<u64>)>,
-    /// Where the primary may have logged a commit whose LSN no client learned.
-    hidden_commit_windows: Vec<RangeInclusive<u64>>,
+    hidden_commits: HiddenCommits,
     /// The reads at the current LSN that matched the model, by the address of the reply's bytes.
     /// The recorder shares these bytes among the nodes' identical pages of a full scan.
     matched_reads: HashMap<*const u8, &'a Exchange>,
@@ -66,7 +66,7 @@ pub fn replay_history<'a>(
         imports: Imports::new(entries, report)?,
         pending_errors: Vec::new(),
         uncertain_tables: find_uncertain_tables(entries, timeline),
-        hidden_commit_windows: find_hidden_commit_windows(entries, timeline),
+        hidden_commits: HiddenCommits::new(entries, outcomes, timeline),
         matched_reads: HashMap::new(),
         report,
     };
@@ -164,36 +164,6 @@ fn find_uncertain_tables<'a>(
     tables
 }
 
-/// Returns disjoint ascending ranges. `COMMIT.RESOLVE` logs that an id cannot commit, and DDL whose
-/// reply was lost logs a definition, without a client learning the LSN.
-fn find_hidden_commit_windows<'a>(
-    entries: &'a [Entry<'a>],
-    timeline: &Timeline<'a>,
-) -> Vec<RangeInclusive<u64>> {
-    let mut windows: Vec<_> = entries
-        .iter()
-        .filter(|entry| {
-            matches!(
-                entry.command,
-                Command::Resolve { .. } | Command::DefineColumns { .. }
-            )
-        })
-        .filter(|entry| {
-            entry.exchange.is_indeterminate() || crate::resp::is_null(&entry.exchange.reply)
-        })
-        .map(|entry| timeline.get_write_window(entry.exchange))
-        .collect();
-    windows.sort_by_key(|window| *window.start());
-    windows.dedup_by(|next, merged| {
-        let overlaps = next.start() <= merged.end();
-        if overlaps {
-            *merged = *merged.start()..=*merged.end().max(next.end());
-        }
-        overlaps
-    });
-    windows
-}
-
 impl<'a> Replay<'a, '_> {
     fn apply_write(&mut self, lsn: u64, entry: &Entry<'a>) {
         self.comparator.commit_lsns.push(lsn);
@@ -234,15 +204,8 @@ impl<'a> Replay<'a, '_> {
     fn check_read(&mut self, lsn: u64, entry: &Entry<'a>) {
         let exchange = entry.exchange;
         self.report.statistics.read_count += 1;
-        let window_index = self
-            .hidden_commit_windows
-            .partition_point(|window| *window.end() < lsn);
-        let is_hidden_commit = self
-            .hidden_commit_windows
-            .get(window_index)
-            .is_some_and(|window| window.contains(&lsn));
         let last_commit_lsn = self.comparator.commit_lsns.last().copied().unwrap_or(0);
-        if lsn != last_commit_lsn && !is_hidden_commit {
+        if lsn != last_commit_lsn && !self.hidden_commits.assign_lsn(lsn) {
             let message = format!(
                 "LSN {lsn} is not a commit's; the previous commit has LSN {last_commit_lsn}"
             );

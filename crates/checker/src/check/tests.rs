@@ -1,7 +1,7 @@
 //! Each test pairs a valid history with the smallest changes that break one promise.
 //!
 //! A history has one exchange per line: `[&] [node.connection] request -> reply`. The default
-//! origin is `0.0`. Each exchange ends before the next begins, unless that one starts with `&`,
+//! origin is `0.0`. An exchange takes 5 ms, and the next begins 5 ms later unless it starts with `&`,
 //! which makes it concurrent with the previous one. In a reply, a number is an integer, `'` starts
 //! a string, `nil` is null, `-` starts an error, and `?` means that no reply arrived.
 
@@ -48,7 +48,7 @@ fn parse_history(text: &str) -> Vec<Exchange> {
     let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
     let mut time_ns = 0;
     let parse_line = |line: &str| {
-        time_ns += if line.starts_with('&') { 0 } else { 10 };
+        time_ns += if line.starts_with('&') { 0 } else { 10_000_000 };
         let (request, reply) = line.trim_start_matches("& ").split_once(" -> ").unwrap();
         let has_origin = request.starts_with(|character: char| character.is_ascii_digit());
         let (origin, request) = if has_origin {
@@ -65,7 +65,7 @@ fn parse_history(text: &str) -> Vec<Exchange> {
             connection,
             node,
             sent_ns: time_ns,
-            received_ns: time_ns + 5,
+            received_ns: time_ns + 5_000_000,
             request,
             reply,
         }
@@ -140,6 +140,38 @@ fn detects_disagreement_about_a_commit_id() {
     assert_detects(
         "COMMIT a DELETE t x -> -LOADING\n COMMIT.RESOLVE a -> nil",
         &[("nil", "2", ExactlyOnce)],
+    );
+}
+
+#[test]
+fn lost_resolve_explains_one_unknown_lsn_before_its_repetition() {
+    assert_detects(
+        "COMMIT.RESOLVE a -> ?
+         1.0 READ GET t x -> [2 [nil]]
+         1.0 READ GET t x -> [02 [nil]]
+         0.1 COMMIT.RESOLVE a -> nil
+         0.1 COMMIT b DELETE t x -> 5
+         2.0 READ GET t x -> [5 [nil]]",
+        &[
+            ("[02 [", "[3 [", ReportedLsn),
+            ("[5 [nil]]", "-UNKNOWN", Protocol),
+        ],
+    );
+    assert_detects(
+        "COMMIT.RESOLVE a -> ?
+         0.1 COMMIT.RESOLVE a -> nil
+         0.1 COMMIT b DELETE t x -> 5
+         1.0 READ GET t x -> [5 [nil]]",
+        &[("[5 [", "[6 [", ReportedLsn)],
+    );
+}
+
+#[test]
+fn detects_read_that_is_older_than_its_max_lag() {
+    assert_detects(
+        "COMMIT a DELETE t x -> 2
+         1.0 READ MAXLAG 100 GET t x -> [1 [nil]]",
+        &[("MAXLAG 100", "MAXLAG 3", MaxLag)],
     );
 }
 

@@ -9,14 +9,15 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::client::{Client, RECOVERY_TIMEOUT, Recorder, Target};
+use super::client::{Client, Target};
 use super::imports::{Import, PART_ROW_COUNT};
 use super::ledger::add_shipment;
 use super::random_requests::COLUMNS;
+use super::recorder::{RECOVERY_TIMEOUT, Recorder};
 use crate::connection::{Info, wait_until};
 use crate::resp::{Request, Value, format_message, get_reported_lsn};
 
-/// Fails unless `request` is eventually answered with an LSN.
+/// Fails unless `request` is answered with an LSN within the recovery timeout.
 fn require_reply(client: &mut Client, request: &Request) -> Result<Bytes> {
     let reply = client.execute_with_retries(request);
     ensure!(

@@ -1,159 +1,21 @@
 //! A client that records every exchange, follows the primary, and resolves unknown outcomes.
 
-use std::net::SocketAddr;
-use std::ops::Range;
-use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
 use bytes::Bytes;
-use parking_lot::Mutex;
+use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
-use crate::connection::{Connection, Info};
+use super::Recorder;
+use crate::connection::Connection;
 use crate::history::Exchange;
-use crate::resp::{Request, get_error_code, get_reported_lsn, is_null};
+use crate::resp::{
+    Request, get_error_code, get_reported_lsn, is_indeterminate, is_null, is_refusal,
+};
 
-/// How long a cluster without faults may take to answer again and to catch up.
-pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(30);
-
-/// The state that all clients of one history share.
-pub struct Recorder {
-    pub addresses: Vec<SocketAddr>,
-    seed: u64,
-    start: Instant,
-    /// The highest term in which a primary was seen serving, and that primary's index.
-    primary: Mutex<(u64, usize)>,
-    /// When an outdated primary was running, which justifies `DIVERGED`.
-    divergence_periods: Mutex<Vec<Range<Duration>>>,
-    next_client: AtomicU32,
-    next_connection: AtomicU32,
-    highest_lsn: AtomicU64,
-    commit_count: AtomicU64,
-    stop_time: OnceLock<Instant>,
-    history: Mutex<Vec<Exchange>>,
-}
-
-impl Recorder {
-    pub fn new(addresses: Vec<SocketAddr>, seed: u64) -> Self {
-        Self {
-            addresses,
-            seed,
-            start: Instant::now(),
-            primary: Mutex::default(),
-            divergence_periods: Mutex::default(),
-            next_client: AtomicU32::new(0),
-            next_connection: AtomicU32::new(0),
-            highest_lsn: AtomicU64::new(0),
-            commit_count: AtomicU64::new(0),
-            stop_time: OnceLock::new(),
-            history: Mutex::default(),
-        }
-    }
-
-    pub fn create_client(&self, target: Target) -> Client<'_> {
-        let id = self.next_client.fetch_add(1, Relaxed);
-        Client {
-            recorder: self,
-            random: SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ u64::from(id)),
-            reply_timeout: REPLY_TIMEOUT,
-            id,
-            target,
-            session: None,
-            name_count: 0,
-            exchanges: Vec::new(),
-        }
-    }
-
-    /// Returns the time on the history's clock.
-    pub fn get_elapsed(&self) -> Duration {
-        self.start.elapsed()
-    }
-
-    /// Returns the highest LSN of an acknowledged commit.
-    pub fn get_highest_lsn(&self) -> u64 {
-        self.highest_lsn.load(Relaxed)
-    }
-
-    pub fn get_commit_count(&self) -> u64 {
-        self.commit_count.load(Relaxed)
-    }
-
-    /// Asks the clients to resolve their outstanding commits and send no new ones.
-    pub fn stop_load(&self) {
-        self.stop_time.get_or_init(Instant::now);
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.stop_time.get().is_none()
-    }
-
-    /// Sleeps for `duration` or until the load stops. Returns whether it is still running.
-    pub fn sleep_while_running(&self, duration: Duration) -> bool {
-        let deadline = Instant::now() + duration;
-        while self.is_running() && Instant::now() < deadline {
-            thread::sleep(
-                deadline
-                    .saturating_duration_since(Instant::now())
-                    .min(RETRY_INTERVAL),
-            );
-        }
-        self.is_running()
-    }
-
-    fn may_retry(&self) -> bool {
-        self.stop_time
-            .get()
-            .is_none_or(|time| time.elapsed() < RECOVERY_TIMEOUT)
-    }
-
-    /// Directs writes to `node` if it is a serving primary and no higher term is known.
-    pub fn probe_for_primary(&self, node: usize) {
-        if let Ok(info) = Info::fetch(self.addresses[node])
-            && info.is_serving_primary()
-            && let Ok(term) = info.get_number("term")
-        {
-            let mut primary = self.primary.lock();
-            *primary = (*primary).max((term, node));
-        }
-    }
-
-    /// Returns the term and the index of the node that receives the writes.
-    pub fn get_primary(&self) -> (u64, usize) {
-        *self.primary.lock()
-    }
-
-    /// Declares that an outdated primary was running between `start` and now.
-    pub fn allow_divergence_since(&self, start: Duration) {
-        self.divergence_periods
-            .lock()
-            .push(start..self.get_elapsed());
-    }
-
-    /// Fails if a finished client got `DIVERGED` outside the declared periods. No run discards an
-    /// LSN that a client knows, so nothing else justifies that error.
-    pub fn check_divergence(&self) -> Result<()> {
-        let periods = self.divergence_periods.lock();
-        let is_unjustified = |exchange: &&Exchange| {
-            exchange.get_error_code() == Some(b"DIVERGED")
-                && !periods.iter().any(|period| exchange.overlaps(period))
-        };
-        if let Some(exchange) = self.history.lock().iter().find(is_unjustified) {
-            bail!("DIVERGED without an outdated primary:{exchange}");
-        }
-        Ok(())
-    }
-
-    pub fn into_history(self) -> Vec<Exchange> {
-        self.history.into_inner()
-    }
-}
 
 #[derive(Clone, Copy)]
 pub enum Target {
@@ -187,7 +49,20 @@ pub struct Client<'r> {
     exchanges: Vec<Exchange>,
 }
 
-impl Client<'_> {
+impl<'r> Client<'r> {
+    pub(super) fn new(recorder: &'r Recorder, id: u32, target: Target, random: SmallRng) -> Self {
+        Self {
+            recorder,
+            random,
+            reply_timeout: REPLY_TIMEOUT,
+            id,
+            target,
+            session: None,
+            name_count: 0,
+            exchanges: Vec::new(),
+        }
+    }
+
     /// Returns a name that is unique in the history, and that sorts by creation time.
     pub fn generate_name(&mut self) -> String {
         self.name_count += 1;
@@ -222,7 +97,7 @@ impl Client<'_> {
         if self.id % 2 == 1 {
             connection.execute_command("HELLO 3").ok()?;
         }
-        let id = self.recorder.next_connection.fetch_add(1, Relaxed);
+        let id = self.recorder.allocate_connection_id();
         Some(Session {
             connection,
             id,
@@ -328,8 +203,7 @@ impl Client<'_> {
                 let is_rejected = !is_indeterminate(&reply) && !is_refusal(&reply);
                 lsns[index] = get_reported_lsn(&reply);
                 if let Some(lsn) = lsns[index] {
-                    self.recorder.highest_lsn.fetch_max(lsn, Relaxed);
-                    self.recorder.commit_count.fetch_add(1, Relaxed);
+                    self.recorder.record_commit(lsn);
                 } else if !is_null(&reply) && (is_in_doubt || !is_rejected) {
                     // A rejection says nothing about an earlier attempt that is still in transit.
                     let should_resolve =
@@ -353,18 +227,6 @@ impl Client<'_> {
 
 impl Drop for Client<'_> {
     fn drop(&mut self) {
-        self.recorder.history.lock().append(&mut self.exchanges);
+        self.recorder.record_exchanges(&mut self.exchanges);
     }
-}
-
-pub fn is_indeterminate(reply: &[u8]) -> bool {
-    reply.is_empty() || get_error_code(reply) == Some(b"UNKNOWN")
-}
-
-/// Whether the node did not execute the request, but it or another one may do so later.
-fn is_refusal(reply: &[u8]) -> bool {
-    matches!(
-        get_error_code(reply),
-        Some(b"LOADING" | b"TRYAGAIN" | b"READONLY" | b"DIVERGED")
-    )
 }

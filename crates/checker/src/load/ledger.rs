@@ -114,7 +114,10 @@ pub fn run_depot(mut client: Client, rate: f64, shipment_count: u64) {
     let mut pacer = Pacer::new(rate, &mut client.random);
     let mut old_commits: Vec<(Instant, Commit)> = Vec::new();
     while client.recorder.is_running() {
-        let count = pacer.wait_for_batch(MAX_PIPELINED_COMMITS);
+        let count = match client.recorder.is_closed_loop() {
+            true => MAX_PIPELINED_COMMITS,
+            false => pacer.wait_for_batch(MAX_PIPELINED_COMMITS),
+        };
         let mut commits: Vec<_> = (0..count)
             .map(|_| build_scan_commit(&mut client, shipment_count))
             .collect();

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::client::{Client, Commit, Target, is_indeterminate};
+use super::client::{Client, Commit, Target};
 use super::random_requests::{
     TABLES, add_invalid_operation, add_large_operations, add_ledger_range_delete, add_ledger_scan,
     add_operations, add_queries, add_row_write, choose_item, generate_key,
 };
-use crate::resp::{Request, Value, get_reported_lsn};
+use crate::resp::{Request, Value, get_reported_lsn, is_indeterminate};
 
 /// Shorter than a pause, so that an attempt can take effect after its client has sent the next.
 const SHORT_REPLY_TIMEOUT: Duration = Duration::from_millis(300);

@@ -6,6 +6,7 @@ mod imports;
 mod ledger;
 mod mixed;
 mod random_requests;
+mod recorder;
 mod schema;
 
 use std::net::SocketAddr;
@@ -17,10 +18,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 pub use audit::wait_for_recovery;
-pub use client::{Client, Commit, RECOVERY_TIMEOUT, Recorder, Target};
+pub use client::{Client, Commit, Target};
 pub use imports::{Import, count_manifest_parts};
 pub use ledger::generate_text;
 pub use random_requests::choose_item;
+pub use recorder::{RECOVERY_TIMEOUT, Recorder};
 
 use crate::history::Exchange;
 
@@ -44,10 +46,10 @@ pub struct LoadOptions {
 
 impl LoadOptions {
     /// Returns the ledger's load, multiplied by `scale`.
-    pub fn with_scale(scale: f64, read_rate: u64) -> Self {
+    pub fn with_scale(scale: f64, commit_rate: u64, read_rate: u64) -> Self {
         let apply_scale = |count: u64| (count as f64 * scale).ceil().max(1.0) as u64;
         Self {
-            commit_rate: apply_scale(40_000),
+            commit_rate: apply_scale(commit_rate),
             connection_count: apply_scale(ledger::DEPOT_COUNT),
             read_rate: apply_scale(read_rate),
             shipment_count: apply_scale(200_000),

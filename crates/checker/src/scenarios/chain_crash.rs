@@ -105,6 +105,10 @@ fn crash_during_import(
     let rate = (recorder.get_commit_count() - first_count) as f64
         / (recorder.get_elapsed() - start).as_secs_f64();
     let commit = import.build_commit(&mut client, |_, _| {});
+    if sent_count == part_count {
+        // The primary logs the commit frame only after staging, which a later commit waits for.
+        wait_for_recovery(recorder)?;
+    }
 
     let (mut primary, mut follower) = (cluster.nodes[0].lock(), cluster.nodes[1].lock());
     let file_system = primary.disk.get_file_system().cloned();
@@ -112,10 +116,10 @@ fn crash_during_import(
     let reply = match point {
         CrashPoint::FirstPart | CrashPoint::MiddlePart => crash().map(|()| Bytes::new())?,
         CrashPoint::UnsyncedCommitFrame => {
-            crash_during_commit(&mut client, &commit, file_system, 0, crash)?
+            crash_before_sync(&mut client, &commit, file_system.as_ref(), crash)?
         }
         CrashPoint::UnwitnessedCommitFrame => {
-            crash_during_commit(&mut client, &commit, file_system, 1, crash)?
+            crash_before_witness(&mut client, &commit, file_system.as_ref(), crash)?
         }
         CrashPoint::Acknowledgement => {
             let reply = client
@@ -140,6 +144,10 @@ fn crash_during_import(
         lsn.is_none() || sent_count == part_count,
         "an import survived a restart of the primary"
     );
+    ensure!(
+        lsn.is_some() || point != CrashPoint::UnwitnessedCommitFrame || file_system.is_none(),
+        "the import is absent: recovery trimmed a synced frame, or the crash preceded its sync"
+    );
     wait_for_recovery(recorder)?;
     println!(
         "  {point:?}: {sent_count} of {part_count} parts in {upload_time:.1?} at {rate:.0} commits/s; primary serving after {restart_time:.2?}; import {}",
@@ -152,33 +160,53 @@ fn crash_during_import(
     Ok(())
 }
 
-/// Sends `commit`, and calls `crash` once `sync_count` consecutive syncs have finished after its
-/// frame was written. Returns its reply, if any. Without FUSE, the timing is arbitrary.
-fn crash_during_commit(
+/// Calls `crash` during the sync of `commit`'s frame. Without FUSE, the timing is arbitrary.
+fn crash_before_sync(
     client: &mut Client,
     commit: &Commit,
-    file_system: Option<FaultFileSystem>,
-    sync_count: u32,
+    file_system: Option<&FaultFileSystem>,
     crash: impl FnOnce() -> Result<()>,
 ) -> Result<Bytes> {
     const SYNC_DELAY: Duration = Duration::from_millis(200);
-    // Lets the primary finish staging, without which it does not log the commit frame.
-    thread::sleep(Duration::from_millis(500));
     // Blocks the log writer, so that the commit frame is in the first group after the release.
-    let hold = file_system
-        .as_ref()
-        .map(|file_system| file_system.hold_syncs("/wal"));
+    let hold = file_system.map(|file_system| file_system.hold_syncs("/wal"));
     // The load starts that blocked group. It must not be the commit that does.
     thread::sleep(Duration::from_millis(50));
-    thread::scope(|scope| {
-        let sender = scope.spawn(|| client.execute_pipeline(slice::from_ref(&commit.request)));
-        if let Some(file_system) = &file_system {
+    send_commit_during(client, commit, || {
+        if let Some(file_system) = file_system {
             thread::sleep(Duration::from_millis(50));
             file_system.delay_syncs("/wal", SYNC_DELAY);
             drop(hold);
-            thread::sleep(SYNC_DELAY * sync_count + SYNC_DELAY / 2);
+            thread::sleep(SYNC_DELAY / 2);
         }
-        crash()?;
+        crash()
+    })
+}
+
+/// Calls `crash` when `commit`'s frame is synced and no witness covers it.
+fn crash_before_witness(
+    client: &mut Client,
+    commit: &Commit,
+    file_system: Option<&FaultFileSystem>,
+    crash: impl FnOnce() -> Result<()>,
+) -> Result<Bytes> {
+    // The log writer does not wait for the witness, so it goes on syncing groups.
+    let _hold = file_system.map(|file_system| file_system.hold_syncs("/wal/witness"));
+    send_commit_during(client, commit, || {
+        thread::sleep(Duration::from_secs(1));
+        crash()
+    })
+}
+
+/// Returns the reply to `commit`, which is empty if `inject_fault` has prevented it.
+fn send_commit_during(
+    client: &mut Client,
+    commit: &Commit,
+    inject_fault: impl FnOnce() -> Result<()>,
+) -> Result<Bytes> {
+    thread::scope(|scope| {
+        let sender = scope.spawn(|| client.execute_pipeline(slice::from_ref(&commit.request)));
+        inject_fault()?;
         Ok(join_thread(sender).remove(0))
     })
 }

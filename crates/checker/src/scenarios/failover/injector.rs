@@ -89,6 +89,7 @@ pub struct Injector<'a> {
     pub cluster: &'a Cluster,
     pub recorder: &'a Recorder,
     pub load: LoadOptions,
+    pub is_peak_load: bool,
     pub random: SmallRng,
 }
 
@@ -106,6 +107,7 @@ impl Injector<'_> {
     }
 
     fn record_fault(&mut self, kind: FaultKind) -> Result<Event> {
+        self.recorder.set_closed_loop(self.is_peak_load);
         let first_count = self.recorder.get_commit_count();
         ensure!(
             self.recorder.sleep_while_running(LOAD_DURATION),
@@ -123,6 +125,7 @@ impl Injector<'_> {
         }
         let old_directories = self.fetch_diverged_directories()?;
         let stopped = self.inject_fault(kind, primary, followers)?;
+        self.recorder.set_closed_loop(false);
         self.wait_for_voters()?;
         let directories = self.fetch_diverged_directories()?;
         Ok(Event {

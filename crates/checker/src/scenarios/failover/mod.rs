@@ -32,6 +32,10 @@ pub struct Plan {
     /// The value of `--sync-followers`. Only switchovers and rolling restarts work with another.
     #[arg(long, default_value_t = 2)]
     sync_followers: u8,
+    /// Commits as fast as the cluster can, from before each fault until commits have resumed.
+    /// `--commit-rate` applies while nodes rejoin, which keeps the history small.
+    #[arg(long)]
+    peak_load: bool,
 }
 
 #[derive(Default)]
@@ -65,6 +69,7 @@ pub fn run_scenario(mut arguments: RunArguments, plan: &Plan) -> Result<()> {
                         cluster,
                         recorder,
                         load,
+                        is_peak_load: plan.peak_load,
                         random,
                     }
                     .inject_faults(kinds)?;

@@ -1,0 +1,80 @@
+//! Accounts for the commits whose LSN no client learns: `COMMIT.RESOLVE` logs that an id cannot
+//! commit, and DDL whose reply was lost logs a definition.
+//!
+//! A read may report such an LSN. Each hidden commit explains only one, because a request without
+//! a reply can take effect at any later LSN and would otherwise explain all of them.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::ops::RangeInclusive;
+
+use super::Entry;
+use super::command::Command;
+use super::order::Timeline;
+use super::outcomes::Outcomes;
+use crate::resp::is_null;
+
+pub struct HiddenCommits {
+    /// The LSN window of each hidden commit that no read has reached, by descending start.
+    future_windows: Vec<RangeInclusive<u64>>,
+    /// The ends of the other windows that are not yet assigned to an LSN.
+    open_window_ends: BinaryHeap<Reverse<u64>>,
+    last_assigned_lsn: Option<u64>,
+}
+
+impl HiddenCommits {
+    pub fn new(entries: &[Entry], outcomes: &Outcomes, timeline: &Timeline) -> Self {
+        let mut future_windows = Vec::new();
+        let mut fence_windows: HashMap<&[u8], RangeInclusive<u64>> = HashMap::new();
+        for Entry { exchange, command } in entries {
+            if !exchange.is_indeterminate() && !is_null(&exchange.reply) {
+                continue;
+            }
+            let window = timeline.get_write_window(exchange);
+            match *command {
+                Command::DefineColumns { .. } => future_windows.push(window),
+                // An id is fenced once: not before its first attempt, and by its first null reply.
+                Command::Resolve { id } => {
+                    let fence = fence_windows
+                        .entry(id)
+                        .or_insert(*window.start()..=u64::MAX);
+                    let end = match is_null(&exchange.reply) {
+                        true => *window.end(),
+                        false => u64::MAX,
+                    };
+                    *fence = *fence.start().min(window.start())..=end.min(*fence.end());
+                }
+                _ => {}
+            }
+        }
+        for commit in &outcomes.commits {
+            if let Command::Commit { id, .. } | Command::DropTable { id, .. } = commit.entry.command
+            {
+                fence_windows.remove(id);
+            }
+        }
+        future_windows.extend(fence_windows.into_values());
+        future_windows.sort_unstable_by_key(|window| Reverse(*window.start()));
+        Self {
+            future_windows,
+            open_window_ends: BinaryHeap::new(),
+            last_assigned_lsn: None,
+        }
+    }
+
+    /// Returns whether a hidden commit can have `lsn`, which must not be below that of an earlier
+    /// call. Assigning the window that ends first never rejects a valid history.
+    pub fn assign_lsn(&mut self, lsn: u64) -> bool {
+        while let Some(window) = self.future_windows.pop_if(|window| *window.start() < lsn) {
+            self.open_window_ends.push(Reverse(*window.end()));
+        }
+        while self.last_assigned_lsn != Some(lsn) {
+            match self.open_window_ends.pop() {
+                Some(Reverse(end)) if lsn <= end => self.last_assigned_lsn = Some(lsn),
+                Some(_) => {}
+                None => return false,
+            }
+        }
+        true
+    }
+}
