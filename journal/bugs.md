@@ -243,3 +243,29 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Fix:** a snapshot belongs to a node and not to a connection, so both clients now resend to that node. The niceness
   stays: it protects the I/O threads.
 - **Tests:** `snapshot_read_is_resent_to_the_same_node`, `test_snapshot_survives_a_lost_reply`.
+
+## The scrub stalled after a cut of the open log
+
+- **Symptom:** found by reading. After a node had removed diverged frames, it scrubbed neither its log nor its
+  checkpoint until the log had regained its old length. On an idle cluster, damage stayed unreported for that long.
+- **Cause:** a pass ends at the LSN that was durable when it began, and the cut had removed that frame.
+- **Fix:** a pass ends at the durable LSN at the latest.
+- **Test:** `scrub_completes_a_pass_whose_last_frame_was_cut`.
+
+## A relay could take its own cut for a fork
+
+- **Symptom:** found by reading, and never observed. A follower whose handshake overlapped the cut would halt with
+  `Forked` until a later attempt was accepted. No data would change.
+- **Cause:** the relay read its durable LSN before the cut and looked up the follower's frame after it.
+- **Fix:** it reads the durable LSN again after the lookup, and then postpones the follower as it does after a cut.
+- **Test:** none. The race needs a whole cut inside one lookup, which the directed tests cannot schedule.
+
+## Three checks were weaker than they looked
+
+- **`ReportedLsn` of the history checker** accepted any LSN in the window of a `COMMIT.RESOLVE`, and the window of one
+  without a reply had no end. The first such request therefore disabled the check for the rest of a history. Each fenced
+  id now explains one LSN. Test: `lost_resolve_explains_one_unknown_lsn_before_its_repetition`.
+- **`chain-crash` could miss its crash before the witness** and still pass, because it timed two syncs with sleeps. It
+  now holds the syncs of the witness alone, and fails if the import is absent.
+- **`Durability` of the simulation** ignored the committed frames of a log whose last frame was not committed
+  (`verification.md`).

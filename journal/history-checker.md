@@ -19,14 +19,14 @@ Capitalized names are variants of `check::Promise`.
 | Strict serializability; a connection's order; reading its own commits | `Serializability`, `RealTimeOrder`, `ConnectionOrder` |
 | `CONFLICT` and `ERR` mean that a condition failed, and name the operation | `JustifiedError`: some state that the request can have seen rejects it at that operation |
 | Imports are invisible until their commit; ids, parts and aborts follow the rules | `ReadState` (imports overwrite the hottest rows), `Import`, `Serializability` |
-| `MINLSN`, snapshots, scan bounds, `KEYPREFIX` changes no result | `MinLsn`, `Snapshot`, `ReadState` |
+| `MINLSN`, `MAXLAG`, snapshots, scan bounds, `KEYPREFIX` changes no result | `MinLsn`, `MaxLag`, `Snapshot`, `ReadState` |
 | No node answers from an old or empty disk, and none destroys a follower | `MonotonicReads` on restored and wiped followers; a primary on an old disk must not reach `serving` |
 | A torn tail is trimmed; synced damage halts recovery and streaming | `large-log`. In `faults`, exit status 3, a panic or a `CORRUPT` reply is a failure, because no stored bit is flipped there |
 | A follower resumes at its next LSN or re-seeds | `lagging-follower`: `reseed_count`, and every LSN once in its own log |
 | Lag is under 1 s when healthy, and the cluster recovers | After the last fault, under load, each node must show a new commit within 1 s, within 120 s |
 
 Not checked here: latency targets, the expiry of ids, snapshots and imports, the 16 MiB and 4 GiB
-limits, `AUTH`, bit flips in checkpoint files, and whether `MAXLAG` refuses exactly when it should.
+limits, `AUTH`, bit flips in checkpoint files, and whether `MAXLAG` refuses more reads than it must.
 
 ## Design
 
@@ -64,7 +64,7 @@ saved history and node output.
 
 Known imprecision: `ERR` for an import's commit is always accepted, because a restart aborts imports
 invisibly; a table is not compared between a DDL request whose reply was lost and its repetition;
-and a reported LSN that no client knows is accepted inside the window of a `COMMIT.RESOLVE`.
+and each fenced id explains one reported LSN that no client knows, inside its window.
 
 ## Results
 

@@ -146,3 +146,59 @@ Release builds of `e2ec3fe`, on a busy machine. None had a violation.
 
 On the way there, four of the first 1,700 failover seeds failed; they are in `bugs.md`. Before a fault was added for it,
 600 failover seeds had restored one old disk, so earlier runs say little about old disks in that mode.
+
+## Second review
+
+By another model, which wrote neither the database nor the checks.
+
+### The relaxed `Durability` check (814fc2d)
+
+**The old check was wrong.** It required a node to keep every frame that had committed anywhere. The design promises that
+of a quorum, and counts an adopted log as committed "only once a frame of the new term reaches its quorum". A copy without
+that epoch frame was counted by nobody. Its node may replace it from a log of a term in between, and cannot win with that
+log, because every election meets a voter that holds the epoch frame.
+
+**The relaxation hides no loss.** Three checks that it did not touch catch one: an acknowledged LSN must be in the model's
+history, each later committed frame must continue that history by its running checksum, and every run ends with a new
+commit and all nodes equal to the model. No loss could be constructed that passes them.
+
+**Both versions missed a lost copy.** If a node's last frame was not committed, they required only its applied frames and
+what they had seen of it earlier. That is the log that gets cut. A follower could drop a frame that a quorum had counted,
+and the run failed only if the other copies were lost too. The check now requires the whole prefix that the log shares with
+the history, found by epoch, and includes frames that commit between two observations. Inherited frames stay exempt.
+
+The planted bug `cut-at-quorum-lsn` makes a rejoining node drop such frames. The check before 814fc2d, the relaxed one and the
+new one each caught it in 55 of the failover seeds 0 to 499, so the gain is small: only in seed 202 did the new one
+report a drop, at LSN 89, that the relaxed one let pass. Without the bug, 2,100 failover seeds and 500 random ones pass.
+
+### The cut of the open log (82ab482) and moved members (2227a53)
+
+Read against cursors, the tail cache, senders, the feed, truncation, recycling and a crash at each step. Nothing loses data or
+gives a wrong answer. Two lesser bugs are in `bugs.md`. Two cases follow from the code, were not reproduced, and were left:
+
+- A cut leaves its frames in the preceding segment. A crash during a second, deeper cut can make them valid again. They follow
+  a frame that a later term lacks, so they never commit, and they are cut again.
+- A follower that has applied inherited frames without their epoch frame halts with "forked history" if it then meets a log of
+  a term in between. It keeps its data, and resumes when a current upstream accepts it.
+
+### The history checker
+
+| Promise | Before | Now |
+|---|---|---|
+| A read reports the LSN of a commit | Unchecked after the first lost `COMMIT.RESOLVE` | `ReportedLsn`, throughout |
+| `MAXLAG` is exact | Sent, but not checked | `MaxLag` |
+| A read never gets `UNKNOWN` | Accepted | `Protocol` |
+| A synced frame above the witness is kept | Printed | Required by `chain-crash` |
+| No loss when the primary is destroyed at peak load | At most 40,000 commits/s were offered | `failover --peak-load` |
+
+The other promises about commits, reads and recovery already had a check. Still left to the process tests: the change feed,
+backups, repair, `--accept-data-loss`, `waybill member` and expiry. Lag under one second is only sampled, and pauses are only printed.
+
+**A wrong first version.** `MaxLag` first counted from the time at which any node had shown a commit, and `faults --scale 0.5
+--seed 103` violated it 25 times. In the examples, a primary with a stalled replay answered from a state about 1 s older than a follower's.
+It had not acknowledged those commits, and `docs/replication.md` defines lag by acknowledged commits. The check now does too,
+and passes on the same saved history. So a read on the primary can miss an unacknowledged commit that a follower has shown.
+
+**Peak load.** A closed loop for a whole round would fill the memory while replacements seed. With `--peak-load`, all 300
+connections send 16 commits at a time from 700 ms before each fault until commits have resumed. With five nodes and the checker
+on eight cores, that gave 44,000 to 82,000 commits/s. Five destroyed primaries paused commits for 810 to 1,010 ms and lost none.

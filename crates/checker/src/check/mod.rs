@@ -46,7 +46,7 @@ pub enum Promise {
     MonotonicReads,
     /// A read reports at least the LSN in its `MINLSN`.
     MinLsn,
-    /// A read includes every commit that any node had revealed `MAXLAG` before the read was sent.
+    /// A read includes every commit that was acknowledged `MAXLAG` before the read was sent.
     MaxLag,
     /// All reads of a snapshot report its LSN.
     Snapshot,

@@ -39,6 +39,8 @@ impl<'a> Floor<'a> {
 /// Bounds the LSN at which a request can have taken effect.
 pub struct Timeline<'a> {
     cluster_floor: Floor<'a>,
+    /// Only the replies to commits. A follower can show a commit before the primary acknowledges it.
+    acknowledged_floor: Floor<'a>,
     node_floors: HashMap<usize, Floor<'a>>,
     /// The send time and LSN of each commit that has a lower LSN than all commits sent after it.
     ceiling: Vec<(u64, u64)>,
@@ -51,18 +53,19 @@ impl<'a> Timeline<'a> {
         let mut replies: Vec<_> = entries
             .iter()
             .filter(|entry| !matches!(entry.command, Command::BeginImport | Command::Other))
-            .filter_map(|Entry { exchange, .. }| {
-                Some((
-                    exchange.received_ns,
-                    exchange.get_reported_lsn()?,
-                    *exchange,
-                ))
+            .filter_map(|entry| {
+                let exchange = entry.exchange;
+                Some((exchange.received_ns, exchange.get_reported_lsn()?, entry))
             })
             .collect();
         replies.sort_unstable_by_key(|&(received_ns, ..)| received_ns);
+        let mut acknowledged_floor = Floor::default();
         let mut cluster_floor = Floor::default();
         let mut node_floors: HashMap<_, Floor> = HashMap::new();
-        for (_, lsn, exchange) in replies {
+        for (_, lsn, Entry { exchange, command }) in replies {
+            if matches!(command, Command::Commit { .. }) {
+                acknowledged_floor.add_reply(lsn, exchange);
+            }
             cluster_floor.add_reply(lsn, exchange);
             node_floors
                 .entry(exchange.node)
@@ -97,6 +100,7 @@ impl<'a> Timeline<'a> {
         }
         Self {
             cluster_floor,
+            acknowledged_floor,
             node_floors,
             ceiling,
             connection_commits,
@@ -141,7 +145,7 @@ impl<'a> Timeline<'a> {
         };
         // A node may round its lag down to whole milliseconds.
         let max_lag_ns = (max_lag_ms? + 1) * 1_000_000;
-        (self.cluster_floor).get_before(exchange.sent_ns.checked_sub(max_lag_ns)?)
+        (self.acknowledged_floor).get_before(exchange.sent_ns.checked_sub(max_lag_ns)?)
     }
 
     /// Returns the LSNs of the states against which the primary can have executed a write.
