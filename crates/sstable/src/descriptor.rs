@@ -9,10 +9,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use waybill_vfs::{Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError};
+use bytes::Bytes;
+use waybill_vfs::{
+    Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError, run_bulk_request,
+};
 
 use crate::cache::{BlockCache, FileId};
-use crate::extent::Extent;
+use crate::extent::{Extent, PAGE_BYTES};
 use crate::footer::{FOOTER_BYTES, Footer};
 use crate::{IoMode, ReadError, SstableInfo};
 
@@ -58,6 +61,23 @@ impl Descriptor {
     /// Opens the path again and checks that it still names the same file.
     pub fn reopen_file(&self) -> Result<Arc<dyn File>, StorageError> {
         Ok(open_file(&self.file_system, &self.path, &self.info)?.0)
+    }
+
+    /// Opens the path for [`Self::read_direct_pages`].
+    pub fn open_direct_file(&self) -> Result<Arc<dyn File>, StorageError> {
+        let result = self.file_system.open(&self.path, OpenMode::ReadDirect);
+        classify_result(result, "open", &self.path, 0)
+    }
+
+    /// Returns the unverified bytes of `pages` as the device has them, in one bulk request.
+    pub fn read_direct_pages(&self, file: &dyn File, pages: Extent) -> Result<Bytes, StorageError> {
+        let (offset, length) = (pages.get_offset(), pages.get_length());
+        let mut buffer = vec![0; length + PAGE_BYTES];
+        let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        let result =
+            run_bulk_request(|| file.read_exact_at(&mut buffer[start..][..length], offset));
+        classify_result(result, "read", &self.path, offset)?;
+        Ok(Bytes::from(buffer).slice(start..start + length))
     }
 
     /// Starts reading `page_count` pages into the page cache.

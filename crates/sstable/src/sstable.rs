@@ -150,9 +150,18 @@ impl Sstable {
 
     /// Reads and verifies every byte of the file, bypassing the block cache.
     pub fn verify(&self) -> Result<(), StorageError> {
+        self.verify_through(ReadWindow::default())
+    }
+
+    /// As [`Self::verify`], in paced reads from the device that displace nothing in the page cache.
+    pub fn scrub(&self) -> Result<(), StorageError> {
+        let file = self.reader.descriptor.open_direct_file()?;
+        self.verify_through(ReadWindow::with_direct_file(file))
+    }
+
+    fn verify_through(&self, mut window: ReadWindow) -> Result<(), StorageError> {
         self.reader.descriptor.reopen_file()?;
         let footer = &self.reader.footer;
-        let mut window = ReadWindow::default();
         let (mut page, mut digest) = (0, 0);
         while page < footer.page_count {
             let bytes = window

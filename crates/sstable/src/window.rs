@@ -1,6 +1,9 @@
 //! Sequential reads, for compaction and verification.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use waybill_vfs::{BULK_REQUEST_BYTES, File};
 
 use crate::extent::{Extent, PAGE_BYTES};
 use crate::reader::ExtentReader;
@@ -17,9 +20,18 @@ pub struct ReadWindow {
     bytes: Bytes,
     pages: Extent,
     read_ahead_end_page: u32,
+    direct_file: Option<Arc<dyn File>>,
 }
 
 impl ReadWindow {
+    /// Creates a window that reads `direct_file` in bulk requests, bypassing the page cache too.
+    pub fn with_direct_file(direct_file: Arc<dyn File>) -> Self {
+        Self {
+            direct_file: Some(direct_file),
+            ..Self::default()
+        }
+    }
+
     /// Returns the verified extent at `first_page`. The buffer is reused only if the caller has
     /// dropped the extents returned earlier.
     pub fn read_extent(
@@ -38,9 +50,13 @@ impl ReadWindow {
     fn get_pages(&mut self, reader: &ExtentReader, pages: Extent) -> Result<Bytes, ReadError> {
         if pages.get_end_page() > self.pages.get_end_page() {
             let remaining_page_count = reader.footer.page_count - pages.first_page;
+            let window_page_count = match self.direct_file {
+                Some(_) => (BULK_REQUEST_BYTES / PAGE_BYTES) as u32,
+                None => WINDOW_PAGE_COUNT,
+            };
             let page_count = pages
                 .page_count
-                .max(WINDOW_PAGE_COUNT)
+                .max(window_page_count)
                 .min(remaining_page_count);
             self.move_to(
                 reader,
@@ -55,6 +71,11 @@ impl ReadWindow {
     }
 
     fn move_to(&mut self, reader: &ExtentReader, pages: Extent) -> Result<(), ReadError> {
+        if let Some(file) = &self.direct_file {
+            self.bytes = reader.descriptor.read_direct_pages(file.as_ref(), pages)?;
+            self.pages = pages;
+            return Ok(());
+        }
         // The descriptor is shared with point lookups, so the kernel's read-ahead is disabled.
         let ahead_page = self.read_ahead_end_page.max(pages.get_end_page());
         if ahead_page

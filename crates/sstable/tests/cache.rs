@@ -79,6 +79,7 @@ fn sequential_scan_and_verify_do_not_fill_cache() {
         )
         .unwrap();
         table.verify().unwrap();
+        table.scrub().unwrap();
     }
     assert_eq!(cache.get_used_bytes(), cache.get_pinned_bytes());
 }

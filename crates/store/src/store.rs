@@ -197,7 +197,7 @@ impl<S> Store<S> {
             .min_by_key(|file| file.record.number);
         let number = file.map_or(0, |file| file.record.number);
         self.scrubbed_number.store(number, Ordering::Relaxed);
-        file.map(|file| file.sstable.verify().map(|()| file.get_length()))
+        file.map(|file| file.sstable.scrub().map(|()| file.get_length()))
             .transpose()
     }
 
