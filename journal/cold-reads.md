@@ -142,3 +142,9 @@ takes a tenth of the memory of its block, and a hit skips the index. Excerpts go
 The data aged from run to run, which favours the left column, but nothing suggests a gain. We had expected
 one. But the shipments that miss are written about as often as they are read, so a commit or a merge
 moves the row to another file before its excerpt is used. The primary never reads a version twice.
+
+## The scrub
+
+It read each 128 MiB file at full speed through the page cache, which displaced live pages. It now
+uses direct reads, paced like other bulk I/O, and so also checks the device instead of the cached copy. The effect
+was not measured, and the figures above predate it.

@@ -30,11 +30,16 @@ chosen change has four parts, which were measured only together:
 - The store's share is computed after subtracting 128 MiB of fixed overhead.
 - Snapshots are closed when memtables reach 3/8 of the limit, not 1/2.
 
-At 128 MiB the primary still reached 176. Such limits stay accepted, with a warning, because tests use
+At 128 MiB the primary still reached 176. Such limits stayed accepted, with a warning, because tests use
 them to force spills. One run with faults at 256 MiB reached 327 MiB on one node, and had not finished
 after 4 minutes when its machine was released; we do not know why. The same seed at a quarter of the
 load passed in 38 s on 6 cores, with peaks of 166 to 231 MiB. The 32-core case was not repeated.
 Refusing work near the limit was not built: resident memory falls too slowly to steer admission by it.
+
+**A warning was no fix** (72d5e55). Under the checker's faults, two seeds each, the primary peaked at 401 and
+355 MiB with a limit of 256, at 359 and 369 with 384, and at 421 and 445 with 512. Both runs at 256 were also stopped
+unfinished after 150 s. One reply can take 64 MiB and one batch of commits can read 128, so no share of such a limit bounds
+them. Limits below 512 MiB are now refused, and tests use the hidden `--test-memory-limit`.
 
 ## An import outran the followers' links (921d3df)
 
@@ -70,8 +75,10 @@ one 8-core VM, the import took:
 |---|---|---|
 | 2.0, 1.4, 1.6 s | 2.2, 2.5, 2.2 s | 1.6, 1.5, 1.5 s |
 
-In a cascade of 64, an import still gave 5.7 s of lag. Relays would have to report their followers'
-backlog upstream; that was not built.
+In a cascade of 64, an import still gave 5.7 s of lag. Since c3053ba each follower reports the largest
+backlog below it, and the primary paces by the sum along a path. The lag was then 381, 651 and 370 ms, and at
+80 ms it was 552, 293 and 305. That commit also added [compression](stream-compression.md), and the network was
+faster that day, so the three causes are not separated.
 
 ## What the test network allows us to conclude
 
@@ -88,6 +95,13 @@ A first measurement of read scaling compared 16 followers with the fastest of th
 Followers differ by a factor of 2 to 3, so the second compared each with itself. It drifted as the caches
 warmed (0.76 before, 1.15 after), and neither shows nor refutes 0.9.
 
+A second series separated the network from the database in two ways: an echo beside the load, and a
+generator on the primary's VM. At 40,000 commits/s the remote p99 was 16 to 22 ms, the echo's 10 to 13, and the
+local one 8 to 10. Alternating 4 and 64 followers, even the local p99 rose, from 12, 5.7 and 7.2 ms to 12, 12 and 11. The
+primary does the same work in both, apart from the generator's 60 further lag probes. But the VMs share hosts:
+while the cascade ran, an unrelated VM lost 20% of its CPU time to its host, against 1% afterwards, and its
+commit p99 went from 16-20 to 150-180 ms. Read scaling, with warm caches this time, was 1.02 to 1.16 times linear.
+
 A re-seed over a link of 10 to 18 MB/s copied no byte in 150 s, because frames go first and the log grew
 by 20 MB/s. That is by design, but `progress` does not name the cause.
 
@@ -96,10 +110,12 @@ by 20 MB/s. That is by design, but `progress` does not name the cause.
 Not lowered. A load of 12 GB in flushes of about 1 MB, as many as 2 TB takes with full memtables, gave
 4.2 with 60 runs left, and 5.5 with 7. That is below the simulated 7.2 because the load outran compaction,
 which then merged many runs at once, so the sizing uses 7.2. Cold reads pay for each further run, which
-argues against a higher merge ratio.
+argues against a higher merge ratio. A later build gave 4.3 and 6.9, against 1.9 and 3.8 for a tenth of the
+data. The second figure of each pair includes what an idle node merges only to speed up reads.
 
 ## Faults on separate machines
 
 The first run of the checker proved nothing: our restart script mistook a killed process for a running
 one, and left three followers down. The second, with the same schedule of faults, passed. Its load was
-60,000 offered commits/s, near what the network carried. Both predate quorum commits and promotion.
+60,000 offered commits/s, near what the network carried. Both predate quorum commits and promotion. A third
+run, on a later build and still without synchronous followers, passed too.
