@@ -269,3 +269,10 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   now holds the syncs of the witness alone, and fails if the import is absent.
 - **`Durability` of the simulation** ignored the committed frames of a log whose last frame was not committed
   (`verification.md`).
+
+## Every cold block entered the block cache
+
+- **Found by** reading the read path. A block was admitted on its second request, but the repetition of a missed read counted
+  as the second, and the mark of the first never expired. Answers were right; cold blocks displaced hot ones.
+- **Fix** (37849e2): only a completed read counts, and only while it is recent.
+- **Test:** `admits_a_key_only_if_it_was_offered_recently`.
