@@ -22,6 +22,8 @@ COLUMNS = [
     *("primary_cpu_us", "follower_cpu_us", "written_bytes", "steal_percent"),
 ]
 BASE_COMMIT_RATE = 40_000
+# Beside more commits, a peer's import does not end within the timeout.
+PEER_IMPORT_COMMIT_RATES = {"postgres": 15_000, "valkey": 5_000}
 READ_RATE = 150_000
 WARM_UP_S = 1
 POSTGRES_WARM_UP_S = 15
@@ -195,8 +197,9 @@ class Session:
             yield {"variant": "limit", "value": time_durable_writes(self.options.work_directory)}
 
     def measure_import(self):
-        report, row = self.run_load(BASE_COMMIT_RATE, has_import=True)
-        yield row | {"value": report["import_duration_s"]}
+        rate = PEER_IMPORT_COMMIT_RATES.get(self.cluster.system, BASE_COMMIT_RATE)
+        report, row = self.run_load(rate, has_import=True)
+        yield row | {"variant": rate, "value": report["import_duration_s"]}
 
     def measure_ledger_load(self):
         """The value is 1 if the rate passes. Only Waybill also runs an import."""
