@@ -1,11 +1,15 @@
 //! Creates a database, and rebuilds its state from the checkpoint and the log.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::{iter, thread};
 
 use waybill_store::{Store, create_store, read_checkpoint};
 use waybill_vfs::{SharedFileSystem, StorageError};
-use waybill_wal::{CursorError, DatabaseId, LogPosition, OpenedLog, create_log, open_log};
+use waybill_wal::{
+    CursorError, DatabaseId, FrameBatch, LogCursor, LogPosition, Lsn, OpenedLog, create_log,
+    open_log,
+};
 
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
@@ -17,6 +21,7 @@ pub const LOG_DIRECTORY_NAME: &str = "wal";
 pub const STORE_DIRECTORY_NAME: &str = "store";
 
 const REPLAY_BATCH_BYTES: usize = 1 << 20;
+const READ_AHEAD_BATCH_COUNT: usize = 16;
 
 /// Creates the log and the store of an empty database in `directory`.
 pub fn create_database(
@@ -103,17 +108,12 @@ pub(crate) fn recover(
 
     let mut gate = QuorumGate::new(&metadata.state, log.witness.get_quorum_lsn());
     let mut replayer = Replayer::new(writer, metadata, log_directory);
-    let mut cursor = log
-        .log
-        .open_cursor(replay_after.lsn)?
-        .expect("open_log verified this position");
-    while cursor.get_position().lsn < last_lsn {
-        let batch = cursor
-            .read_batch(REPLAY_BATCH_BYTES)
-            .map_err(|error| match error {
-                CursorError::Storage(error) => error,
-                CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
-            })?;
+    let cursor = log.log.open_cursor(replay_after.lsn)?;
+    let cursor = cursor.expect("open_log verified this position");
+    let mut replayed_lsn = replay_after.lsn;
+    for batch in read_batches(cursor, last_lsn, log.report.frame_bytes) {
+        let batch = batch?;
+        replayed_lsn = batch.get_last().lsn;
         gate.record_frames(&batch.split_after(checkpoint_lsn).1);
         gate.hold([batch]);
         while let Some(batch) = gate.release() {
@@ -123,10 +123,36 @@ pub(crate) fn recover(
         // Flushing is left to the background threads unless memory runs out first.
         while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
     }
+    assert_eq!(
+        replayed_lsn, last_lsn,
+        "the reader of the log has stopped early"
+    );
     Ok(Recovered {
         log,
         store,
         replayer,
         gate,
     })
+}
+
+/// Returns the frames through `last_lsn`. If `frame_bytes` is large, a thread reads them ahead.
+fn read_batches(
+    mut cursor: LogCursor,
+    last_lsn: Lsn,
+    frame_bytes: u64,
+) -> Box<dyn Iterator<Item = Result<FrameBatch, StorageError>>> {
+    let mut batches = iter::from_fn(move || {
+        let result = (cursor.get_position().lsn < last_lsn)
+            .then(|| cursor.read_batch(REPLAY_BATCH_BYTES))?;
+        Some(result.map_err(|error| match error {
+            CursorError::Storage(error) => error,
+            CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
+        }))
+    });
+    if frame_bytes < (READ_AHEAD_BATCH_COUNT * REPLAY_BATCH_BYTES) as u64 {
+        return Box::new(batches);
+    }
+    let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_BATCH_COUNT);
+    thread::spawn(move || batches.try_for_each(|batch| sender.send(batch)));
+    Box::new(receiver.into_iter())
 }
