@@ -15,7 +15,7 @@ fuzz_target!(|input: (Vec<(u8, Damage)>, u8, Vec<Vec<FrameInput>>)| {
     let (disk, directory) = (FaultFileSystem::with_seed(0), Path::new("/wal"));
     let (origin, options) = (LogPosition::origin(DATABASE_ID), get_database_options().log);
     let open = || open_log(&disk.to_shared(), directory, DATABASE_ID, origin, &options);
-    create_log(&disk.to_shared(), directory, DATABASE_ID, origin, &options).unwrap();
+    create_log(&disk.to_shared(), directory, DATABASE_ID, origin).unwrap();
 
     let (mut log, mut builder, mut written_bytes) =
         (open().unwrap(), BatchBuilder::new(origin), Vec::new());

@@ -129,13 +129,7 @@ pub fn get_database_options() -> DatabaseOptions {
 /// Returns a disk with an empty database in [`DATA_DIRECTORY`].
 pub fn create_disk() -> FaultFileSystem {
     let disk = FaultFileSystem::with_seed(0);
-    create_database(
-        &disk.to_shared(),
-        Path::new(DATA_DIRECTORY),
-        DATABASE_ID,
-        &get_database_options(),
-    )
-    .unwrap();
+    create_database(&disk.to_shared(), Path::new(DATA_DIRECTORY), DATABASE_ID).unwrap();
     disk.sync_all();
     disk
 }

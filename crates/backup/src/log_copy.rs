@@ -30,7 +30,7 @@ impl LogCopy {
             tail_cache_bytes: 0,
             ..LogOptions::default()
         };
-        create_log(file_system, directory, database_id, start, &options)?;
+        create_log(file_system, directory, database_id, start)?;
         required.retain(|&position| position != start);
         Ok(Self {
             log: open_log(file_system, directory, database_id, start, &options)?,

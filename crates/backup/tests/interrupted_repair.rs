@@ -28,12 +28,7 @@ fn open_database(disk: &FaultFileSystem) -> Arc<Database> {
 /// Returns the disk of a primary with three frames and no witness, which needs no other node.
 fn create_damaged_disk(seed: u64) -> FaultFileSystem {
     let disk = FaultFileSystem::with_seed(seed);
-    initialize_node(
-        &disk.to_shared(),
-        Path::new(DIRECTORY),
-        &DatabaseOptions::default(),
-    )
-    .unwrap();
+    initialize_node(&disk.to_shared(), Path::new(DIRECTORY)).unwrap();
     for epoch_id in 0..3 {
         let database = open_database(&disk);
         database.begin_epoch(epoch_id, 1);

@@ -28,17 +28,10 @@ pub fn create_database(
     file_system: &SharedFileSystem,
     directory: &Path,
     database_id: DatabaseId,
-    options: &DatabaseOptions,
 ) -> Result<(), StorageError> {
     let origin = LogPosition::origin(database_id);
     let log_directory = directory.join(LOG_DIRECTORY_NAME);
-    create_log(
-        file_system,
-        &log_directory,
-        database_id,
-        origin,
-        &options.get_log_options(),
-    )?;
+    create_log(file_system, &log_directory, database_id, origin)?;
     let metadata = CheckpointMetadata::new(origin).encode();
     create_store(
         file_system,

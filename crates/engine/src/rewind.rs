@@ -41,7 +41,7 @@ impl Database {
         let cursor = self.log.open_cursor(after_lsn)?;
         let mut cursor = cursor.ok_or(CursorError::Truncated)?;
         let (start, options) = (cursor.get_position(), self.options.get_log_options());
-        create_log(&self.file_system, directory, database_id, start, &options)?;
+        create_log(&self.file_system, directory, database_id, start)?;
         let mut copy = open_log(&self.file_system, directory, database_id, start, &options)?;
         loop {
             let batch = cursor.read_batch(COPY_BATCH_BYTES)?;

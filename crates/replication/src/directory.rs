@@ -8,7 +8,7 @@ use std::any::Any;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use waybill_engine::{DatabaseOptions, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
+use waybill_engine::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
 use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
@@ -34,10 +34,9 @@ pub(crate) type DirectoryLock = Box<dyn Any + Send + Sync>;
 pub fn initialize_node(
     file_system: &SharedFileSystem,
     directory: &Path,
-    options: &DatabaseOptions,
 ) -> Result<DatabaseId, NodeError> {
     let (database_id, node_id) = (DatabaseId(rand::random()), NodeId(rand::random()));
-    initialize_node_with_ids(file_system, directory, options, database_id, node_id)?;
+    initialize_node_with_ids(file_system, directory, database_id, node_id)?;
     Ok(database_id)
 }
 
@@ -45,12 +44,11 @@ pub fn initialize_node(
 pub fn initialize_node_with_ids(
     file_system: &SharedFileSystem,
     directory: &Path,
-    options: &DatabaseOptions,
     database_id: DatabaseId,
     node_id: NodeId,
 ) -> Result<(), NodeError> {
     let primary = NewPrimary::begin(file_system, directory, node_id)?;
-    create_database(file_system, directory, database_id, options)?;
+    create_database(file_system, directory, database_id)?;
     Ok(primary.finish(database_id, 1)?)
 }
 

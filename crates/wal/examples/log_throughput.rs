@@ -96,13 +96,7 @@ fn main() -> Result<()> {
     let open = |after| open_log(&file_system, directory.path(), DATABASE_ID, after, &options);
 
     let start = Instant::now();
-    create_log(
-        &file_system,
-        directory.path(),
-        DATABASE_ID,
-        origin,
-        &options,
-    )?;
+    create_log(&file_system, directory.path(), DATABASE_ID, origin)?;
     let opened = open(origin)?;
     println!("create and open: {:.1?}", start.elapsed());
     let last = write_groups(&arguments, opened)?;

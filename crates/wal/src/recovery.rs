@@ -41,13 +41,12 @@ pub struct OpenedLog {
 /// Creates an empty log in `directory` that continues after `start`. The log exists once its
 /// witness does, so an interrupted call can be repeated. Refuses to replace an existing log.
 ///
-/// A new log occupies three blocks whatever the options are; [`open_log`] applies them.
+/// A new log occupies three blocks.
 pub fn create_log(
     file_system: &SharedFileSystem,
     directory: &Path,
     database_id: DatabaseId,
     start: LogPosition,
-    _options: &LogOptions,
 ) -> Result<()> {
     let file_system = &**file_system;
     file_system

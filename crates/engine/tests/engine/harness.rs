@@ -71,13 +71,7 @@ impl Primary {
 
     pub fn create_with_options(options: DatabaseOptions) -> Self {
         let disk = FaultFileSystem::with_seed(1);
-        create_database(
-            &disk.to_shared(),
-            Path::new(DIRECTORY),
-            DATABASE_ID,
-            &options,
-        )
-        .unwrap();
+        create_database(&disk.to_shared(), Path::new(DIRECTORY), DATABASE_ID).unwrap();
         disk.sync_all();
         let primary = Self::open(disk, Arc::default(), options);
         primary.commit("TABLE.CREATE t n INT s TEXT");

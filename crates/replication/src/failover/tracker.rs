@@ -153,7 +153,7 @@ mod tests {
             Path::new("/data"),
         );
         let options = DatabaseOptions::default();
-        create_database(&file_system, directory, DatabaseId(1), &options).unwrap();
+        create_database(&file_system, directory, DatabaseId(1)).unwrap();
         let database = Database::open(
             &file_system,
             directory,

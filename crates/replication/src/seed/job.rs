@@ -88,7 +88,7 @@ fn seal_seed(
         &node.options.database.log,
     );
     let (database_id, start) = (offer.database_id, offer.replay_after);
-    create_log(file_system, &log_directory, database_id, start, log_options)?;
+    create_log(file_system, &log_directory, database_id, start)?;
     let mut log = open_log(file_system, &log_directory, database_id, start, log_options)?;
     while spool.lock().get_range().start.lsn < offer.checkpoint_position.lsn {
         let batch = spool

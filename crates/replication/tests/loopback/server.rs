@@ -25,7 +25,7 @@ impl Server {
         options.advertise_address.clone_from(&address);
         let is_primary = options.follow.is_none();
         if is_primary {
-            initialize_node(&file_system, &options.data_directory, &options.database).unwrap();
+            initialize_node(&file_system, &options.data_directory).unwrap();
         }
         let node = Node::start(file_system, options).unwrap();
         let listener_task = tokio::spawn(accept_peers(listener, node.clone()));

@@ -35,9 +35,9 @@ pub struct Cluster {
 /// Returns a disk with a new database.
 pub fn create_primary_disk(database_id: u128) -> FaultFileSystem {
     let disk = FaultFileSystem::with_seed(database_id as u64);
-    let (directory, options) = (Path::new(DATA_DIRECTORY), create_options("", None).database);
+    let directory = Path::new(DATA_DIRECTORY);
     let (database_id, node_id) = (DatabaseId(database_id), NodeId(database_id as u64));
-    initialize_node_with_ids(&disk.to_shared(), directory, &options, database_id, node_id).unwrap();
+    initialize_node_with_ids(&disk.to_shared(), directory, database_id, node_id).unwrap();
     disk
 }
 

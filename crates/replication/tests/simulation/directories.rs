@@ -7,14 +7,10 @@ use waybill_replication::{NodeError, State, initialize_node, read_database_id};
 use waybill_wal::DatabaseId;
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
-use crate::support::{DATA_DIRECTORY, create_options};
+use crate::support::DATA_DIRECTORY;
 
 fn initialize_disk(disk: &FaultFileSystem) -> Result<DatabaseId, NodeError> {
-    initialize_node(
-        &disk.to_shared(),
-        Path::new(DATA_DIRECTORY),
-        &create_options("", None).database,
-    )
+    initialize_node(&disk.to_shared(), Path::new(DATA_DIRECTORY))
 }
 
 #[test]
@@ -159,8 +155,7 @@ fn copy_of_primary_stays_primary_until_upstream_accepts_it() {
 #[test]
 fn repeated_initialization_syncs_ancestors_that_a_killed_attempt_created() {
     let directory = Path::new("/var/lib/data");
-    let initialize =
-        |disk: &FaultFileSystem| initialize_node(&disk.to_shared(), directory, &Default::default());
+    let initialize = |disk: &FaultFileSystem| initialize_node(&disk.to_shared(), directory);
     for step_index in 0..8 {
         let disk = FaultFileSystem::with_seed(0);
         disk.fail_from_step(step_index);

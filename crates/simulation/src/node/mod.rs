@@ -244,13 +244,7 @@ impl Machine {
         if self.needs_initialization {
             let (node_id, settings) = (NodeId(world.random.random()), &world.settings);
             let (directory, database_id) = (Path::new(DATA_DIRECTORY), settings.get_database_id());
-            match initialize_node_with_ids(
-                &file_system,
-                directory,
-                &settings.database,
-                database_id,
-                node_id,
-            ) {
+            match initialize_node_with_ids(&file_system, directory, database_id, node_id) {
                 // An earlier attempt completed the directory before it crashed.
                 Ok(()) | Err(NodeError::AlreadyInitialized(_)) => {}
                 Err(error) => return Err(error),

@@ -216,13 +216,7 @@ fn creation_refuses_existing_log_even_without_its_witness() {
     let (file_system, _) = create_three_segments();
     for _ in 0..2 {
         let (shared, files) = (file_system.to_shared(), file_system.snapshot_files());
-        let result = create_log(
-            &shared,
-            DIRECTORY.as_ref(),
-            DATABASE_ID,
-            get_origin(),
-            &TINY_OPTIONS,
-        );
+        let result = create_log(&shared, DIRECTORY.as_ref(), DATABASE_ID, get_origin());
         assert_eq!(
             result.unwrap_err().get_io_kind(),
             Some(ErrorKind::AlreadyExists)

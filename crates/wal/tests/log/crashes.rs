@@ -95,13 +95,7 @@ fn creation_interrupted_at_every_step_is_complete_or_repeatable() -> Result {
         checksum: 7,
     };
     let create = |file_system: &FaultFileSystem| {
-        create_log(
-            &file_system.to_shared(),
-            directory,
-            DATABASE_ID,
-            start,
-            &TINY_OPTIONS,
-        )
+        create_log(&file_system.to_shared(), directory, DATABASE_ID, start)
     };
     for step_index in 0.. {
         let original = FaultFileSystem::with_seed(step_index);

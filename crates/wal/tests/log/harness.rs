@@ -120,7 +120,7 @@ impl TestLog {
         directory: &Path,
         options: &LogOptions,
     ) -> Result<Self> {
-        create_log(file_system, directory, DATABASE_ID, get_origin(), options)?;
+        create_log(file_system, directory, DATABASE_ID, get_origin())?;
         Ok(Self {
             opened: open_log(file_system, directory, DATABASE_ID, get_origin(), options)?,
             history: History::default(),

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use waybill_engine::DatabaseOptions;
 use waybill_replication::initialize_node;
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 use waybill_wal::DatabaseId;
@@ -31,6 +30,5 @@ pub fn run(options: Options) -> Result<ExitCode> {
 
 pub fn create_database(directory: &Path) -> Result<DatabaseId> {
     let file_system: SharedFileSystem = Arc::new(OsFileSystem);
-    let options = DatabaseOptions::default();
-    Ok(initialize_node(&file_system, directory, &options)?)
+    Ok(initialize_node(&file_system, directory)?)
 }
