@@ -70,7 +70,8 @@ struct Injector<'a> {
     recorder: &'a Recorder,
     index: usize,
     random: SmallRng,
-    old_image: Option<Image>,
+    /// An earlier state of the node's disk, and whether it is a block-level copy.
+    old_image: Option<(Image, bool)>,
 }
 
 /// Injects faults for `duration`, and adds them to `counts`. All of them have ended on return.
@@ -228,15 +229,17 @@ impl Injector<'_> {
             }
             OldFollowerDisk => {
                 node.crash(false)?;
+                let is_block_level = random.random() && node.disk.get_file_system().is_some();
+                let copy = (node.disk.copy_image(is_block_level)?, is_block_level);
                 // The first time only saves the image that the next time restores.
-                let image = self
-                    .old_image
-                    .replace(node.disk.copy_image(random.random())?);
-                let previous = image
-                    .map(|image| node.disk.replace_image(image))
-                    .transpose()?;
+                let Some((image, is_block_level)) = self.old_image.replace(copy) else {
+                    return node.start().map(|()| false);
+                };
+                node.disk.replace_image(image)?;
+                if is_block_level {
+                    self.recorder.record_disk_rollback(self.index);
+                }
                 node.start()?;
-                return Ok(previous.is_some());
             }
             OldPrimaryDisk => {
                 let start = self.recorder.get_elapsed();

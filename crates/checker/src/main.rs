@@ -68,6 +68,10 @@ enum Command {
         /// The duration of the load.
         #[arg(long, default_value_t = 60)]
         seconds: u64,
+        /// Commits as fast as the cluster can for that duration. `--commit-rate` applies afterwards,
+        /// while nodes rejoin.
+        #[arg(long)]
+        peak_load: bool,
         /// Also writes the history to this file.
         #[arg(long)]
         history: Option<PathBuf>,
@@ -108,13 +112,16 @@ fn main() -> Result<()> {
             addresses,
             load,
             seconds,
+            peak_load,
             history: path,
         } => {
             let mut load_end = Duration::ZERO;
             let (history, result) =
                 load::record_history(addresses, load.seed, load.get_options(), |recorder| {
                     println!("the load is running; faults may begin");
+                    recorder.set_closed_loop(peak_load);
                     recorder.sleep_while_running(Duration::from_secs(seconds));
+                    recorder.set_closed_loop(false);
                     load_end = recorder.get_elapsed();
                     Ok(())
                 });

@@ -42,7 +42,8 @@ pub enum Promise {
     RealTimeOrder,
     /// A connection's commits take effect in request order, and its reads see the earlier ones.
     ConnectionOrder,
-    /// A node never reports a lower LSN than it has reported before, also after a restart.
+    /// A node never reports a lower LSN than it has reported before, also after a restart or on
+    /// another disk. The exception is a block-level rollback during an outage of the primary.
     MonotonicReads,
     /// A read reports at least the LSN in its `MINLSN`.
     MinLsn,

@@ -167,11 +167,52 @@ fn lost_resolve_explains_one_unknown_lsn_before_its_repetition() {
 }
 
 #[test]
-fn detects_read_that_is_older_than_its_max_lag() {
+fn read_goes_back_only_after_a_block_level_rollback_during_an_outage() {
+    let outage = "0.2 COMMIT.RESOLVE b -> nil\n".repeat(60);
+    let commits: String = (0..60)
+        .map(|index| format!("COMMIT c{index} DELETE t y -> {}\n", 10 + index))
+        .collect();
     assert_detects(
-        "COMMIT a DELETE t x -> 2
-         1.0 READ MAXLAG 100 GET t x -> [1 [nil]]",
-        &[("MAXLAG 100", "MAXLAG 3", MaxLag)],
+        &format!(
+            "COMMIT a DELETE t x -> 2
+             COMMIT d DELETE t x -> 3
+             1.0 READ GET t x -> [3 [nil]]
+             1.9 ROLLBACK -> ?
+             {outage}
+             1.1 READ GET t y -> [2 [nil]]
+             1.1 READ GET t z -> [2 [nil]]"
+        ),
+        &[
+            ("1.9 ROLLBACK", "2.9 ROLLBACK", MonotonicReads),
+            (&outage, &commits, MonotonicReads),
+            ("z -> [2", "z -> [1", MonotonicReads),
+        ],
+    );
+}
+
+#[test]
+fn detects_read_that_is_older_than_its_max_lag() {
+    for acknowledgement in [
+        "COMMIT a DELETE t x -> 2",
+        "COMMIT a DELETE t x -> ?\n0.1 COMMIT.RESOLVE a -> 2",
+        "TABLE.CREATE other n INT -> 2",
+        "TABLE.DROP a t -> 2",
+    ] {
+        assert_detects(
+            &format!("{acknowledgement}\n1.0 READ MAXLAG 100 GET t x -> [1 [nil]]"),
+            &[("MAXLAG 100", "MAXLAG 3", MaxLag)],
+        );
+    }
+}
+
+#[test]
+fn max_lag_counts_from_acknowledgement_and_not_from_first_read() {
+    assert_detects(
+        "COMMIT a DELETE t x -> ?
+         2.0 READ GET t x -> [2 [nil]]
+         1.0 READ MAXLAG 3 GET t x -> [1 [nil]]
+         0.1 COMMIT.RESOLVE a -> 2",
+        &[("DELETE t x -> ?", "DELETE t x -> 2", MaxLag)],
     );
 }
 
