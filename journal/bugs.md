@@ -276,3 +276,37 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   as the second, and the mark of the first never expired. Answers were right; cold blocks displaced hot ones.
 - **Fix** (37849e2): only a completed read counts, and only while it is recent.
 - **Test:** `admits_a_key_only_if_it_was_offered_recently`.
+
+## An asynchronous follower on an old or empty disk served stale reads while the primary was down
+
+- **Symptom:** `MonotonicReads` in `waybill-checker faults --scale 0.5`, seeds 3300 and 3401, 2 of 12 rounds. A follower's
+  reads went back from LSN 518105 to 507094, and from 561643 to 553456. They were right at those LSNs, and nothing was lost.
+- **Cause:** the follower started on an old disk, found no primary for an election timeout, and caught up with a serving
+  follower that was itself behind. `219404e` had closed this only for synchronous clusters. Earlier runs on 32 cores did not
+  show it; on 8 cores the primary takes longer to recover.
+- **Fix:** an empty or copied directory serves only once it holds all that was acknowledged before its start. The node file
+  records whether the node has served, because a second restart would otherwise make a copy look like the original.
+- **Rejected:** the synchronous rule, under which only voters serve without a primary. Every restarted follower of a relay
+  would answer `LOADING` until the primary returns.
+- **Not fixable:** a block-level rollback. Only the primary knows a bound on what the follower had shown, so the choice is
+  between this limit and no restart without a primary. `docs/promises.md` states it. The logs do not say which kind of
+  copy the two rounds had restored.
+- **Test:** `empty_or_copied_disk_does_not_serve_from_a_stale_asynchronous_follower`.
+
+## A follower on an old disk never found a primary at a new address
+
+- **Symptom:** `Convergence` in `waybill-simulation failover`, seeds 7003610 and 7100284 of the time. The node answered
+  `LOADING` indefinitely. No data was affected.
+- **Cause:** the first primary, which has no `--follow`, got a disk on which it was a follower, from before all addresses
+  changed. The current primary kept calling it. But only a primary acted on the later term in such a request, and the
+  sender's address was noted only if the old log named its node id.
+- **Fix:** a follower remembers the sender as the primary, and connects to it if it follows each primary.
+- **First fix:** it left the connection to the next survey. A node with an empty log has no membership and never surveys
+  (seed 7103942).
+- **Test:** `old_copy_of_a_follower_that_knows_neither_the_primary_nor_an_address_rejoins`.
+
+## The `MaxLag` check ignored some acknowledgements
+
+- **Found by** review. It counted only replies to `COMMIT`. A commit is also acknowledged by `COMMIT.RESOLVE`, and a schema
+  change by its own reply.
+- **Fix and test:** all of them count; `detects_read_that_is_older_than_its_max_lag`.

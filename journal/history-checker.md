@@ -20,7 +20,7 @@ Capitalized names are variants of `check::Promise`.
 | `CONFLICT` and `ERR` mean that a condition failed, and name the operation | `JustifiedError`: some state that the request can have seen rejects it at that operation |
 | Imports are invisible until their commit; ids, parts and aborts follow the rules | `ReadState` (imports overwrite the hottest rows), `Import`, `Serializability` |
 | `MINLSN`, `MAXLAG`, snapshots, scan bounds, `KEYPREFIX` changes no result | `MinLsn`, `MaxLag`, `Snapshot`, `ReadState` |
-| No node answers from an old or empty disk, and none destroys a follower | `MonotonicReads` on restored and wiped followers; a primary on an old disk must not reach `serving` |
+| No node answers from an old or empty disk, and none destroys a follower | `MonotonicReads` on restored and wiped followers, with [one exception](verification.md#the-exception-to-monotonicreads); a primary on an old disk must not reach `serving` |
 | A torn tail is trimmed; synced damage halts recovery and streaming | `large-log`. In `faults`, exit status 3, a panic or a `CORRUPT` reply is a failure, because no stored bit is flipped there |
 | A follower resumes at its next LSN or re-seeds | `lagging-follower`: `reseed_count`, and every LSN once in its own log |
 | Lag is under 1 s when healthy, and the cluster recovers | After the last fault, under load, each node must show a new commit within 1 s, within 120 s |

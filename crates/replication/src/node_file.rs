@@ -72,6 +72,9 @@ pub(crate) struct NodeRecord {
     pub follows_primary: bool,
     /// The last known primary or candidate, or else a node that should know it. Never this node.
     pub primary: Option<Peer>,
+    /// Whether the node has served as a follower under this node id. Until then it may replace a
+    /// lost directory whose reads were newer than anything in this one.
+    pub has_served: bool,
 }
 
 impl NodeRecord {
@@ -91,6 +94,7 @@ impl NodeRecord {
             previous_upstream_id: None,
             follows_primary: false,
             primary: None,
+            has_served: false,
         }
     }
 

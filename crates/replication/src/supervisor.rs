@@ -96,7 +96,7 @@ impl Supervisor {
             match mail {
                 Mail::Command(command, reply) => self.handle_command(now, command, reply),
                 Mail::Request(action, reply) => self.handle_request(now, action, reply),
-                Mail::Term(peer, term) => self.handle_term(now, &peer, term),
+                Mail::Term(peer, term) => self.handle_later_primary(now, &peer, term),
             }
         }
         let deadline = self.poll_duty(now);
@@ -198,6 +198,17 @@ impl Supervisor {
             self.node.learn_commits(state);
         } else if state.standing == Standing::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();
+        }
+    }
+
+    /// Handles a request from the primary of a `term` that was above this node's.
+    fn handle_later_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
+        self.handle_term(now, primary, term);
+        // A follower on an old disk may know neither that node nor any current address.
+        if matches!(self.duty, Duty::Follow(_)) && term > self.node.get_record().term {
+            self.node
+                .try_update_record(|record| record.primary = Some(primary.clone()));
+            self.follower.follow_preferred_upstream(now);
         }
     }
 

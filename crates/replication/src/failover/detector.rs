@@ -182,8 +182,7 @@ impl FailureDetector {
                     && source.applied_lsn <= own.applied_lsn
                     && self.node.may_start_serving(now) =>
             {
-                self.node
-                    .update_shared(|shared| shared.phase = Phase::Serving);
+                self.node.start_serving();
                 tracing::info!(
                     follower = source.peer.address,
                     "caught up with a serving follower"

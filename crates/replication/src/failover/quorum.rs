@@ -113,7 +113,7 @@ pub(super) mod tests {
     use super::*;
     use crate::protocol::{Standing, Vote};
 
-    const NODE_COUNT: u64 = 6;
+    const CLUSTER_SIZE: u64 = 6;
 
     pub fn create_peer(index: u64) -> Peer {
         Peer {
@@ -136,7 +136,7 @@ pub(super) mod tests {
     }
 
     fn list_indexes(mask: u64) -> impl Iterator<Item = u64> {
-        (0..NODE_COUNT).filter(move |index| mask >> index & 1 == 1)
+        (0..CLUSTER_SIZE).filter(move |index| mask >> index & 1 == 1)
     }
 
     fn create_logged(mask: u64, sync_follower_count: usize) -> LoggedMembership {
@@ -171,7 +171,7 @@ pub(super) mod tests {
                 supporters: &states.iter().collect::<Vec<_>>(),
             })
         };
-        (0..1 << NODE_COUNT).filter(has_won).collect()
+        (0..1 << CLUSTER_SIZE).filter(has_won).collect()
     }
 
     /// Each set includes the primary, which has every frame.
@@ -179,7 +179,7 @@ pub(super) mod tests {
         let commits = |mask: &u64| {
             find_quorum_value(memberships, |id| (mask >> id.0 & 1 == 1).then_some(())).is_some()
         };
-        (1..1 << NODE_COUNT).step_by(2).filter(commits).collect()
+        (1..1 << CLUSTER_SIZE).step_by(2).filter(commits).collect()
     }
 
     fn intersects_all(sets: &[u64], other_sets: &[u64]) -> bool {
@@ -190,7 +190,7 @@ pub(super) mod tests {
     #[test]
     fn elections_intersect_commits_during_any_change() {
         let list_memberships = || {
-            (1..1 << NODE_COUNT)
+            (1..1 << CLUSTER_SIZE)
                 .step_by(2)
                 .flat_map(|mask| (0..4).map(move |count| create_logged(mask, count)))
         };
@@ -215,7 +215,7 @@ pub(super) mod tests {
 
     #[test]
     fn exclusive_sets_intersect_each_other() {
-        for voter_count in 2..=NODE_COUNT {
+        for voter_count in 2..=CLUSTER_SIZE {
             let memberships = [create_logged((1 << voter_count) - 1, 0)];
             let sets = list_winning_sets(&memberships, |support| support.is_exclusive());
             assert!(

@@ -186,20 +186,24 @@ impl NodeState {
         backlogs.max().unwrap_or(0)
     }
 
-    /// Returns whether a follower that has reached its upstream may serve. In a synchronous cluster
-    /// that upstream may be a stale follower, so the node must either hold all that was acknowledged
-    /// before its start, or be a voter that shows at least what it showed before.
+    /// Returns whether a follower that has reached its upstream may serve. That upstream may be a
+    /// stale follower, so the node must either hold all that was acknowledged before its start, or
+    /// show at least what it showed before. An empty or copied directory cannot prove the latter.
     pub(crate) fn may_start_serving(&self, now: Duration) -> bool {
-        let (lag, node_id) = (self.get_lag(now), self.get_record().node_id);
+        let (lag, record) = (self.get_lag(now), self.get_record());
         let shared = self.shared.lock();
-        let is_voter = || {
-            shared
-                .get_membership()
-                .is_some_and(|membership| membership.find_voter(node_id).is_some())
-        };
-        !shared.is_synchronous()
-            || lag <= now.saturating_sub(self.opened_at)
-            || (shared.get_applied_lsn() >= shared.recovered_lsn && is_voter())
+        let is_voter = shared
+            .get_membership()
+            .is_some_and(|membership| membership.find_voter(record.node_id).is_some());
+        let has_own_directory = is_voter || (record.has_served && !shared.is_synchronous());
+        lag <= now.saturating_sub(self.opened_at)
+            || (has_own_directory && shared.get_applied_lsn() >= shared.recovered_lsn)
+    }
+
+    /// Ends the catch-up of a follower for which `may_start_serving` holds.
+    pub(crate) fn start_serving(&self) {
+        self.try_update_record(|record| record.has_served = true);
+        self.update_shared(|shared| shared.phase = Phase::Serving);
     }
 
     /// Describes the node at `now`.

@@ -27,8 +27,7 @@ impl Receiver {
                 || !self.expects_enrollment(database))
             && self.node.may_start_serving(now)
         {
-            self.node
-                .update_shared(|shared| shared.phase = Phase::Serving);
+            self.node.start_serving();
             tracing::info!(upstream = self.address, applied_lsn, "caught up");
         }
     }

@@ -7,11 +7,11 @@ use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE, create_cluster, has_same_data};
 
-const NODE_COUNT: usize = 5;
+const CLUSTER_SIZE: usize = 5;
 const PROMOTED: usize = 1;
 
 fn create_promoted_cluster(sync_follower_count: usize) -> Cluster {
-    let mut cluster = create_cluster(NODE_COUNT - 1, sync_follower_count);
+    let mut cluster = create_cluster(CLUSTER_SIZE - 1, sync_follower_count);
     let command = AdminCommand::Promote(PromoteOptions::default());
     cluster.run_admin_command(PROMOTED, command).unwrap();
     cluster.run_for(Duration::from_millis(500));
@@ -51,12 +51,12 @@ fn wait_for_direct_followers(cluster: &mut Cluster, indexes: &[usize]) -> usize 
 
 #[test]
 fn promoted_node_stays_the_primary_when_all_addresses_change() {
-    let rotate_address = |index: usize| ((index + 1) % NODE_COUNT).to_string();
+    let rotate_address = |index: usize| ((index + 1) % CLUSTER_SIZE).to_string();
     for get_address in [format_new_address, rotate_address] {
         for sync_follower_count in [0, 2, 4] {
             let mut cluster = create_promoted_cluster(sync_follower_count);
             change_addresses(&mut cluster, get_address);
-            let indexes: Vec<_> = (0..NODE_COUNT).collect();
+            let indexes: Vec<_> = (0..CLUSTER_SIZE).collect();
             for &index in &indexes {
                 cluster.start_node(index).unwrap();
             }
@@ -112,6 +112,26 @@ fn old_copy_of_the_first_primary_that_knows_no_current_address_rejoins() {
     cluster.run_admin_command(successor, command).unwrap();
     change_addresses(&mut cluster, format_new_address);
     let indexes = [PRIMARY, 1, successor];
+    for index in indexes {
+        cluster.start_node(index).unwrap();
+    }
+    wait_for_direct_followers(&mut cluster, &indexes);
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
+}
+
+#[test]
+fn old_copy_of_a_follower_that_knows_neither_the_primary_nor_an_address_rejoins() {
+    let mut cluster = create_cluster(1, 0);
+    let promote = || AdminCommand::Promote(PromoteOptions::default());
+    cluster.run_admin_command(PROMOTED, promote()).unwrap();
+    wait_for_direct_followers(&mut cluster, &[PRIMARY, PROMOTED]);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let successor = cluster.add_follower(PROMOTED);
+    cluster.run_admin_command(successor, promote()).unwrap();
+    change_addresses(&mut cluster, format_new_address);
+    let indexes = [PRIMARY, PROMOTED, successor];
     for index in indexes {
         cluster.start_node(index).unwrap();
     }

@@ -136,6 +136,47 @@ fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
 }
 
 #[test]
+fn empty_or_copied_disk_does_not_serve_from_a_stale_asynchronous_follower() {
+    for is_copy in [false, true] {
+        let mut cluster = create_cluster(2, 0);
+        let (replaced, stale) = (1, 2);
+        let disk = match is_copy {
+            true => cluster.machines[replaced].disk.copy_disk(),
+            false => FaultFileSystem::with_seed(0),
+        };
+        cluster.commit_rows("shared", 5, 10);
+        cluster.wait_for_convergence(stale);
+        cluster.machines[stale].link.is_silent = true;
+        cluster.commit_rows("shown", 5, 10);
+        cluster.wait_for_convergence(replaced);
+        cluster.crash_node(PRIMARY);
+        if !is_copy {
+            cluster.machines[replaced].options.follow = Some(stale.to_string());
+        }
+
+        // The second start finds a node file that is no longer new or a copy.
+        for disk in [Some(disk), None] {
+            cluster.restart_node(replaced, disk);
+            cluster.run_for(Duration::from_secs(5));
+            assert_eq!(
+                cluster.get_database(replaced).get_applied_lsn(),
+                cluster.get_database(stale).get_applied_lsn()
+            );
+            assert_eq!(
+                cluster.get_status(replaced).state,
+                State::CatchingUp,
+                "is_copy={is_copy}"
+            );
+        }
+
+        cluster.machines[stale].link.is_silent = false;
+        cluster.start_node(PRIMARY).unwrap();
+        cluster.wait_for_convergence(replaced);
+        cluster.wait_for_state(replaced, State::Serving);
+    }
+}
+
+#[test]
 fn restarted_follower_does_not_mistake_a_short_outage_for_a_lost_primary() {
     for streaming_ms in [0, 1500] {
         let mut cluster = create_cluster(2, 0);
