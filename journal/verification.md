@@ -121,7 +121,7 @@ The cost of k is in `docs/failover.md`. The runs lasted 5 s each, in the order 0
 database at 84c7105, so the order favours k = 0. Processors and links vary between runs. At the peak the
 slowest follower lagged by up to 6.4 s, so those rates are not sustainable on these links.
 
-### The final code
+### The code at d806794
 
 Checked at d806794. No database source changed between it and 2caa709.
 
@@ -202,3 +202,98 @@ and passes on the same saved history. So a read on the primary can miss an unack
 **Peak load.** A closed loop for a whole round would fill the memory while replacements seed. With `--peak-load`, all 300
 connections send 16 commits at a time from 700 ms before each fault until commits have resumed. With five nodes and the checker
 on eight cores, that gave 44,000 to 82,000 commits/s. Five destroyed primaries paused commits for 810 to 1,010 ms and lost none.
+
+## Final check
+
+By a third model, which had written none of the code. It wrote the two fixes below and the changes to the checker, so those
+had no independent review when this was written.
+
+### Promises
+
+Its own list from the brief and the docs had six promises that `docs/promises.md` lacked: reads that never go back, no term
+raised by an isolated follower, replacing voters, leaving a lost relay, file imports and exports, and the two security
+defaults. All had tests, and now have rows. The history checker still does not assert lag under one second or any pause,
+and does not cover the change feed, backups, repair, expiry, TLS or `--accept-data-loss`.
+
+**The narrowed `MaxLag` check (3be960e)** was right to count from acknowledgements, as `docs/replication.md` does. It was
+slightly weaker than the promise, because it ignored the replies to `COMMIT.RESOLVE` and to schema changes. They count now.
+The load sends only `MAXLAG 100`, and the check allows 1 ms for rounding.
+
+### Three passes
+
+Each pass used the same seeds, on 8-core VMs. A seed fixes the faults of a real run, but not their timing.
+
+| Code | Result |
+|---|---|
+| 27dbdcb | `MonotonicReads` in 2 of 12 rounds of `faults`, and `Convergence` in 2 of about 12,000 failover seeds. Both are in `bugs.md` |
+| With the first fixes | `Convergence` in failover seed 7103942: the second fix was incomplete. 2,401 real faults passed |
+| 1d34e71 | No violation |
+
+In the first two passes, `faults --seed 3702` stopped at the checker's memory limit, with no violation in its history.
+Both new directed tests fail without their fix.
+
+### The exception to `MonotonicReads`
+
+The check required that a node's reads never go back on any disk. No system can meet that together with the requirement
+that a restarted follower serves without a primary: after a block-level rollback, nothing that it can reach knows what it
+had shown. The fault runner now records such a rollback in the history. The check restarts that node's floor only if commits
+paused for 500 ms between the rollback and the node's next answer. Empty and copied disks get no exception, and the faults
+are unchanged. The checker does not count how often the exception applied.
+
+### Runs at 1d34e71
+
+| Command | Seeds | Result |
+|---|---|---|
+| `waybill-simulation random` | 7,000 each from 2900000, 3000000, 3100000 and 3200000 | 1,049,853 crashes |
+| `waybill-simulation failover` | 4,000 each from 6900000, 7000000, 7100000 and 7200000 | 376,845 crashes |
+| `waybill-simulation disk-faults` | 3 each from 1900, 2000, 2100 and 2200 | 43,398 cases, 104,019 crashes |
+| `waybill-simulation bit-flips` | 19 to 22 | 2,303,608 flips |
+| `faults --scale 0.5`, on FUSE | 16 rounds from 3300, 3400, ... 3700 | 1,841 faults, 352 of them power losses; 15.0 million commits, 5.5 million reads |
+| `failover --peak-load --no-fuse` | 4 rounds each from 1060, 1070, ... 1120 | 140 destroyed primaries; 43.2 million commits, 659,252 with a lost reply; 3,082 imports |
+| `failover --scale 0.25`, all 18 kinds, on FUSE | 3000 to 3002 | 54 faults, 1.5 million commits |
+| `scripts/plant-bugs.sh` | | 14 of 14 caught |
+
+| The primary and its disk are destroyed at peak load | Count | Pause in ms: least | Median | Most |
+|---|---|---|---|---|
+| Alone | 28 | 777 | 819 | 872 |
+| During an import | 28 | 790 | 812 | 858 |
+| With two lagging followers | 20 | 774 | 847 | 1,047 |
+| With an isolated follower | 8 | 941 | 994 | 1,027 |
+| After it was cut off with one follower | 20 | 957 | 1,010 | 1,062 |
+| As its paused predecessor resumes | 28 | 950 | 1,006 | 1,825 |
+| With three concurrent promotions | 8 | 256 | 388 | 920 |
+
+The peak is that of five nodes and the checker on 8 cores: 34,000 to 118,000 commits/s, with a median of 85,000. No follower
+that was left running failed a read, in any pass.
+
+**Pauses above the targets, in all three passes.** Of 420 destructions at peak load, one exceeded 2 s: 2,120 ms as a paused
+primary resumed. On FUSE, 4 of 63 did: 2,004 and 2,162 ms with an isolated follower, and 2,195 and 2,257 ms after a pause.
+One of 9 switchovers on FUSE took 656 ms; the others took 40 to 90 ms. Their causes were not examined. A hung disk takes
+4.6 to 4.8 s, and the two faults that remove the quorum for 3 s take 3.3 to 3.5 s, both by design.
+
+### Separate machines, with real power loss
+
+Five servers with k = 2 and one client. A power loss kills the process and drops the unsynced writes of its real file system.
+
+| Load | Faults, and the pause in commits |
+|---|---|
+| Closed loop, 101,000 commits/s with outages; 2.7 million commits | Power loss of the primary 843 ms; primary and one follower cut off **2,598 ms**; destruction 815 ms; power loss of all 1,524 ms; destruction 997 ms |
+| Closed loop, 70,000 commits/s; 1.9 million | Primary cut off 1,225 ms; destruction 873 ms; power loss of all 1,793 ms; destruction 995 ms |
+| 40,500 commits/s, 50,000 reads/s offered; 1.5 million | A rolling restart and two more switchovers. No pause reached 200 ms, the least that `record` prints |
+
+Only nodes that had been stopped failed reads. In the 2,598 ms pause the election took 1 s. The new primary then needed both of
+its followers, and one was 200,000 frames behind, because commits wait only for the fastest two.
+
+**A failed first run,** at 27dbdcb. It kept the closed loop going while a destroyed node seeded. The seed never caught up, the 8 GiB
+disks filled, and the primary changed every few seconds, which restarted the seed each time. Its 15.8 million commits had no
+violation. `record --peak-load` now ends the closed loop with the faults.
+
+### The three failures of the brief, at full size
+
+On a 32-core VM. The first two ran at 27dbdcb; the later fixes change only when a follower serves and how it finds a primary.
+
+| Scenario | Result |
+|---|---|
+| `chain-crash` | At 42,000 to 48,000 commits/s. The import was absent after a power loss at its first part, its middle and its unsynced commit frame, and whole after the two later ones. 1.4 million commits |
+| `large-log` | 20.32 GB. Damage in the first, a middle and the last synced frames halted recovery within 16.2 s, and stopped the stream at the frame before. An unsynced tail was trimmed; replay took 85 s and 251 MiB |
+| `lagging-follower` | At 41,000 commits/s, three followers fell 2.4 million commits behind in 56 s and caught up in 10.6 s. One re-seeded in 16.7 s. 4.7 million commits. An earlier run re-seeded in 60.7 s, and its check was stopped by a time limit |
