@@ -219,6 +219,9 @@ and does not cover the change feed, backups, repair, expiry, TLS or `--accept-da
 slightly weaker than the promise, because it ignored the replies to `COMMIT.RESOLVE` and to schema changes. They count now.
 The load sends only `MAXLAG 100`, and the check allows 1 ms for rounding.
 
+**The longer wait in `maxlag_refuses_reads_while_link_is_silent`** is as strict. Its assertions are unchanged. Before, the
+commit could be younger than the 500 ms limit when the link resumed, and the old row was then a correct answer.
+
 ### Three passes
 
 Each pass used the same seeds, on 8-core VMs. A seed fixes the faults of a real run, but not their timing.
@@ -290,10 +293,10 @@ violation. `record --peak-load` now ends the closed loop with the faults.
 
 ### The three failures of the brief, at full size
 
-On a 32-core VM. The first two ran at 27dbdcb; the later fixes change only when a follower serves and how it finds a primary.
+On a 32-core VM. `large-log` ran only at 27dbdcb; the later fixes change only when a follower serves and how it finds a primary.
 
 | Scenario | Result |
 |---|---|
-| `chain-crash` | At 42,000 to 48,000 commits/s. The import was absent after a power loss at its first part, its middle and its unsynced commit frame, and whole after the two later ones. 1.4 million commits |
+| `chain-crash` | At 44,000 to 47,000 commits/s. The import was absent after a power loss at its first part, its middle and its unsynced commit frame, and whole after the two later ones. 1.2 million commits |
 | `large-log` | 20.32 GB. Damage in the first, a middle and the last synced frames halted recovery within 16.2 s, and stopped the stream at the frame before. An unsynced tail was trimmed; replay took 85 s and 251 MiB |
 | `lagging-follower` | At 41,000 commits/s, three followers fell 2.4 million commits behind in 56 s and caught up in 10.6 s. One re-seeded in 16.7 s. 4.7 million commits. An earlier run re-seeded in 60.7 s, and its check was stopped by a time limit |
