@@ -139,8 +139,10 @@ fn maxlag_refuses_reads_while_link_is_silent() {
     proxy.pause();
     writer.execute_for_number("COMMIT - PUT t a 1 n 2");
 
-    wait_until("the lag exceeds 500 ms", || {
-        reader.get_info_number("lag_ms") > 500
+    // The lag counts from the last heartbeat, which can be long before the commit.
+    let acknowledged_at = std::time::Instant::now();
+    wait_until("the lag and the commit's age exceed 500 ms", || {
+        reader.get_info_number("lag_ms") > 500 && acknowledged_at.elapsed().as_millis() > 500
     });
     assert_contains(&reader.execute("READ MAXLAG 500 GET t a"), "TRYAGAIN");
     assert_eq!(reader.execute("READ GET t a"), "[4 [[a 4 [n 1]]]]");
