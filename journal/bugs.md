@@ -310,3 +310,16 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Found by** review. It counted only replies to `COMMIT`. A commit is also acknowledged by `COMMIT.RESOLVE`, and a schema
   change by its own reply.
 - **Fix and test:** all of them count; `detects_read_that_is_older_than_its_max_lag`.
+
+## `DB.CHECKPOINT` could return an earlier error
+
+- **Found by** review. After a failed flush, the command returned that error until the retry 1 s later, even if the
+  disk had space again.
+- **Fix:** the request clears the error and wakes the flush. It has no test of its own.
+
+## The `MAXLAG` test rejected a legal answer
+
+- **Symptom:** `maxlag_refuses_reads_while_link_is_silent` failed once. With a delay of 300 ms before its commit, it
+  failed 2 of 16 runs with the old row.
+- **Cause:** lag counts from the last heartbeat, so it exceeded 500 ms before the commit was that old.
+- **Fix:** the test also waits for the commit's age, and then passed 16 of 16 with the same delay.

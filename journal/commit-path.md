@@ -66,8 +66,15 @@ d4e501f on the ledger load at 60,000 commits/s, three runs each. The two commits
 | Work stealing | 27.1, 6.8, 7.8 | 68, 67, 63 | 52, 45, 45 | 28, 22, 21 |
 
 We expected the runtime per thread to be cheaper. At this rate it is not: work stealing saves about a fifth of
-the primary's CPU, presumably by waking fewer threads, but its slowest commit is worse. The decision is open.
-Work stealing has not been measured at peak or beside cold reads, whose threads it does not deprioritize.
+the primary's CPU, presumably by waking fewer threads, but its slowest commit is worse. A second series, with both in one build and three alternating runs each, did not repeat the saving:
+
+| | Peak, thousand commits/s | CPU of the machine at 100,000 commits/s, s | Commit p99 there, ms |
+|---|---|---|---|
+| A runtime per thread | 286, 256, 258 | 229, 242, 245 | 105, 22, 15 |
+| Work stealing | 269, 246, 258 | 225, 230, 239 | 32, 22, 13 |
+
+The latencies follow the host's steal time. With no clear gain, the runtime per thread stays: a connection
+never changes cores, and the io_uring path for cold reads was built and measured on it.
 
 ## Serial against parallel apply
 
@@ -75,3 +82,6 @@ Since c215ce8, a step with a backlog inserts each table's rows on its own thread
 took 1.60, 2.69, 2.79 and 3.28 s serially and 1.74, 2.59, 2.52 and 2.24 s in parallel, alternating, at a load
 average near 80. That is no proof of a gain; it needs a quiet machine. In the same runs, `wal verify` went from
 240-279 ms to 211-262 ms with four threads.
+
+On a machine without other jobs, the peak was 286, 256 and 258 thousand commits/s with parallel apply and 248, 270
+and 258 without: the disk limits it. Apply steps above 4 ms fell from 493 to 71 in the first pair.

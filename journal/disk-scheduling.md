@@ -67,7 +67,7 @@ follower's syncs, CPU lists, and 256 MiB of retention on the primary.
 - **A slower import would fix p99** (9556deb). At 40,000 commits/s the import went from 1.3-1.6 s to 2.1-2.2 s
   and p99 from 6.2-7.8 to 4.6-6.8 ms, but the slowest commit from 27-39 to 33-61 ms, and the ledger load at
   60,000 still passes one run in three. Other commits lie between the two builds. Stalls of 30 ms and more
-  have another cause, which we have not found.
+  have other causes: `page-faults.md`, and the host (below).
 - **Pacing alone would do it.** The first paced build was slower than the unpaced one at 200,000
   commits/s (146,000 and 93,000 against 199,000 and 125,000 in its two windows), and even 100,000/s
   collapsed in the second window. That led to fact 4.
@@ -77,11 +77,72 @@ follower's syncs, CPU lists, and 256 MiB of retention on the primary.
 - **Merge less eagerly** (5a41acf, reverted in ffb6302). A ratio of 5.5 cut compaction CPU by up to 36% but
   the cluster's writes by only 5 to 7%, and it allows 26 runs in place of 17 at 2 TB.
 
+## The profile at 100,000 commits/s
+
+A trace of every block request over 18 s, before the changes of the next section. The device was busy
+87% of the time. The shares are a least-squares fit of its busy periods.
+
+| Requests | Per second | MB/s | µs each | Share of the time |
+|---|---|---|---|---|
+| Cache flushes | 3,490 | | 45 | 16% |
+| The primary's log and witness | 2,940 | 71 | 51-62 | 17% |
+| Inode blocks, for modification times and extents | 1,370 | 6 | 30-58 | 7% |
+| The followers' logs and witnesses | 800 | 237 | 302, 42 | 14% |
+| Flushes of memtables | 510 | 267 | 250 | 13% |
+| Compactions | 380 | 200 | 265 | 10% |
+| Zero-filling and discards | 180 | 160 | 293, 481 | 6% |
+
+A commit waits for about six requests in a row: the rest of the previous group, its own write and
+flush, the witness's write and flush, and every 4 ms an inode block, which ext4 without a journal
+writes even for `fdatasync`. At 60,000 commits/s the medians were 318 µs of waiting, 534 for the group,
+133 of waiting, 417 for the witness, 60 of waiting and 228 for the apply step. Each request queues behind
+up to nine large ones. With 300 connections and one commit in flight, that latency is the rate: 143,000
+commits/s would need a mean of 2.1 ms, and we reach 2.6 to 3.
+
+## Two limits outside the process
+
+**The host stalls every writer.** `benchmarks/probe-disk.py` has the method: one thread, direct 1 MiB
+writes, nothing else on the VM.
+
+| Writer | Writes above 5 ms, per second | Slowest, ms |
+|---|---|---|
+| Overwrites 6 GB at 1,000 MB/s for 60 s | 0 | 4 |
+| Appends at 250 MB/s, up to 11.5 GB | 0 | 4 |
+| The same, from there to 20 GB | 2 to 6 | 9 to 33 |
+
+Five nodes pass 11 GB after about 15 s at 100,000 commits/s. From 15 to 20 GB on, single syncs took 60 to
+250 ms and the cluster fell seconds behind, in 10 of 11 runs of 20 to 40 s at 125,000 commits/s or more. The exception kept
+256 MiB of log on the primary and few spare files. Another host wrote 40 GB at 1.4 GB/s with no drop.
+
+**The host withholds the CPUs.** Every request and every hand-over wakes an idle virtual CPU. Over 18 runs
+at 100,000 commits/s, in which the settings hardly mattered, the median commit followed the steal time:
+
+| Steal time per run, s | 2 | 14-23 | 40-56 | 63-110 |
+|---|---|---|---|---|
+| Commit p50, ms | 2.8 | 4.4-5.2 | 6.7-9.1 | 8.7-13.4 |
+
+## Fewer and smaller requests
+
+| Change | Commit | What it gained alone |
+|---|---|---|
+| A follower writes its log in 512 KiB requests | 1ff6bd6 | At 125,000 commits/s, p99 145, 21, 25 ms became 21, 19, 15 |
+| It syncs every 20 ms on a busy disk | 1ff6bd6 | On top of that: 16, 16, 13 ms, with less steal time in all three runs. At 100,000 commits/s, both together gained nothing above the noise. Lag rises by about 15 ms |
+| Eight flushed runs per merge under heavy load | 2c44258, df625da | 15.8, 16.1, 16.6 GB written in place of 17.0, 17.0, 17.7. Applied to long runs too, it would cost uncached scans a disk read per run |
+| Idle ratio 3 in place of 1, shrinking with the log that a restart would replay | 2c44258 | **Nothing proven.** At equal steal time p99 was 15.1 against 15.2 ms. The first pairs had favoured it: 15.8 against 18.1 |
+| An import's flush does not count as pressure | 2c44258 | The highest pressure at 150,000 commits/s with an import was 0.43 to 0.5, where one run had reached 0.87 and slowed commits by 50 ms |
+| Spare files are chosen by distinct keys; short segments are recycled | 2c44258, f7ab518 | Not measured apart. A memtable of counters used to truncate a 10 MB spare to 10 kB |
+
+Tried without a gain, one run each at 150,000 commits/s: 256 KiB bulk requests (the flush fell behind), a
+fixed bulk rate of 170 MB/s, and memtables of 400 MiB. `log-io.md` had rejected smaller follower writes;
+that was at three times this log rate, where the extra requests cost more than the shorter queue gains.
+
 ## Not built
 
 - **Compression** of the log. [Stream compression](stream-compression.md) has the ratios and the CPU cost.
 - **Leaving values in the log** and flushing only keys would remove most of the 370 bytes per commit.
   It is the one remaining step that moves the roofline much, and it would make truncation depend on
   garbage collection.
+- **Applying a group while its witness is written**, and publishing it afterwards. It would hide about a
+  tenth of the latency, but replay would then run ahead of the witness.
 - **The kernel's idle I/O class.** From our reading of `mq-deadline`, it dispatches idle requests only while no other
   is in flight, and a loaded primary always has one.

@@ -1,0 +1,48 @@
+# Page faults on the commit path
+
+## Problem
+
+Commit p99 was 8 to 21 ms even at 40,000 commits/s, and we had blamed the disk
+(`disk-scheduling.md`). Logging every pipeline step above 4 ms, with the CPU time of its thread, showed
+a second cause. At 100,000 commits/s, the sequencer or the apply stage used 8 to 10 ms of **CPU** in one
+step, several times a second, and hardly ever 5 or 6 ms.
+
+A constant of 8.5 ms is 512 times 16 µs: one huge page, whose 4 KiB parts the hypervisor backs one by
+one. The allocator asks for huge pages, and returns free memory after 1 s. The guest reports free
+memory to its host, so the same addresses fault again. New memory thus arrives at 250 MB/s per thread.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **No huge pages for the heap** (0216470) | Chosen. The same faults come in pieces of 16 µs |
+| Return free memory after 30 s | No gain above the noise once the heap had small pages: p99 6.8 ms without it and 9.6 with it, one run each |
+| Fault the allocator's arena in ahead of use | Not built. The allocator has one frontier per size class and thread |
+| Collapse small pages in the background | Not built. The kernel blocks accesses while it copies into the new page, which is the same fault |
+| Three threads that fault memtable pages in during recovery | Built and dropped: 5.1 ms of restart per MB of log against 5.0, in six restarts each |
+
+Memtables keep their huge pages. A background thread faults those in ahead, now up to 64 MiB in place of 16.
+
+## What it gained alone
+
+The ledger load at 100,000 commits/s for 15 s, alternating. The host withheld 2 to 15% of the CPU time,
+which is what remains in the second row.
+
+| Heap | Sequence and apply steps above 8 ms | Commit p99, ms | Slowest commit, ms |
+|---|---|---|---|
+| Huge pages | 87, 79, 82 | 33, 29, 115 | 61, 56, 173 |
+| Small pages | 22, 13, 11 | 105, 22, 15 | 136, 43, 29 |
+
+The first run with small pages had the most host contention of the series. On an undisturbed host, a
+20 s run had no such step, and a p99 of 6.8 ms.
+
+The price is TLB misses: cached reads cost about 10% more CPU. Giving the block cache its own huge
+pages (c9d58da) won back half of that.
+
+## Recovery
+
+We expected the same faults to explain slow restarts. They did not. Of a 2.25 s restart beside four
+followers, 0.45 s passed before the new process started, 0.7 s went to verifying 246 MB of log and 1.1 s to
+replaying it, with synchronous reads from a disk that the followers kept busy. A thread that reads
+ahead (7fa2f52) brought the replay from 4.5 ms per MB to 3.0 and 3.2 (one run before, two after). The
+verification is still serial, and two other restarts of that build took 3.7 and 4.0 s.
