@@ -323,3 +323,11 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   failed 2 of 16 runs with the old row.
 - **Cause:** lag counts from the last heartbeat, so it exceeded 500 ms before the commit was that old.
 - **Fix:** the test also waits for the commit's age, and then passed 16 of 16 with the same delay.
+
+## `chain-crash` could crash before the sync that it meant to follow
+
+- **Symptom:** "the import is absent" at `UnwitnessedCommitFrame`, at scale 0.01. Only 11 frames were synced in the second
+  before the crash. The import was unacknowledged, so no promise was broken.
+- **Cause:** the scenario blocked the witness's sync indefinitely. A lone commit passes all stages on the sequencer's
+  thread, so the sequencer could be the blocked thread, and never logged the import's commit.
+- **Fix:** the scenario delays each sync of the witness by 1 s, and crashes during the second one. The assertion is the same.

@@ -85,3 +85,4 @@ average near 80. That is no proof of a gain; it needs a quiet machine. In the sa
 
 On a machine without other jobs, the peak was 286, 256 and 258 thousand commits/s with parallel apply and 248, 270
 and 258 without: the disk limits it. Apply steps above 4 ms fell from 493 to 71 in the first pair.
+It does pay in recovery: six restarts of one node took 3.7 to 4.5 ms per MB of log in parallel, and 5.1 to 7.6 serially.

@@ -190,10 +190,15 @@ fn crash_before_witness(
     file_system: Option<&FaultFileSystem>,
     crash: impl FnOnce() -> Result<()>,
 ) -> Result<Bytes> {
-    // The log writer does not wait for the witness, so it goes on syncing groups.
-    let _hold = file_system.map(|file_system| file_system.hold_syncs("/wal/witness"));
+    const SYNC_DELAY: Duration = Duration::from_secs(1);
+    // The load starts a first sync of the witness, which must be allowed to finish: the sequencer
+    // itself may be waiting in it. The commit's frame is synced before the second one starts.
+    if let Some(file_system) = file_system {
+        file_system.delay_syncs("/wal/witness", SYNC_DELAY);
+    }
+    thread::sleep(SYNC_DELAY / 10);
     send_commit_during(client, commit, || {
-        thread::sleep(Duration::from_secs(1));
+        thread::sleep(SYNC_DELAY * 14 / 10);
         crash()
     })
 }
