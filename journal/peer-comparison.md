@@ -50,3 +50,18 @@ So our peak rates alternate with the baseline's, but not with the peers'.
   import, restart and idle latency, all five attempts at the 60 s backlog (after roughly 25 s each, which
   includes writing the backlog), and the soak. The first series also ran the ledger load before the peaks
   by mistake, so the peaks needed a series of their own on a later commit.
+
+## The second series
+
+The current figures come from a second series, which gives Waybill a new cluster per figure, alternates all four
+systems on one VM, and records steal time per row. The first series' rows are in the history of `comparison.csv`.
+
+- One commit in flight was not slower than the baseline after all: on a new cluster it gives 106,000 to 108,000/s
+  against 70,000 to 85,000. Reads and restart are slower, so inherited compactions were the wrong guess for those two.
+  Reads lost about 5% with the heap's huge pages (`page-faults.md`); the rest, and the restart, are not explained.
+- The peak fell from 399,000 to about 340,000 commits/s. The VMs differ, and flushes now slow admission earlier; the
+  baseline fell from 232,000 to 212,000.
+- The backlog had never been measured because of a bug in the script, not a low timeout: the background load overwrote the
+  heartbeat that the script waited for with a lower number.
+- PostgreSQL restarts once the script waits for the killed server's children. A warm-up did not restore its earlier rate.
+- Valkey passes 20,000 commits/s and misses 30,000.

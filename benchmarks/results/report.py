@@ -10,8 +10,8 @@ import matplotlib.pyplot as plt
 
 DIRECTORY = Path(__file__).resolve().parent
 DOCS = DIRECTORY.parent.parent / "docs"
-# A run is disturbed if the VM's CPUs waited longer than this for the host.
-MAX_CPU_WAIT_S = 10
+# A run is disturbed if the host withheld more than this share of the CPU time.
+MAX_STEAL_PERCENT = 1
 SYSTEMS = {
     "waybill": ("Waybill", "#0072b2"),
     "baseline": ("Baseline", "#888888"),
@@ -32,7 +32,7 @@ def select_rows(rows, system, figure):
 
 
 def is_disturbed(row):
-    return float(row["cpu_wait_s"]) > MAX_CPU_WAIT_S
+    return float(row["steal_percent"]) > MAX_STEAL_PERCENT
 
 
 def plot_run(axes, row, x, y):

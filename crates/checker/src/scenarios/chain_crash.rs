@@ -148,6 +148,10 @@ fn crash_during_import(
         lsn.is_some() || point != CrashPoint::UnwitnessedCommitFrame || file_system.is_none(),
         "the import is absent: recovery trimmed a synced frame, or the crash preceded its sync"
     );
+    ensure!(
+        !was_acknowledged || point != CrashPoint::UnwitnessedCommitFrame || file_system.is_none(),
+        "the import was acknowledged before the crash"
+    );
     wait_for_recovery(recorder)?;
     println!(
         "  {point:?}: {sent_count} of {part_count} parts in {upload_time:.1?} at {rate:.0} commits/s; primary serving after {restart_time:.2?}; import {}",
