@@ -111,8 +111,8 @@ writes, nothing else on the VM.
 | The same, from there to 20 GB | 2 to 6 | 9 to 33 |
 
 Five nodes pass 11 GB after about 15 s at 100,000 commits/s. From 15 to 20 GB on, single syncs took 60 to
-250 ms and the cluster fell seconds behind, in 10 of 11 runs of 20 to 40 s at 125,000 commits/s or more. The exception kept
-256 MiB of log on the primary and few spare files. Another host wrote 40 GB at 1.4 GB/s with no drop.
+250 ms and the cluster fell seconds behind, in 10 of 12 runs of 20 to 40 s at 125,000 commits/s or more. One exception kept
+256 MiB of log on the primary and few spare files, and the other had 9 GB memtables. Another host wrote 40 GB at 1.4 GB/s with no drop.
 
 **The host withholds the CPUs.** Every request and every hand-over wakes an idle virtual CPU. Over 18 runs
 at 100,000 commits/s, in which the settings hardly mattered, the median commit followed the steal time:
@@ -129,8 +129,8 @@ at 100,000 commits/s, in which the settings hardly mattered, the median commit f
 | It syncs every 20 ms on a busy disk | 1ff6bd6 | On top of that: 16, 16, 13 ms, with less steal time in all three runs. At 100,000 commits/s, both together gained nothing above the noise. Lag rises by about 15 ms |
 | Eight flushed runs per merge under heavy load | 2c44258, df625da | 15.8, 16.1, 16.6 GB written in place of 17.0, 17.0, 17.7. Applied to long runs too, it would cost uncached scans a disk read per run |
 | Idle ratio 3 in place of 1, shrinking with the log that a restart would replay | 2c44258 | **Nothing proven.** At equal steal time p99 was 15.1 against 15.2 ms. The first pairs had favoured it: 15.8 against 18.1 |
-| An import's flush does not count as pressure | 2c44258 | The highest pressure at 150,000 commits/s with an import was 0.43 to 0.5, where one run had reached 0.87 and slowed commits by 50 ms |
-| Spare files are chosen by distinct keys; short segments are recycled | 2c44258, f7ab518 | Not measured apart. A memtable of counters used to truncate a 10 MB spare to 10 kB |
+| An import's flush does not count as pressure | 2c44258 | One run each at 150,000 commits/s with an import: the pressure reached 0.5 in place of 0.87, at which commits had waited 50 ms |
+| Spare files are chosen by distinct keys; short segments are recycled | 2c44258, f7ab518 | Not measured apart. By the old estimate, a memtable of a few hot counters could take a large spare and discard nearly all of it |
 
 Tried without a gain, one run each at 150,000 commits/s: 256 KiB bulk requests (the flush fell behind), a
 fixed bulk rate of 170 MB/s, and memtables of 400 MiB. `log-io.md` had rejected smaller follower writes;
