@@ -34,7 +34,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=250, help="MiB per second (default: 250)")
     parser.add_argument("--size", type=int, default=20, help="GiB in total (default: 20)")
     options = parser.parse_args()
-    print("written_gib,stalls_per_s,max_ms")
+    print("start_gib,stalls_per_s,max_ms")
     with tempfile.NamedTemporaryFile(dir=options.directory) as file:
         descriptor = os.open(file.name, os.O_WRONLY | os.O_DIRECT)
         while (written_gib := os.fstat(descriptor).st_size / 2**30) < options.size:
