@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -102,6 +103,25 @@ fn deposed_primary_with_a_new_upstream_accepts_no_write_before_that_answers() {
     assert_eq!(cluster.get_status(PROMOTED).role, Role::Follower);
 }
 
+/// Moves all three nodes, and then restarts the first primary on `copy`.
+#[track_caller]
+fn assert_copy_rejoins_at_new_addresses(
+    mut cluster: Cluster,
+    copy: FaultFileSystem,
+    follower: usize,
+    successor: usize,
+) {
+    change_addresses(&mut cluster, format_new_address);
+    let indexes = [PRIMARY, follower, successor];
+    for index in indexes {
+        cluster.start_node(index).unwrap();
+    }
+    wait_for_direct_followers(&mut cluster, &indexes);
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
+}
+
 #[test]
 fn old_copy_of_the_first_primary_that_knows_no_current_address_rejoins() {
     let mut cluster = Cluster::new();
@@ -110,15 +130,7 @@ fn old_copy_of_the_first_primary_that_knows_no_current_address_rejoins() {
     let successor = cluster.add_follower(PRIMARY);
     let command = AdminCommand::Promote(PromoteOptions::default());
     cluster.run_admin_command(successor, command).unwrap();
-    change_addresses(&mut cluster, format_new_address);
-    let indexes = [PRIMARY, 1, successor];
-    for index in indexes {
-        cluster.start_node(index).unwrap();
-    }
-    wait_for_direct_followers(&mut cluster, &indexes);
-
-    cluster.restart_node(PRIMARY, Some(copy));
-    assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
+    assert_copy_rejoins_at_new_addresses(cluster, copy, 1, successor);
 }
 
 #[test]
@@ -130,15 +142,7 @@ fn old_copy_of_a_follower_that_knows_neither_the_primary_nor_an_address_rejoins(
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     let successor = cluster.add_follower(PROMOTED);
     cluster.run_admin_command(successor, promote()).unwrap();
-    change_addresses(&mut cluster, format_new_address);
-    let indexes = [PRIMARY, PROMOTED, successor];
-    for index in indexes {
-        cluster.start_node(index).unwrap();
-    }
-    wait_for_direct_followers(&mut cluster, &indexes);
-
-    cluster.restart_node(PRIMARY, Some(copy));
-    assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
+    assert_copy_rejoins_at_new_addresses(cluster, copy, PROMOTED, successor);
 }
 
 #[test]
