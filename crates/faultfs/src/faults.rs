@@ -1,4 +1,4 @@
-//! Rules that select operations to fail, hold or delay.
+//! Rules that select operations to fail, hold, delay or preempt.
 
 use std::path::Path;
 use std::time::Duration;
@@ -100,4 +100,10 @@ pub struct DelayRule {
 pub struct HoldRule {
     pub pattern: PathPattern,
     pub blocked_count: usize,
+}
+
+/// Runs `callback` before the next open that `pattern` matches.
+pub struct OpenHook {
+    pub pattern: PathPattern,
+    pub callback: Box<dyn FnOnce() + Send>,
 }

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use waybill_vfs::SharedFileSystem;
 
 use crate::disk::Disk;
-use crate::faults::{DelayRule, HoldRule, PathPattern};
+use crate::faults::{DelayRule, HoldRule, OpenHook, PathPattern};
 use crate::instance::{Instance, Settings};
 use crate::{Fault, Survival};
 
@@ -169,6 +169,15 @@ impl FaultFileSystem {
         state.holds.insert(id, rule);
         let instance = self.instance.clone();
         SyncHold { instance, id }
+    }
+
+    /// Runs `callback` at the start of the next selected open through the `FileSystem` trait. A
+    /// test on one thread can thereby run another thread's work in the middle of a call.
+    pub fn preempt_next_open(&self, path_pattern: &str, callback: impl FnOnce() + Send + 'static) {
+        self.instance.state.lock().open_hook = Some(OpenHook {
+            pattern: PathPattern::new(path_pattern),
+            callback: Box::new(callback),
+        });
     }
 
     /// Limits the total size of the files, each rounded up to 4 KiB. A write beyond the limit

@@ -16,6 +16,11 @@ use crate::namespace::{InodeId, Link};
 
 impl FileSystem for FaultFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        let hook =
+            (self.instance.state.lock().open_hook).take_if(|hook| hook.pattern.matches(path));
+        if let Some(hook) = hook {
+            (hook.callback)();
+        }
         let mut state = self.instance.lock_running()?;
         let inode = match state.disk.resolve_path(path) {
             Err(Errno::NOENT) if mode == OpenMode::Create => {

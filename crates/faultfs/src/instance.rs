@@ -12,7 +12,7 @@ use rustix::io::{Errno, Result};
 
 use crate::contents::PAGE_BYTES;
 use crate::disk::{Disk, InodeKind};
-use crate::faults::{DelayRule, Fault, HoldRule, Operation};
+use crate::faults::{DelayRule, Fault, HoldRule, OpenHook, Operation};
 use crate::namespace::{InodeId, Link};
 
 /// The settings that outlive a crash.
@@ -38,6 +38,7 @@ pub struct State {
     pub delays: Vec<DelayRule>,
     pub holds: BTreeMap<u64, HoldRule>,
     pub next_hold_id: u64,
+    pub open_hook: Option<OpenHook>,
     pub locked_directories: BTreeSet<InodeId>,
 }
 
@@ -61,6 +62,7 @@ impl Instance {
             delays: Vec::new(),
             holds: BTreeMap::new(),
             next_hold_id: 0,
+            open_hook: None,
             locked_directories: BTreeSet::new(),
         };
         Self {

@@ -1,5 +1,8 @@
 //! Recovery of chains and checkpoints after a power loss.
 
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
 use waybill_engine::{DatabaseOptions, Stage, compute_digest};
 
 use crate::harness::{Primary, generate_puts};
@@ -59,4 +62,33 @@ fn requested_view_stops_inside_group() {
     primary.run_until_idle();
     assert_eq!(receiver.try_recv().unwrap().get_lsn(), lsn);
     assert!(primary.database.request_view(lsn).is_err());
+}
+
+#[test]
+fn checkpoint_request_does_not_repeat_the_error_of_an_earlier_flush() {
+    let primary = Primary::create();
+    let lsn = primary.commit("COMMIT - PUT t a 0");
+    let mut context = Context::from_waker(Waker::noop());
+    primary
+        .disk
+        .set_capacity(Some(primary.disk.get_used_bytes()));
+    let failing_request = pin!(primary.database.request_checkpoint());
+    primary.run_stages(&[Stage::Apply]);
+    while let Ok(has_worked) = primary.database.run_stage(Stage::Flush) {
+        assert!(has_worked, "the checkpoint fits on a full disk");
+    }
+    assert!(matches!(
+        failing_request.poll(&mut context),
+        Poll::Ready(Err(_))
+    ));
+
+    primary.disk.set_capacity(None);
+    let mut request = pin!(primary.database.request_checkpoint());
+    let result = request.as_mut().poll(&mut context);
+    assert!(result.is_pending(), "{result:?} precedes the retry");
+    primary.run_until_idle();
+    assert_eq!(
+        request.poll(&mut context).map(Result::unwrap),
+        Poll::Ready(lsn)
+    );
 }

@@ -99,6 +99,42 @@ fn relay_and_its_follower_serve_reads_while_they_remove_uncommitted_frames() {
 }
 
 #[test]
+fn relay_does_not_take_its_own_cut_for_a_fork() {
+    let mut cluster = create_cluster(2, 2);
+    let relay = 1;
+    // The handshake then has to open a segment to find the leaf's last frame.
+    cluster.machines[relay]
+        .options
+        .database
+        .log
+        .tail_cache_bytes = 0;
+    cluster.restart_node(relay, None);
+    cluster.wait_for_convergence(relay);
+    let leaf = cluster.add_follower(relay);
+    cluster.crash_node(2);
+    let fork_lsn = log_uncommitted_frames(&cluster);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(leaf);
+    log_uncommitted_frames(&cluster);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(PRIMARY);
+
+    let database = cluster.get_database(relay);
+    let fork = database.get_log().find_position(fork_lsn).unwrap().unwrap();
+    let cut_log = move || database.discard_frames(fork).unwrap();
+    cluster.machines[relay]
+        .disk
+        .preempt_next_open(".wal", cut_log);
+    cluster.start_node(leaf).unwrap();
+    assert!(cluster.get_database(leaf).get_appended_position().lsn > fork_lsn);
+    cluster.run_for(Duration::from_secs(2));
+
+    assert_eq!(cluster.get_database(relay).get_appended_position(), fork);
+    let status = cluster.get_status(leaf);
+    assert_eq!(status.state, State::CatchingUp, "{:?}", status.last_error);
+}
+
+#[test]
 fn power_loss_at_every_step_of_removing_uncommitted_frames_keeps_each_of_them() {
     let mut cluster = create_cluster(2, 1);
     let fork_lsn = log_uncommitted_frames(&cluster);
