@@ -258,7 +258,8 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   `Forked` until a later attempt was accepted. No data would change.
 - **Cause:** the relay read its durable LSN before the cut and looked up the follower's frame after it.
 - **Fix:** it reads the durable LSN again after the lookup, and then postpones the follower as it does after a cut.
-- **Test:** none. The race needs a whole cut inside one lookup, which the directed tests cannot schedule.
+- **Test:** `relay_does_not_take_its_own_cut_for_a_fork`. The simulated disk runs the cut when the lookup opens its
+  segment. Without the fix, the follower halts with "forked history".
 
 ## Three checks were weaker than they looked
 
@@ -315,7 +316,8 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 
 - **Found by** review. After a failed flush, the command returned that error until the retry 1 s later, even if the
   disk had space again.
-- **Fix:** the request clears the error and wakes the flush. It has no test of its own.
+- **Fix:** the request clears the error and wakes the flush.
+- **Test:** `checkpoint_request_does_not_repeat_the_error_of_an_earlier_flush`. Without the fix, it gets the old `ENOSPC`.
 
 ## The `MAXLAG` test rejected a legal answer
 
@@ -331,3 +333,13 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Cause:** the scenario blocked the witness's sync indefinitely. A lone commit passes all stages on the sequencer's
   thread, so the sequencer could be the blocked thread, and never logged the import's commit.
 - **Fix:** the scenario delays each sync of the witness by 1 s, and crashes during the second one. The assertion is the same.
+
+## A deposed copy of a primary served stale reads
+
+- **Symptom:** found by reading, and then reproduced. In an asynchronous cluster whose primary was down, a node that
+  started on an old copy of its directory served an older state than it had served before.
+- **Cause:** a copy gets a new node id in two places. A follower's copy gets a whole new node file when it opens. A
+  primary's copy gets the id when it steps down, and kept the flag that says the node has served. If it had once been a
+  follower, it could therefore catch up with a stale follower. The simulation checks monotonic reads only per disk.
+- **Fix:** stepping down clears the flag with the id.
+- **Test:** `deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower`.

@@ -176,9 +176,10 @@ impl NodeState {
         self.stage_record(|record| {
             (record.role, record.follows_primary) = (Role::Follower, true);
             record.followers.clear();
-            // An outdated disk may have forgotten votes and frames, so it gives up its identity.
+            // An outdated disk may lack votes and frames of this node id, and states that it has served.
             if is_outdated {
-                (record.node_id, record.may_be_outdated) = (new_node_id, false);
+                record.node_id = new_node_id;
+                (record.may_be_outdated, record.has_served) = (false, false);
             }
         });
         self.adopt_new_upstream();

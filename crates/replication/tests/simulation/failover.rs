@@ -7,7 +7,7 @@ use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::support::get_digest;
+use crate::support::{get_digest, submit_command};
 
 pub const FORCE: AdminCommand = AdminCommand::Promote(PromoteOptions {
     accepts_data_loss: true,
@@ -174,6 +174,44 @@ fn empty_or_copied_disk_does_not_serve_from_a_stale_asynchronous_follower() {
         cluster.wait_for_convergence(replaced);
         cluster.wait_for_state(replaced, State::Serving);
     }
+}
+
+#[test]
+fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower() {
+    let mut cluster = create_cluster(2, 0);
+    let (successor, stale) = (1, 2);
+    let promote = |cluster: &mut Cluster, index| {
+        let command = AdminCommand::Promote(PromoteOptions::default());
+        cluster.run_admin_command(index, command).unwrap();
+        cluster.wait_until(|cluster| (0..3).all(|other| has_same_data(cluster, other, index)));
+    };
+    // The copy is that of a primary which has served as a follower.
+    promote(&mut cluster, successor);
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    promote(&mut cluster, PRIMARY);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    promote(&mut cluster, successor);
+
+    cluster.machines[stale].link.is_silent = true;
+    let database = cluster.get_node(successor).get_writable().unwrap();
+    drop(submit_command(&database, "COMMIT - DELETE parcels shown"));
+    cluster.run_for(Duration::from_millis(100));
+    let shown_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    assert!(shown_lsn > cluster.get_database(stale).get_applied_lsn());
+    cluster.crash_node(successor);
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.run_for(Duration::from_secs(5));
+    let status = cluster.get_status(PRIMARY);
+    assert_eq!(
+        (status.role, status.state),
+        (Role::Follower, State::CatchingUp)
+    );
+
+    cluster.start_node(successor).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
 }
 
 #[test]
