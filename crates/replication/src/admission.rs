@@ -6,7 +6,6 @@
 //! - A primary remembers a follower durably before it sends that follower anything.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use waybill_engine::Database;
 use waybill_vfs::StorageError;
@@ -15,10 +14,8 @@ use waybill_wal::{DatabaseId, LogPosition};
 use crate::failover::{Mail, QuorumTracker};
 use crate::node_state::Phase;
 use crate::protocol::{
-    CloseReason, CopyRequest, Decision, Hello, History, Mark, Purpose, UpstreamHistory,
-    decide_handshake,
+    CloseReason, CopyRequest, Decision, Hello, History, Purpose, UpstreamHistory, decide_handshake,
 };
-use crate::startup_check::StartupCheck;
 use crate::{NodeState, Peer, Role, Unavailable};
 
 /// Bounds the depth of a cascade.
@@ -61,46 +58,6 @@ pub(crate) fn check_address(peer: &Peer) -> Result<(), String> {
 }
 
 impl NodeState {
-    /// Returns whether a recovered primary may start its epoch.
-    pub(crate) fn has_passed_startup_check(&self, now: Duration) -> bool {
-        let shared = self.shared.lock();
-        matches!((&shared.phase, &shared.halt), (Phase::WaitingForFollowers(check), None) if check.has_passed(now))
-    }
-
-    pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {
-        let (record, timings) = (self.get_record(), &self.options.timings);
-        // The wait overlaps recovery, during which followers connect but cannot be judged.
-        let deadline = (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
-        let has_timeout = !record.may_be_outdated || self.options.trust_copied_directory;
-        let new_upstream = self.get_new_upstream().map(str::to_owned);
-        let is_unbounded = !has_timeout || new_upstream.is_some();
-        let deadline = has_timeout.then_some(deadline);
-        let check = StartupCheck::new(record.followers.clone(), new_upstream, deadline);
-        if is_unbounded && !check.has_passed(now) {
-            tracing::warn!("{}", check.describe_wait());
-        }
-        check
-    }
-
-    /// Returns the configured upstream of a promoted primary, if the node file names another one.
-    pub(crate) fn get_new_upstream(&self) -> Option<&str> {
-        let is_new = self.get_record().upstream_address != self.options.follow;
-        self.options.follow.as_deref().filter(|_| is_new)
-    }
-
-    /// Accepts the result of [`Self::get_new_upstream`], which ends the wait for that node.
-    pub(crate) fn adopt_new_upstream(&self) {
-        let Some(address) = self.get_new_upstream() else {
-            return;
-        };
-        self.stage_record(|record| record.set_upstream(address));
-        self.update_shared(|shared| {
-            if let Phase::WaitingForFollowers(check) = &mut shared.phase {
-                check.record_upstream_report();
-            }
-        });
-    }
-
     /// Judges the follower that sent `hello`. May read the log and write the node file.
     pub(crate) fn admit_follower(&self, hello: &Hello) -> Result<Admission, StorageError> {
         if let Purpose::Copy(request) = hello.purpose {
@@ -278,18 +235,6 @@ impl NodeState {
             && shared.stream_generation == source.stream_generation
             && (shared.database.as_ref())
                 .is_some_and(|current| Arc::ptr_eq(current, &source.database))
-    }
-
-    /// Returns this node's newest knowledge of what primaries have acknowledged.
-    pub(crate) fn get_newest_mark(&self, now: Duration) -> Option<Mark> {
-        let shared = self.shared.lock();
-        match (&shared.tracker, &shared.phase, &shared.database) {
-            (Some(tracker), Phase::Serving, Some(database)) => Some(Mark {
-                time: tracker.get_confirmed_time(now)?,
-                lsn: database.get_quorum_lsn(),
-            }),
-            _ => shared.lag.get_newest_mark(),
-        }
     }
 
     fn compare_histories(

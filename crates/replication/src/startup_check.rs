@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-use crate::{NodeId, Peer};
+use crate::node_state::Phase;
+use crate::{NodeId, NodeState, Peer};
 
 #[derive(Debug)]
 pub(crate) struct StartupCheck {
@@ -66,5 +67,47 @@ impl StartupCheck {
             "waiting for the positions of followers {}{advice}",
             addresses.join(", ")
         )
+    }
+}
+
+impl NodeState {
+    /// Returns whether a recovered primary may start its epoch.
+    pub(crate) fn has_passed_startup_check(&self, now: Duration) -> bool {
+        let shared = self.shared.lock();
+        matches!((&shared.phase, &shared.halt), (Phase::WaitingForFollowers(check), None) if check.has_passed(now))
+    }
+
+    pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {
+        let (record, timings) = (self.get_record(), &self.options.timings);
+        // The wait overlaps recovery, during which followers connect but cannot be judged.
+        let deadline = (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
+        let has_timeout = !record.may_be_outdated || self.options.trust_copied_directory;
+        let new_upstream = self.get_new_upstream().map(str::to_owned);
+        let is_unbounded = !has_timeout || new_upstream.is_some();
+        let deadline = has_timeout.then_some(deadline);
+        let check = StartupCheck::new(record.followers.clone(), new_upstream, deadline);
+        if is_unbounded && !check.has_passed(now) {
+            tracing::warn!("{}", check.describe_wait());
+        }
+        check
+    }
+
+    /// Returns the configured upstream of a promoted primary, if the node file names another one.
+    pub(crate) fn get_new_upstream(&self) -> Option<&str> {
+        let is_new = self.get_record().upstream_address != self.options.follow;
+        self.options.follow.as_deref().filter(|_| is_new)
+    }
+
+    /// Accepts the result of [`Self::get_new_upstream`], which ends the wait for that node.
+    pub(crate) fn adopt_new_upstream(&self) {
+        let Some(address) = self.get_new_upstream() else {
+            return;
+        };
+        self.stage_record(|record| record.set_upstream(address));
+        self.update_shared(|shared| {
+            if let Phase::WaitingForFollowers(check) = &mut shared.phase {
+                check.record_upstream_report();
+            }
+        });
     }
 }

@@ -62,6 +62,7 @@ impl Support<'_> {
 
     /// Returns whether no other candidate can win the same term. The old primary need not be
     /// counted, because a majority of the others also intersects every majority of all voters.
+    /// If it was the only voter, nothing can exclude a second candidate, and any support suffices.
     pub fn is_exclusive(&self) -> bool {
         self.holds_in_each(|membership| {
             let other_count = membership.voters.len() - 1;

@@ -5,6 +5,7 @@
 //! - The lock on [`Shared`] is never held during disk I/O.
 //! - No file of an existing node changes before recovery has verified its log.
 
+mod report;
 mod shared;
 
 use std::collections::VecDeque;
@@ -22,10 +23,9 @@ use waybill_wal::DatabaseId;
 
 use crate::directory::{self, DirectoryLock};
 use crate::failover::Mail;
-use crate::lag::UNKNOWN_LAG;
 use crate::node_file::{Contents, NodeRecord};
 use crate::revocable_file_system::RevocableFileSystem;
-use crate::{NodeError, NodeId, NodeOptions, NodeStatus, Peer, Role, State, Unavailable};
+use crate::{NodeError, NodeId, NodeOptions, Peer, Role, Unavailable};
 pub(crate) use shared::Phase;
 use shared::{Access, Shared};
 
@@ -160,32 +160,6 @@ impl NodeState {
         self.shared.lock().role
     }
 
-    /// Returns a time such that the node's state includes all commits acknowledged earlier than
-    /// that before `now`: zero on an asynchronous primary, [`UNKNOWN_LAG`] without evidence.
-    pub fn get_lag(&self, now: Duration) -> Duration {
-        let mut shared = self.shared.lock();
-        if let (Some(tracker), Phase::Serving) = (&shared.tracker, &shared.phase) {
-            return tracker
-                .get_confirmed_time(now)
-                .map_or(UNKNOWN_LAG, |time| time.get_age(now));
-        }
-        let applied_lsn = shared.get_applied_lsn();
-        shared.lag.get_lag(now, applied_lsn)
-    }
-
-    /// Returns the most unsent log along any path from this node to a direct or cascaded follower.
-    /// It ignores followers that are stalled, seeding or far behind.
-    pub fn get_backlog_bytes(&self) -> u64 {
-        let shared = self.shared.lock();
-        let Some(database) = &shared.database else {
-            return 0;
-        };
-        let backlogs = shared.followers.values().map(|follower| {
-            follower.get_path_backlog_bytes(database.get_log().get_bytes_after(follower.sent_lsn))
-        });
-        backlogs.max().unwrap_or(0)
-    }
-
     /// Returns whether a follower that has reached its upstream may serve. That upstream may be a
     /// stale follower, so the node must either hold all that was acknowledged before its start, or
     /// show at least what it showed before. An empty or copied directory cannot prove the latter.
@@ -204,60 +178,6 @@ impl NodeState {
     pub(crate) fn start_serving(&self) {
         self.try_update_record(|record| record.has_served = true);
         self.update_shared(|shared| shared.phase = Phase::Serving);
-    }
-
-    /// Describes the node at `now`.
-    pub fn get_status(&self, now: Duration) -> NodeStatus {
-        let lag = self.get_lag(now);
-        let record = self.get_record();
-        let shared = self.shared.lock();
-        let corruption = shared
-            .database
-            .as_deref()
-            .and_then(Database::get_corruption);
-        let background_error = shared
-            .database
-            .as_deref()
-            .and_then(Database::get_background_error);
-        let last_error = (shared.halt.as_ref().map(ToString::to_string))
-            .or(corruption.map(|error| error.to_string()))
-            .or_else(|| shared.connection_error.clone())
-            .or(background_error.map(|error| error.to_string()))
-            .or_else(|| shared.transit_error.clone());
-        NodeStatus {
-            role: shared.role,
-            state: match shared.phase {
-                _ if shared.halt.is_some() => State::Halted,
-                Phase::Recovering => State::Recovering,
-                Phase::WaitingForFollowers(_) | Phase::WaitingForQuorum { .. } => {
-                    State::WaitingForFollowers
-                }
-                Phase::CatchingUp { .. } => State::CatchingUp,
-                Phase::Reseeding(_) => State::Reseeding,
-                Phase::Serving => State::Serving,
-            },
-            node_id: record.node_id,
-            database_id: record.get_database_id(),
-            term: record.term,
-            lag,
-            primary_address: shared.get_primary_address(&self.options),
-            upstream_address: shared.upstream_address.clone(),
-            reseed_count: shared.reseed_count,
-            transit_error_count: shared.transit_error_count,
-            last_error,
-            progress: shared.describe_progress(),
-            seed: match shared.phase {
-                Phase::Reseeding(progress) => Some(progress),
-                _ => None,
-            },
-            quorum_lsn: shared
-                .database
-                .as_deref()
-                .map_or(0, Database::get_quorum_lsn),
-            membership: shared.get_membership(),
-            diverged_directory: shared.diverged_directory.clone(),
-            followers: shared.followers.values().cloned().collect(),
-        }
     }
 
     pub(crate) fn get_record(&self) -> Arc<NodeRecord> {

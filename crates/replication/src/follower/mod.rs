@@ -1,12 +1,6 @@
-//! Keeps a follower connected: chooses upstreams, runs a seed, and classifies failures.
-//!
-//! | The connection ends with | The follower |
-//! |---|---|
-//! | a network error, silence, or a transient rejection | reconnects |
-//! | damage in transit | counts it and reconnects, which requests the same bytes again |
-//! | a diverged verdict | saves and removes its last frames, and reconnects |
-//! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
-//! | stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
+//! Keeps a follower connected: chooses upstreams, and runs a seed or a rejoin.
+
+mod interruption;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,9 +40,6 @@ pub(crate) struct Follower {
     has_met_stored_damage: bool,
     failure: Option<NodeError>,
 }
-
-/// The variant of [`Unavailable`] that a halt shows to clients.
-type CreateHalt = fn(String) -> Unavailable;
 
 enum Link {
     Disconnected,
@@ -331,97 +322,6 @@ impl Follower {
             remove_seed_directories(&*self.node.file_system, &self.node.options.data_directory)?;
         }
         Ok(None)
-    }
-
-    fn handle_interruption(&mut self, now: Duration, interruption: Interruption) {
-        let address = match &self.link {
-            Link::Connecting(address) => address.as_str(),
-            Link::Connected(receiver) => &receiver.address,
-            Link::Disconnected | Link::Closing(_) => {
-                self.selector.get_target().map_or("", Target::get_address)
-            }
-        };
-        let describe = |reason: &dyn std::fmt::Display| format!("upstream {address}: {reason}");
-        let is_connect_failure = matches!(interruption, Interruption::Connection(_));
-        let mut close_reason = None;
-        let (message, halt): (_, Option<CreateHalt>) = match interruption {
-            Interruption::Connection(reason) => (describe(&reason), None),
-            Interruption::TransitDamage(reason) => {
-                let message = describe(&format_args!("damage in transit: {reason}"));
-                let mut shared = self.node.shared.lock();
-                shared.transit_error = Some(message.clone());
-                shared.transit_error_count += 1;
-                close_reason = Some(CloseReason::Transient(message.clone()));
-                (message, None)
-            }
-            Interruption::Closed(reason) => match reason {
-                CloseReason::Transient(_) | CloseReason::Moved | CloseReason::StaleTerm { .. } => {
-                    (describe(&reason), None)
-                }
-                CloseReason::Diverged { ref epochs } => {
-                    let message = describe(&reason);
-                    self.diverged_from = Some(epochs.clone());
-                    self.fail_seed();
-                    (message, None)
-                }
-                CloseReason::StoredDamage(_) | CloseReason::DamagedSeedFile { .. } => {
-                    self.has_met_stored_damage = true;
-                    (describe(&reason), Some(Unavailable::Corrupt))
-                }
-                CloseReason::Foreign { .. }
-                | CloseReason::Forked { .. }
-                | CloseReason::Ahead { .. } => (describe(&reason), Some(Unavailable::Refused)),
-            },
-            Interruption::Seed(SeedFailure::DamagedFile { name, error }) => {
-                let reason = CloseReason::DamagedSeedFile {
-                    name,
-                    reason: error.to_string(),
-                };
-                let message = describe(&reason);
-                self.has_met_stored_damage = true;
-                close_reason = Some(reason);
-                self.fail_seed();
-                (message, Some(Unavailable::Corrupt))
-            }
-            Interruption::Seed(SeedFailure::Local(error)) => {
-                self.selector
-                    .set_next_attempt_time(now + DISK_ERROR_RETRY_DELAY);
-                self.fail_seed();
-                (error.to_string(), None)
-            }
-            Interruption::Seed(SeedFailure::Fatal(error)) => {
-                self.fail_seed();
-                self.failure = Some(error.into());
-                return;
-            }
-        };
-        if self.has_met_stored_damage && self.seed.as_ref().is_some_and(Seed::is_copying) {
-            self.fail_seed();
-        }
-        if matches!(self.link, Link::Connecting(_)) && is_connect_failure {
-            self.link = Link::Disconnected;
-        }
-        self.close_link(close_reason);
-        self.selector.record_failure(now);
-        self.record_error(message, halt);
-    }
-
-    fn record_error(&self, message: String, halt: Option<CreateHalt>) {
-        self.node.update_shared(|shared| {
-            // The same failure repeats with each attempt, and is logged once.
-            match halt {
-                Some(create_halt) => {
-                    let halt = Some(create_halt(message.clone()));
-                    if shared.halt != halt {
-                        tracing::error!("stopped streaming: {message}");
-                        shared.halt = halt;
-                    }
-                }
-                None if shared.connection_error.is_none() => tracing::warn!("{message}"),
-                None => {}
-            }
-            shared.connection_error = Some(message);
-        });
     }
 
     fn fail_seed(&mut self) {

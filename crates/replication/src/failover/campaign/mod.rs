@@ -7,27 +7,26 @@
 //! Only the votes prove anything. The earlier stages make sure that a term is raised only when the
 //! votes are likely to come, because raising it deposes the primary.
 
+mod plan;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use waybill_engine::{Database, EpochStart, Peer};
-use waybill_wal::Lsn;
 
-use super::proof::{Proof, choose_proof};
-use super::quorum::Support;
+use super::proof::Proof;
 use super::survey::Survey;
-use super::voter::{JUMP_LENGTH, get_log_rank};
+use super::voter::get_log_rank;
 use super::{AdminError, AdminReply, PromoteOptions};
 use crate::follower::Follower;
-use crate::protocol::{Action, Ballot, LogRank, MemberState, Standing, Vote};
+use crate::protocol::{Action, Ballot, LogRank, MemberState, Vote};
 use crate::{NodeState, Role};
+use plan::Plan;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// An operator's promotion makes no further attempt after this time.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Clients in JavaScript would round a larger LSN.
-const MAX_LSN: Lsn = 1 << 53;
 
 pub(crate) struct Campaign {
     node: Arc<NodeState>,
@@ -58,17 +57,6 @@ enum Stage {
     Pausing(Plan, Peer),
     Settling(Plan),
     Voting(Plan),
-}
-
-#[derive(Clone)]
-struct Plan {
-    term: u64,
-    proof: Proof,
-    jump_lsn: Option<Lsn>,
-    /// The live primary, until it has paused its writes.
-    primary: Option<Peer>,
-    /// The nodes whose votes are expected, including the candidate.
-    supporters: Vec<MemberState>,
 }
 
 pub(crate) enum CampaignProgress {
@@ -276,100 +264,6 @@ impl Campaign {
             _ => return Ok(None),
         };
         Ok(None)
-    }
-
-    /// Chooses the term and the proof from `answers`, and starts fetching the most advanced log.
-    fn plan_attempt(
-        &mut self,
-        now: Duration,
-        answers: &[MemberState],
-        follower: &mut Follower,
-    ) -> Result<Stage, AttemptError> {
-        let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
-        let own_rank = own
-            .log
-            .ok_or_else(|| AttemptError::Final("this node has no database".into()))?;
-        let is_voter = |state: &MemberState| {
-            memberships
-                .iter()
-                .any(|logged| logged.membership.find_voter(state.peer.node_id).is_some())
-        };
-        // A former candidate need not be a voter, but the proof by the primaries needs its vote.
-        let is_candidate = |state: &MemberState| {
-            state
-                .votes
-                .iter()
-                .any(|vote| vote.candidate_id == state.peer.node_id)
-        };
-        let others = answers
-            .iter()
-            .filter(|state| state.log.is_some() && (is_voter(state) || is_candidate(state)));
-        let supporters: Vec<_> = others.chain([&own]).collect();
-        let highest_term = answers
-            .iter()
-            .map(|state| state.term)
-            .fold(own.term, u64::max);
-        let primary = answers
-            .iter()
-            .find(|state| state.standing == Standing::Primary && state.term == highest_term);
-        let mut options = PromoteOptions::default();
-        if let Some(request) = &mut self.request {
-            options = request.options;
-            let initial_term = *request.initial_term.get_or_insert(highest_term);
-            if let Some(primary) = primary.filter(|primary| primary.term > initial_term) {
-                return Err(AttemptError::Final(format!(
-                    "{} has become the primary of term {} meanwhile",
-                    primary.peer.address, primary.term
-                )));
-            }
-        }
-
-        let source = supporters
-            .iter()
-            .copied()
-            .max_by_key(|state| state.log)
-            .unwrap_or(&own);
-        let target = source.log.unwrap_or(own_rank);
-        let support = Support {
-            memberships: &memberships,
-            log_term: target.term,
-            supporters: &supporters,
-        };
-        let sync_follower_count = memberships
-            .last()
-            .map_or(0, |logged| logged.membership.sync_follower_count);
-        if primary.is_some() && supporters.len() <= sync_follower_count {
-            return Err(AttemptError::Final(format!(
-                "the new primary would wait for {sync_follower_count} followers, but only {} other voters answered",
-                supporters.len() - 1
-            )));
-        }
-        let proof = choose_proof(&support, options).map_err(AttemptError::Final)?;
-        let highest_lsn = supporters
-            .iter()
-            .map(|state| state.jump_lsn)
-            .fold(target.lsn, Lsn::max);
-        let jump_lsn = (!matches!(proof, Proof::Lossless)).then_some(highest_lsn + JUMP_LENGTH);
-        if jump_lsn.is_some_and(|lsn| lsn + JUMP_LENGTH > MAX_LSN) {
-            return Err(AttemptError::Final(format!(
-                "a jump from LSN {highest_lsn} would exhaust the LSNs"
-            )));
-        }
-        if let Some(source) = primary.or((target > own_rank).then_some(source)) {
-            follower.fetch_from(now, &source.peer);
-        }
-        let plan = Plan {
-            term: highest_term + 1,
-            proof,
-            jump_lsn,
-            primary: primary.map(|state| state.peer.clone()),
-            supporters: supporters.into_iter().cloned().collect(),
-        };
-        Ok(Stage::Fetching {
-            plan,
-            target,
-            last_progress: (own_rank, now),
-        })
     }
 
     fn count_votes(
