@@ -210,7 +210,7 @@ had no independent review when this was written.
 
 ### Promises
 
-Its own list from the brief and the docs had six promises that `docs/promises.md` lacked: reads that never go back, no term
+Its own list from the requirements and the docs had six promises that `docs/promises.md` lacked: reads that never go back, no term
 raised by an isolated follower, replacing voters, leaving a lost relay, file imports and exports, and the two security
 defaults. All had tests, and now have rows. The history checker still does not assert lag under one second or any pause,
 and does not cover the change feed, backups, repair, expiry, TLS or `--accept-data-loss`.
@@ -291,7 +291,7 @@ its followers, and one was 200,000 frames behind, because commits wait only for 
 disks filled, and the primary changed every few seconds, which restarted the seed each time. Its 15.8 million commits had no
 violation. `record --peak-load` now ends the closed loop with the faults.
 
-### The three failures of the brief, at full size
+### The three failures that need load, at full size
 
 On a 32-core VM. `large-log` ran only at 27dbdcb; the later fixes change only when a follower serves and how it finds a primary.
 

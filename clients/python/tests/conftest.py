@@ -69,7 +69,7 @@ def run_cluster(
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory) -> Iterator[Cluster]:
-    """A cluster that tests share, and so must not disturb."""
+    """A cluster that tests share, and so must not inject faults into."""
     with run_cluster(tmp_path_factory.mktemp("cluster"), follower_count=2) as cluster:
         yield cluster
 

@@ -119,7 +119,7 @@ pub async fn run_backup(
 fn is_permanent(error: &anyhow::Error) -> bool {
     (error.downcast_ref()).is_some_and(StorageError::is_corruption)
         || (error.downcast_ref::<CopyError>())
-            .is_some_and(|it| it.is_corruption() || it.is_conflict())
+            .is_some_and(|error| error.is_corruption() || error.is_conflict())
 }
 
 struct Backup<'a> {
@@ -197,7 +197,7 @@ impl Backup<'_> {
         // Another node's checkpoint can be older than the archived log, and so of no use.
         let start_lsn = continued_head.map_or(0, |head| head.start_lsn);
         if offered
-            .take_if(|it| it.offer.replay_after.lsn < start_lsn)
+            .take_if(|upload| upload.offer.replay_after.lsn < start_lsn)
             .is_some()
         {
             stream.release_checkpoint();

@@ -114,7 +114,7 @@ impl CheckpointUpload {
         let stored = self.repository.read_inventory().await?.checkpoints;
         let repeated = stored
             .into_iter()
-            .find(|it| it.position_lsn == object.position_lsn);
+            .find(|checkpoint| checkpoint.position_lsn == object.position_lsn);
         self.repository
             .write_checkpoint(&repeated.unwrap_or(object), checkpoint)
             .await?;

@@ -148,7 +148,9 @@ impl Inventory {
     pub fn list_usable_checkpoints(&self, path: &LogPath) -> Vec<CheckpointObject> {
         let checkpoints = self.checkpoints.iter().copied();
         checkpoints
-            .filter(|it| path.contains(it.position_lsn) && path.contains(it.replay_after_lsn))
+            .filter(|checkpoint| {
+                path.contains(checkpoint.position_lsn) && path.contains(checkpoint.replay_after_lsn)
+            })
             .collect()
     }
 
@@ -164,7 +166,11 @@ impl Inventory {
     /// Returns the restorable ranges, oldest first. They overlap where a promotion forked the log.
     pub fn list_ranges(&self) -> Vec<RestorableRange> {
         let mut end_lsns: Vec<_> = (self.log_objects.iter().map(|object| object.last_lsn))
-            .chain(self.checkpoints.iter().map(|it| it.position_lsn))
+            .chain(
+                self.checkpoints
+                    .iter()
+                    .map(|checkpoint| checkpoint.position_lsn),
+            )
             .collect();
         end_lsns.sort_unstable();
         let mut ranges = Vec::new();

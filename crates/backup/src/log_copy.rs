@@ -49,7 +49,11 @@ impl LogCopy {
     pub fn append_batch(&mut self, batch: FrameBatch) -> Result<(), StorageError> {
         let last = batch.get_last();
         self.check_position(batch.get_previous(), self.position)?;
-        for &expected in self.required.iter().filter(|it| it.lsn <= last.lsn) {
+        for &expected in self
+            .required
+            .iter()
+            .filter(|position| position.lsn <= last.lsn)
+        {
             self.check_position(batch.split_after(expected.lsn).0.get_last(), expected)?;
         }
         self.required.retain(|position| position.lsn > last.lsn);

@@ -85,8 +85,8 @@ impl LogUpload {
     fn append_committed(&mut self, batch: &FrameBatch) {
         let mut offset = 0;
         for frame in batch {
-            let is_full =
-                (self.open_object.as_ref()).is_some_and(|it| it.bytes.len() >= OBJECT_BYTES);
+            let is_full = (self.open_object.as_ref())
+                .is_some_and(|object| object.bytes.len() >= OBJECT_BYTES);
             if is_full || frame.lsn != self.position.lsn + 1 {
                 self.start_upload();
             }

@@ -249,7 +249,10 @@ impl Repair<'_> {
                 return Ok(log.finish()?);
             }
             let boundary_lsn = self.salvager.find_segment_boundary(lsn);
-            let end_lsn = (boundary_lsn.into_iter().chain(witnessed.map(|it| it.lsn))).min();
+            let end_lsn = (boundary_lsn
+                .into_iter()
+                .chain(witnessed.map(|position| position.lsn)))
+            .min();
             let fetch = async |repair: &mut Self, address: &str| {
                 repair.fetch_frames(address, &mut log, end_lsn).await
             };

@@ -90,7 +90,7 @@ pub async fn restore_database(
         bail!("cannot restore LSN {lsn}: {ranges}");
     };
     // The backup cannot know how far the old history went, or whether it was restored before. The
-    // clock has outrun both, because it advances faster than any log.
+    // clock has passed both, because it advances faster than any log.
     let jump_lsn = convert_to_unix_us(SystemTime::now())
         .max(head.position.lsn.max(path.end_lsn) + JUMP_LENGTH);
     let primary = NewPrimary::begin(file_system, directory, NodeId(rand::random()))?;
@@ -128,8 +128,10 @@ fn plan_restore(inventory: &Inventory, lsn: Lsn) -> Option<(CheckpointObject, Lo
     let checkpoints = inventory
         .checkpoints
         .iter()
-        .filter(|it| it.commit_lsn == lsn);
-    let mut end_lsns = checkpoints.map(|it| it.position_lsn).chain([lsn]);
+        .filter(|checkpoint| checkpoint.commit_lsn == lsn);
+    let mut end_lsns = checkpoints
+        .map(|checkpoint| checkpoint.position_lsn)
+        .chain([lsn]);
     end_lsns.find_map(|end_lsn| {
         let path = inventory.trace_path(end_lsn);
         Some((inventory.list_usable_checkpoints(&path).pop()?, path))
@@ -164,7 +166,7 @@ async fn find_lsn_at_time(
     let object = (inventory
         .log_objects
         .iter()
-        .find(|it| it.commit_time_us > time_us))
+        .find(|object| object.commit_time_us > time_us))
     .with_context(|| {
         describe_refusal("no archived commit is later, so the backup may end before it")
     })?;
@@ -179,8 +181,11 @@ async fn find_lsn_at_time(
     // Unless something on the path is earlier, the time may lie in a gap before the path.
     let path = inventory.trace_path(lsn);
     let checkpoints = inventory.list_usable_checkpoints(&path);
-    let mut times = (path.spans.iter().map(|span| span.0.commit_time_us))
-        .chain(checkpoints.iter().map(|it| it.upload_time_us));
+    let mut times = (path.spans.iter().map(|span| span.0.commit_time_us)).chain(
+        checkpoints
+            .iter()
+            .map(|checkpoint| checkpoint.upload_time_us),
+    );
     ensure!(
         index > 0 || path.get_start_lsn() == 0 || times.any(|time| (1..=time_us).contains(&time)),
         describe_refusal("the log of that time is not archived")

@@ -386,7 +386,7 @@ fn start_primary_on_old_disk(nodes: &mut [&mut Node], random: &mut SmallRng) -> 
     );
     primary.crash(false)?;
     primary.disk.replace_image(current_image)?;
-    // A follower may stop for good when it is ahead of its primary.
+    // A follower may stop permanently when it is ahead of its primary.
     for follower in followers {
         follower.may_exit = true;
         follower.crash(false)?;

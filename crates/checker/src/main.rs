@@ -55,7 +55,7 @@ enum Command {
         #[command(flatten)]
         plan: Plan,
     },
-    /// Loads a cluster that something else runs and disturbs, then records and checks the history.
+    /// Loads a cluster that something else runs and injects faults into, then records and checks the history.
     ///
     /// The database must be empty and have no other writer. The primary may be any node and may
     /// move. All nodes must be reachable again at the end.

@@ -37,7 +37,9 @@ impl MockNode {
             address: listener.local_addr().unwrap().to_string(),
             role,
             reply_delay,
-            replies: Arc::new(Mutex::new(replies.iter().map(|&r| r.into()).collect())),
+            replies: Arc::new(Mutex::new(
+                replies.iter().map(|&reply| reply.into()).collect(),
+            )),
             requests: Arc::default(),
         };
         let acceptor = node.clone();
@@ -214,7 +216,10 @@ async fn import_resends_unacknowledged_parts_in_order() {
     let lsn = import.commit_with("id", &Transaction::new()).await.unwrap();
     assert_eq!(lsn, 7);
     let requests = primary.get_requests();
-    let requests: Vec<_> = requests.iter().map(|r| r.trim_end_matches('x')).collect();
+    let requests: Vec<_> = requests
+        .iter()
+        .map(|request| request.trim_end_matches('x'))
+        .collect();
     let expected = [
         "IMPORT.BEGIN",
         "IMPORT.PART 5 0 PUT t a 1 c ",

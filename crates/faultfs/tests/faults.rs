@@ -179,7 +179,7 @@ fn power_loss_fails_held_and_delayed_syncs() -> io::Result<()> {
 fn full_disk_stores_a_prefix_and_recovers_space_on_last_close() -> io::Result<()> {
     let file_system = FaultFileSystem::with_seed(0);
     file_system.set_capacity(Some(3 * 4096));
-    let ballast = create_synced_file(&file_system, "/ballast", b"1")?;
+    let filler = create_synced_file(&file_system, "/filler", b"1")?;
     let file = create_synced_file(&file_system, "/f", b"")?;
     assert_eq!(file_system.get_available_bytes(Path::new("/"))?, 8192);
     for result in [file.allocate(10_000), file.write_all_at(&[1; 10_000], 0)] {
@@ -188,9 +188,9 @@ fn full_disk_stores_a_prefix_and_recovers_space_on_last_close() -> io::Result<()
     assert_eq!(file_system.list_files()[Path::new("/f")], 8192);
     file.write_all_at(&[2; 8192], 0)?;
 
-    file_system.remove_file(Path::new("/ballast"))?;
+    file_system.remove_file(Path::new("/filler"))?;
     assert_eq!(file_system.get_used_bytes(), 3 * 4096);
-    drop(ballast);
+    drop(filler);
     file.write_all_at(&[1; 10_000], 0)
 }
 

@@ -23,7 +23,7 @@ fn fill_memtable(byte: u8) -> MemtableWriter {
 fn count_prepared_pages() -> usize {
     iter::repeat_with(|| prepare_spare_page(16 << 20))
         .take(1000)
-        .take_while(|&did_work| did_work)
+        .take_while(|&has_worked| has_worked)
         .count()
 }
 

@@ -11,7 +11,7 @@ use waybill_engine::Database;
 use waybill_vfs::StorageError;
 use waybill_wal::{DatabaseId, LogPosition};
 
-use crate::failover::{Mail, QuorumTracker};
+use crate::failover::{Event, QuorumTracker};
 use crate::node_state::Phase;
 use crate::protocol::{
     CloseReason, CopyRequest, Decision, Hello, History, Purpose, UpstreamHistory, decide_handshake,
@@ -134,7 +134,7 @@ impl NodeState {
                 is_upstream_outdated,
             } => {
                 if let CloseReason::StaleTerm { follower_term, .. } = reason {
-                    self.post_mail(Mail::Term(follower.clone(), follower_term));
+                    self.post_event(Event::Term(follower.clone(), follower_term));
                 } else if is_upstream_outdated && role == Role::Primary {
                     self.refuse_service(&source, follower, &reason);
                 }

@@ -276,7 +276,7 @@ impl Driver {
                     supervisor.handle_connection_error(self.get_time(), error.to_string());
                 },
                 () = sync => {}
-                () = self.state.mail_signal.notified() => {}
+                () = self.state.event_signal.notified() => {}
                 // The runtime learns that the socket is ready only while this task is suspended.
                 () = capacity => tokio::task::yield_now().await,
                 () = self.sleep_until(wait.deadline) => {}

@@ -1,4 +1,4 @@
-//! Runs the duty of a recovered node's role, and changes that role.
+//! Runs the state machine of a recovered node's role, and changes that role.
 //!
 //! One thread polls the supervisor, so a vote cannot interleave with the frames that the node
 //! receives or the syncs that it reports.
@@ -9,10 +9,10 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 
 use crate::failover::{
-    AdminReply, Campaign, CampaignProgress, FailureDetector, Leader, Mail, Survey,
+    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, Survey,
 };
 use crate::follower::Follower;
-use crate::protocol::{Action, Channel, MemberState, Message, Standing};
+use crate::protocol::{Action, Channel, MemberState, Message, ReportedRole};
 use crate::{
     AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, Role, SeedJob,
     SeedJobResult,
@@ -53,10 +53,10 @@ pub struct Supervisor {
     /// Suspended while the node is the primary.
     follower: Follower,
     survey: Survey,
-    duty: Duty,
+    role_state: RoleState,
 }
 
-enum Duty {
+enum RoleState {
     Follow(FailureDetector),
     Campaign(Campaign),
     Lead(Leader),
@@ -66,11 +66,11 @@ impl Supervisor {
     /// Creates the supervisor of `node`, which has recovered at `now`.
     pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
         let mut follower = Follower::new(node.clone());
-        let duty = match node.get_role() {
-            Role::Primary => Duty::Lead(Leader::new(node.clone(), now)),
+        let role_state = match node.get_role() {
+            Role::Primary => RoleState::Lead(Leader::new(node.clone(), now)),
             Role::Follower => {
                 follower.follow_preferred_upstream(now);
-                Duty::Follow(FailureDetector::new(
+                RoleState::Follow(FailureDetector::new(
                     node.clone(),
                     now + node.options.timings.election_timeout,
                 ))
@@ -80,7 +80,7 @@ impl Supervisor {
             survey: Survey::new(node.clone()),
             node,
             follower,
-            duty,
+            role_state,
         }
     }
 
@@ -92,14 +92,14 @@ impl Supervisor {
     /// Handles all input and returns the next step. May access the disk. After an error the node
     /// must exit.
     pub fn poll(&mut self, now: Duration) -> Result<SupervisorStep, NodeError> {
-        while let Some(mail) = self.take_mail() {
-            match mail {
-                Mail::Command(command, reply) => self.handle_command(now, command, reply),
-                Mail::Request(action, reply) => self.handle_request(now, action, reply),
-                Mail::Term(peer, term) => self.handle_later_primary(now, &peer, term),
+        while let Some(event) = self.take_event() {
+            match event {
+                Event::Command(command, reply) => self.handle_command(now, command, reply),
+                Event::Request(action, reply) => self.handle_request(now, action, reply),
+                Event::Term(peer, term) => self.handle_later_primary(now, &peer, term),
             }
         }
-        let deadline = self.poll_duty(now);
+        let deadline = self.poll_role(now);
         if let Some(call) = self.survey.take_call() {
             return Ok(SupervisorStep::StartCall(call));
         }
@@ -149,26 +149,26 @@ impl Supervisor {
         }
     }
 
-    fn take_mail(&self) -> Option<Mail> {
-        self.node.mailbox.lock().pop_front()
+    fn take_event(&self) -> Option<Event> {
+        self.node.events.lock().pop_front()
     }
 
     /// Returns the latest time of the next poll.
-    fn poll_duty(&mut self, now: Duration) -> Duration {
+    fn poll_role(&mut self, now: Duration) -> Duration {
         let (follower, survey) = (&mut self.follower, &mut self.survey);
-        match &mut self.duty {
-            Duty::Lead(leader) => return leader.poll(now, survey),
-            Duty::Follow(detector) => {
+        match &mut self.role_state {
+            RoleState::Lead(leader) => return leader.poll(now, survey),
+            RoleState::Follow(detector) => {
                 let Some(supporters) = detector.poll(now, follower, survey) else {
                     return detector.get_deadline();
                 };
                 if let Some(campaign) =
                     Campaign::start_election(self.node.clone(), now, &supporters, follower)
                 {
-                    self.duty = Duty::Campaign(campaign);
+                    self.role_state = RoleState::Campaign(campaign);
                 }
             }
-            Duty::Campaign(campaign) => match campaign.poll(now, follower, survey) {
+            RoleState::Campaign(campaign) => match campaign.poll(now, follower, survey) {
                 CampaignProgress::Wait(deadline) => return deadline,
                 CampaignProgress::Ended => self.resume_following(now),
                 CampaignProgress::Won(epoch, reply) => {
@@ -179,7 +179,7 @@ impl Supervisor {
                     );
                     let mut leader = Leader::new(self.node.clone(), now);
                     leader.start_epoch(now, &epoch, reply);
-                    self.duty = Duty::Lead(leader);
+                    self.role_state = RoleState::Lead(leader);
                 }
             },
         }
@@ -187,16 +187,16 @@ impl Supervisor {
     }
 
     fn resume_following(&mut self, now: Duration) {
-        self.duty = Duty::Follow(FailureDetector::new(self.node.clone(), now));
+        self.role_state = RoleState::Follow(FailureDetector::new(self.node.clone(), now));
         self.follower.follow_preferred_upstream(now);
     }
 
     fn handle_answer(&mut self, now: Duration, state: &MemberState) {
         self.node.record_addresses(state);
         self.handle_term(now, &state.peer, state.term);
-        if !matches!(self.duty, Duty::Lead(_)) {
+        if !matches!(self.role_state, RoleState::Lead(_)) {
             self.node.learn_commits(state);
-        } else if state.standing == Standing::Follower || state.term < self.node.get_record().term {
+        } else if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();
         }
     }
@@ -205,7 +205,7 @@ impl Supervisor {
     fn handle_later_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
         self.handle_term(now, primary, term);
         // A follower on an old disk may know neither that node nor any current address.
-        if matches!(self.duty, Duty::Follow(_)) && term > self.node.get_record().term {
+        if matches!(self.role_state, RoleState::Follow(_)) && term > self.node.get_record().term {
             self.node
                 .try_update_record(|record| record.primary = Some(primary.clone()));
             self.follower.follow_preferred_upstream(now);
@@ -214,7 +214,7 @@ impl Supervisor {
 
     /// Deposes a primary whose term is below the `term` of `peer`.
     fn handle_term(&mut self, now: Duration, peer: &Peer, term: u64) {
-        if matches!(self.duty, Duty::Lead(_)) && term > self.node.get_record().term {
+        if matches!(self.role_state, RoleState::Lead(_)) && term > self.node.get_record().term {
             tracing::warn!(
                 term,
                 "a later term exists; this node is no longer the primary"
@@ -234,11 +234,13 @@ impl Supervisor {
         action: Action,
         reply: oneshot::Sender<MemberState>,
     ) {
-        match (action, &mut self.duty) {
-            (Action::PauseWrites, Duty::Lead(leader)) => return leader.pause_writes(now, reply),
+        match (action, &mut self.role_state) {
+            (Action::PauseWrites, RoleState::Lead(leader)) => {
+                return leader.pause_writes(now, reply);
+            }
             (Action::PauseWrites, _) => return,
-            (Action::Vote(ballot), duty) if ballot.term > self.node.get_record().term => {
-                if matches!(duty, Duty::Lead(_)) {
+            (Action::Vote(ballot), role_state) if ballot.term > self.node.get_record().term => {
+                if matches!(role_state, RoleState::Lead(_)) {
                     tracing::info!(candidate = ballot.candidate.address, "stepping down");
                     self.node.step_down(now);
                 }
@@ -247,7 +249,7 @@ impl Supervisor {
                     tracing::warn!(%error, "cannot store a vote");
                 }
                 // A campaign notices the new term itself, and lets the follower continue.
-                if !matches!(duty, Duty::Campaign(_)) {
+                if !matches!(role_state, RoleState::Campaign(_)) {
                     self.resume_following(now);
                 }
             }
@@ -258,20 +260,20 @@ impl Supervisor {
 
     fn handle_command(&mut self, now: Duration, command: AdminCommand, reply: AdminReply) {
         let refuse = |reason: &str| Err(AdminError::Refused(reason.to_owned()));
-        let result = match (command, &mut self.duty) {
-            (AdminCommand::Promote(_), Duty::Campaign(_)) => {
+        let result = match (command, &mut self.role_state) {
+            (AdminCommand::Promote(_), RoleState::Campaign(_)) => {
                 refuse("this node is already a candidate")
             }
-            (AdminCommand::Promote(options), duty) => {
-                if matches!(duty, Duty::Lead(_)) {
-                    // Only this lets a primary go on after it has lost most of its voters for good.
+            (AdminCommand::Promote(options), role_state) => {
+                if matches!(role_state, RoleState::Lead(_)) {
+                    // Only this lets a primary continue after a permanent loss of most of its voters.
                     if !options.ignores_majority {
                         let _ = reply.send(refuse("this node is already the primary"));
                         return;
                     }
                     self.node.step_down(now);
                 }
-                self.duty = Duty::Campaign(Campaign::start_promotion(
+                self.role_state = RoleState::Campaign(Campaign::start_promotion(
                     self.node.clone(),
                     now,
                     options,
@@ -279,7 +281,9 @@ impl Supervisor {
                 ));
                 return;
             }
-            (command, Duty::Lead(leader)) => return leader.change_membership(now, &command, reply),
+            (command, RoleState::Lead(leader)) => {
+                return leader.change_membership(now, &command, reply);
+            }
             _ => Err(AdminError::NotPrimary(
                 self.node.get_status(now).primary_address,
             )),

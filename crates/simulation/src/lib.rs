@@ -9,7 +9,7 @@
 //! ```
 //!
 //! The seed decides everything: the settings, the requests, which step runs next and which fault
-//! strikes. A failure therefore replays from its seed, as long as the code is unchanged. [`Check`]
+//! occurs. A failure therefore replays from its seed, as long as the code is unchanged. [`Check`]
 //! lists the properties, and `journal/simulation.md` has the design and its limits.
 //!
 //! To extend it:

@@ -26,7 +26,7 @@ struct Pipe {
     is_closed: bool,
     /// The receiver never learns that the pipe is closed.
     is_silenced: bool,
-    /// The number of further bytes after which a fault strikes.
+    /// The number of further bytes after which a fault occurs.
     fault: Option<(usize, StreamFault)>,
 }
 
@@ -127,7 +127,7 @@ impl Network {
         self.blocked_until.insert((from, to), deadline);
     }
 
-    /// Makes `fault` strike a random stream of `node` after `offset` further bytes.
+    /// Injects `fault` into a random stream of `node` after `offset` further bytes.
     pub fn inject_fault(
         &mut self,
         node: NodeIndex,
@@ -149,7 +149,7 @@ impl Network {
         }
     }
 
-    /// Ends all partitions and cancels the faults that have not struck yet.
+    /// Ends all partitions and cancels the faults that have not occurred yet.
     pub fn heal(&mut self) {
         self.blocked_until.clear();
         for pipe in self.pipes.iter().filter_map(Weak::upgrade) {

@@ -42,15 +42,15 @@ impl Cluster {
         }
         let settings = &mut self.world.settings;
         settings.address_generation += 1;
-        let hub_index = (settings.upstreams.iter().position(Option::is_none)).unwrap_or(index);
+        let root_index = (settings.upstreams.iter().position(Option::is_none)).unwrap_or(index);
         for (index, upstream) in settings.upstreams.iter_mut().enumerate() {
-            if index != hub_index {
-                *upstream = Some(hub_index);
+            if index != root_index {
+                *upstream = Some(root_index);
             }
         }
         self.world.record_event(
             "address changes",
-            format_args!("all follow node {hub_index}"),
+            format_args!("all follow node {root_index}"),
         );
         (0..self.machines.len()).try_for_each(|index| self.crash_node(index, CrashKind::Kill))
     }

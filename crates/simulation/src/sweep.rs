@@ -35,7 +35,7 @@ pub(crate) fn create_small_settings(seed: u64) -> Settings {
 }
 
 /// Injects a kill, a power loss and an I/O error at every `stride`-th I/O step of each node. A
-/// second fault then strikes the recovery at a random step.
+/// second fault then interrupts the recovery at a random step.
 pub fn sweep_disk_faults(seed: u64, stride: u64, thread_count: usize) -> Result<Counters, Failure> {
     let crashes = [CrashKind::Kill, CrashKind::PowerLoss].map(|kind| DiskFault::Crash {
         kind,
@@ -65,11 +65,11 @@ pub fn sweep_disk_faults(seed: u64, stride: u64, thread_count: usize) -> Result<
     })
 }
 
-/// Returns `None` if the scenario ends before `fault` strikes the node at `index`.
+/// Returns `None` if the scenario ends before `fault` occurs on the node at `index`.
 fn run_scenario(seed: u64, index: NodeIndex, fault: DiskFault) -> Result<Option<Counters>> {
     let mut cluster = Cluster::new(create_small_settings(seed));
     let (DiskFault::Crash { skip_count, .. } | DiskFault::Error { skip_count, .. }) = fault;
-    // This choice must not disturb the cluster's random source, or the steps would differ by case.
+    // This choice must not advance the cluster's random source, or the steps would differ by case.
     let second_fault = choose_disk_fault(&mut World::new(create_small_settings(seed ^ skip_count)));
     cluster.plan_faults(index, [fault, second_fault]);
     let first_disk = cluster.machines[index].disk.clone();

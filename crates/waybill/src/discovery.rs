@@ -106,7 +106,8 @@ impl AddressOptions {
         let mut addresses = self.addresses.clone();
         let discovered = self.discover_nodes(&connector).await.into_iter();
         addresses.extend(
-            (discovered.map(|node| node.address)).filter(|it| !self.addresses.contains(it)),
+            (discovered.map(|node| node.address))
+                .filter(|address| !self.addresses.contains(address)),
         );
         Ok(Sources {
             addresses,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use waybill_client::{Command, Connection, Connector, Info, Value};
 
 const INFO_TIMEOUT: Duration = Duration::from_secs(5);
-/// The node gives up sooner, unless it is still fetching a log.
+/// The node times out sooner, unless it is still fetching a log.
 const CLUSTER_COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn fetch_info(address: &str, connector: &Connector) -> Result<Info> {

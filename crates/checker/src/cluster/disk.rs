@@ -15,7 +15,7 @@ pub struct Disk {
 /// The contents of a disk that no node is using.
 pub enum Image {
     InMemory(FaultFileSystem),
-    /// Its subdirectory `root` takes the place of the disk's root.
+    /// Its subdirectory `root` replaces the disk's root.
     Directory(TempDir),
 }
 

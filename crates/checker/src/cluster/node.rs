@@ -74,7 +74,7 @@ impl Node {
         Ok(())
     }
 
-    /// Adds a line to the node's output, to place a fault among the node's own messages.
+    /// Adds a line to the node's output, to order a fault among the node's own messages.
     pub fn write_note(&self, note: &str) -> Result<fs::File> {
         let mut output = OpenOptions::new()
             .create(true)

@@ -6,8 +6,8 @@ use waybill_wal::Lsn;
 use crate::protocol::{Action, MemberState};
 use crate::{NodeState, Peer};
 
-/// Bounds the mail of a supervisor that is busy with its disk. Further mail is dropped.
-const MAX_MAIL_COUNT: usize = 256;
+/// Bounds the events of a supervisor that is busy with its disk. Further ones are dropped.
+const MAX_EVENT_COUNT: usize = 256;
 
 /// A request of an operator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +63,7 @@ pub type AdminResult = Result<LoggedChange, AdminError>;
 pub(crate) type AdminReply = oneshot::Sender<AdminResult>;
 
 /// Work that another thread leaves for the supervisor.
-pub(crate) enum Mail {
+pub(crate) enum Event {
     Command(AdminCommand, AdminReply),
     Request(Action, oneshot::Sender<MemberState>),
     /// This peer has seen this term.
@@ -74,15 +74,15 @@ impl NodeState {
     /// Queues `command` for the supervisor. The receiver fails if the node stops first.
     pub fn submit_command(&self, command: AdminCommand) -> oneshot::Receiver<AdminResult> {
         let (reply, receiver) = oneshot::channel();
-        self.post_mail(Mail::Command(command, reply));
+        self.post_event(Event::Command(command, reply));
         receiver
     }
 
-    pub(crate) fn post_mail(&self, mail: Mail) {
-        let mut mailbox = self.mailbox.lock();
-        if mailbox.len() < MAX_MAIL_COUNT {
-            mailbox.push_back(mail);
+    pub(crate) fn post_event(&self, event: Event) {
+        let mut events = self.events.lock();
+        if events.len() < MAX_EVENT_COUNT {
+            events.push_back(event);
         }
-        self.mail_signal.notify_one();
+        self.event_signal.notify_one();
     }
 }

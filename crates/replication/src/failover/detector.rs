@@ -1,7 +1,7 @@
 //! Finds the primary for a follower that has lost it, and decides when to start an election.
 //!
 //! The survey is also the pre-vote: a follower raises no term unless the voters that have lost the
-//! primary suffice to elect it. One that is isolated or flapping therefore disturbs nobody.
+//! primary suffice to elect it. One that is isolated or flapping therefore deposes no primary.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +13,14 @@ use super::survey::Survey;
 use crate::NodeState;
 use crate::follower::Follower;
 use crate::node_state::Phase;
-use crate::protocol::{Action, MemberState, Standing};
+use crate::protocol::{Action, MemberState, ReportedRole};
 
 pub(crate) struct FailureDetector {
     node: Arc<NodeState>,
     is_surveying: bool,
     next_poll_at: Duration,
     /// No election starts before this time.
-    quiet_until: Duration,
+    earliest_election_at: Duration,
     /// Since when no survey has found the primary, and no upstream has accepted this node.
     primary_missing_since: Option<Duration>,
     /// Since when each survey has shown that this node could win an election.
@@ -28,13 +28,13 @@ pub(crate) struct FailureDetector {
 }
 
 impl FailureDetector {
-    /// Starts no election before `quiet_until`.
-    pub fn new(node: Arc<NodeState>, quiet_until: Duration) -> Self {
+    /// Starts no election before `earliest_election_at`.
+    pub fn new(node: Arc<NodeState>, earliest_election_at: Duration) -> Self {
         Self {
             node,
             is_surveying: false,
             next_poll_at: Duration::ZERO,
-            quiet_until,
+            earliest_election_at,
             primary_missing_since: None,
             electable_since: None,
         }
@@ -71,7 +71,7 @@ impl FailureDetector {
         let own = self.node.describe_member(now);
         let answers = survey.get_answers();
         let primary = (answers.iter())
-            .filter(|state| state.standing == Standing::Primary && state.term >= own.term)
+            .filter(|state| state.role == ReportedRole::Primary && state.term >= own.term)
             .max_by_key(|state| state.term);
         if !(survey.is_complete()
             || now >= self.next_poll_at
@@ -171,7 +171,7 @@ impl FailureDetector {
         };
         let serving = answers
             .iter()
-            .filter(|state| state.is_serving && state.standing == Standing::Follower);
+            .filter(|state| state.is_serving && state.role == ReportedRole::Follower);
         let source = serving
             .max_by_key(|state| (state.log, state.applied_lsn))
             .filter(|_| is_catching_up);
@@ -202,10 +202,14 @@ impl FailureDetector {
         let electable_since = self.electable_since.take().unwrap_or(now);
         let memberships = self.node.get_memberships();
         let membership = &memberships.last()?.membership;
-        let is_willing = |state: &&MemberState| {
-            state.standing == Standing::Follower && state.log.is_some() && !state.has_live_primary
+        let grants_pre_vote = |state: &&MemberState| {
+            state.role == ReportedRole::Follower && state.log.is_some() && !state.has_live_primary
         };
-        let supporters: Vec<_> = answers.iter().chain([own]).filter(is_willing).collect();
+        let supporters: Vec<_> = answers
+            .iter()
+            .chain([own])
+            .filter(grants_pre_vote)
+            .collect();
         let support = Support {
             memberships: &memberships,
             log_term: own.log?.term,
@@ -236,7 +240,7 @@ impl FailureDetector {
             supporters.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());
         let start_time =
             electable_since + turn_count * self.node.options.timings.election_timeout / 2;
-        (now >= start_time.max(self.quiet_until)).then(|| {
+        (now >= start_time.max(self.earliest_election_at)).then(|| {
             let others = supporters
                 .into_iter()
                 .filter(|state| state.peer.node_id != node_id);

@@ -1,4 +1,4 @@
-//! The duty of a primary: it starts its epoch, changes the membership and watches for a successor.
+//! The state machine of a primary: it starts its epoch, changes the membership and watches for a successor.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -85,7 +85,7 @@ impl NodeState {
 }
 
 impl Leader {
-    /// Creates the duty of a primary that has recovered or was elected.
+    /// Creates the state machine of a primary that has recovered or was elected.
     pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
         Self {
             database: node.get_database().expect("a primary has a database"),

@@ -27,7 +27,7 @@ mod voter;
 pub(crate) use addresses::MovedPeers;
 pub(crate) use campaign::{Campaign, CampaignProgress};
 pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOptions};
-pub(crate) use command::{AdminReply, Mail};
+pub(crate) use command::{AdminReply, Event};
 pub(crate) use detector::FailureDetector;
 pub(crate) use enrollment::has_vacancy;
 pub(crate) use leader::Leader;

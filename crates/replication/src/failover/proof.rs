@@ -62,7 +62,7 @@ pub fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Pr
     } else {
         refuse(
             "without a majority, the other voters could have a primary too",
-            "--without-majority once they are stopped for good",
+            "--without-majority once they are stopped permanently",
         )
     }
 }

@@ -112,7 +112,7 @@ pub(super) mod tests {
     use waybill_engine::Peer;
 
     use super::*;
-    use crate::protocol::{Standing, Vote};
+    use crate::protocol::{ReportedRole, Vote};
 
     const CLUSTER_SIZE: u64 = 6;
 
@@ -150,7 +150,7 @@ pub(super) mod tests {
     fn create_state(index: u64) -> MemberState {
         MemberState {
             peer: create_peer(index),
-            standing: Standing::Follower,
+            role: ReportedRole::Follower,
             term: 1,
             votes: Vec::new(),
             jump_lsn: 0,

@@ -9,7 +9,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
 use crate::node_state::Phase;
-use crate::protocol::{Ballot, LogRank, MemberState, Standing, Vote};
+use crate::protocol::{Ballot, LogRank, MemberState, ReportedRole, Vote};
 use crate::{NodeState, Role};
 
 /// How far a promotion that may discard commits jumps. A lost primary would need a month at
@@ -76,18 +76,18 @@ impl NodeState {
     pub(crate) fn describe_member(&self, now: Duration) -> MemberState {
         let (record, timeout) = (self.get_record(), self.options.timings.election_timeout);
         let shared = self.shared.lock();
-        let is_sound =
+        let has_trusted_log =
             !record.may_be_outdated && (shared.role == Role::Follower || shared.halt.is_none());
-        let database = shared.database.as_deref().filter(|_| is_sound);
+        let database = shared.database.as_deref().filter(|_| has_trusted_log);
         MemberState {
             peer: Peer {
                 node_id: record.node_id,
                 address: self.options.advertise_address.clone(),
             },
-            standing: match (shared.role, database) {
-                (Role::Primary, Some(_)) => Standing::Primary,
-                (Role::Primary, None) => Standing::UnreadyPrimary,
-                (Role::Follower, _) => Standing::Follower,
+            role: match (shared.role, database) {
+                (Role::Primary, Some(_)) => ReportedRole::Primary,
+                (Role::Primary, None) => ReportedRole::UnreadyPrimary,
+                (Role::Follower, _) => ReportedRole::Follower,
             },
             term: record.term,
             votes: record.votes.clone(),

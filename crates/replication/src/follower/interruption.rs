@@ -53,7 +53,7 @@ impl Follower {
                     (message, None)
                 }
                 CloseReason::StoredDamage(_) | CloseReason::DamagedSeedFile { .. } => {
-                    self.has_met_stored_damage = true;
+                    self.has_seen_stored_damage = true;
                     (describe(&reason), Some(Unavailable::Corrupt))
                 }
                 CloseReason::Foreign { .. }
@@ -66,7 +66,7 @@ impl Follower {
                     reason: error.to_string(),
                 };
                 let message = describe(&reason);
-                self.has_met_stored_damage = true;
+                self.has_seen_stored_damage = true;
                 close_reason = Some(reason);
                 self.fail_seed();
                 (message, Some(Unavailable::Corrupt))
@@ -83,7 +83,7 @@ impl Follower {
                 return;
             }
         };
-        if self.has_met_stored_damage && self.seed.as_ref().is_some_and(Seed::is_copying) {
+        if self.has_seen_stored_damage && self.seed.as_ref().is_some_and(Seed::is_copying) {
             self.fail_seed();
         }
         if matches!(self.link, Link::Connecting(_)) && is_connect_failure {

@@ -37,7 +37,7 @@ pub(crate) struct Follower {
     diverged_from: Option<Vec<Epoch>>,
     /// See [`Hello::adopted_epoch_id`](crate::protocol::Hello::adopted_epoch_id).
     adopted_epoch_id: Option<u64>,
-    has_met_stored_damage: bool,
+    has_seen_stored_damage: bool,
     failure: Option<NodeError>,
 }
 
@@ -59,7 +59,7 @@ impl Follower {
             next_probe_at: Some(Duration::ZERO),
             diverged_from: None,
             adopted_epoch_id: None,
-            has_met_stored_damage: false,
+            has_seen_stored_damage: false,
             failure: None,
         }
     }
@@ -163,7 +163,7 @@ impl Follower {
         match std::mem::replace(&mut self.link, Link::Disconnected) {
             Link::Closing(channel) => return Ok(SupervisorStep::Disconnect(*channel)),
             Link::Disconnected
-                if self.has_met_stored_damage || self.selector.get_target().is_none() => {}
+                if self.has_seen_stored_damage || self.selector.get_target().is_none() => {}
             Link::Disconnected if self.diverged_from.is_some() || !self.is_position_settled() => {
                 deadline = now + SETTLE_POLL_INTERVAL
             }

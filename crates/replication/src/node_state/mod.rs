@@ -22,7 +22,7 @@ use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
 use crate::directory::{self, DirectoryLock};
-use crate::failover::Mail;
+use crate::failover::Event;
 use crate::node_file::{Contents, NodeRecord};
 use crate::revocable_file_system::RevocableFileSystem;
 use crate::{NodeError, NodeId, NodeOptions, Peer, Role, Unavailable};
@@ -50,8 +50,8 @@ pub struct NodeState {
     written_record: Mutex<Option<NodeRecord>>,
     pub(crate) shared: Mutex<Shared>,
     access: ArcSwap<Access>,
-    pub(crate) mailbox: Mutex<VecDeque<Mail>>,
-    pub(crate) mail_signal: Notify,
+    pub(crate) events: Mutex<VecDeque<Event>>,
+    pub(crate) event_signal: Notify,
     resources: Mutex<Option<DatabaseResources>>,
     directory_lock: Mutex<Option<DirectoryLock>>,
 }
@@ -77,8 +77,8 @@ impl NodeState {
         let shared = Shared::new(&record, random);
         Ok(Arc::new(Self {
             access: ArcSwap::from_pointee(shared.derive_access(&options)),
-            mailbox: Mutex::default(),
-            mail_signal: Notify::new(),
+            events: Mutex::default(),
+            event_signal: Notify::new(),
             file_system,
             options,
             opened_at: clock.get_monotonic_time(),
@@ -136,7 +136,7 @@ impl NodeState {
         let reason = Unavailable::Loading("the node is shutting down".to_owned());
         self.update_shared(|shared| shared.halt = Some(reason));
         self.close_database();
-        self.mailbox.lock().clear();
+        self.events.lock().clear();
         self.directory_lock.lock().take();
     }
 

@@ -49,7 +49,7 @@ pub struct Vote {
 
 /// The role of a node, as far as others can rely on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum ReportedRole {
     /// A primary that accepts followers, or is about to.
     Primary,
     /// A primary that is recovering, or whose disk may be outdated.
@@ -64,7 +64,7 @@ pub struct MemberState {
     /// The node.
     pub peer: Peer,
     /// Its role.
-    pub standing: Standing,
+    pub role: ReportedRole,
     /// The highest term that it has seen.
     pub term: u64,
     /// Its last vote for each candidate that may be a primary which its log does not name.

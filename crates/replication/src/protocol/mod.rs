@@ -6,7 +6,7 @@ mod handshake;
 mod message;
 
 pub use channel::{Channel, DecodeError, Decoder, OutputQueue, PROTOCOL_VERSION};
-pub use election::{Action, Ballot, LogRank, MemberState, Standing, Vote};
+pub use election::{Action, Ballot, LogRank, MemberState, ReportedRole, Vote};
 pub use handshake::{Decision, UpstreamHistory, decide_handshake};
 pub use message::{
     CloseReason, CopyRequest, EpochIdentity, Heartbeat, Hello, History, Mark, Message, Purpose,

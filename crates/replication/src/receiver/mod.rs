@@ -170,7 +170,7 @@ impl Receiver {
         if now >= self.next_report_at
             || database
                 .as_deref()
-                .is_some_and(|database| self.has_awaited_news(database))
+                .is_some_and(|database| self.has_awaited_progress(database))
         {
             self.next_report_at = now + timings.heartbeat_interval;
             self.send_report(now, database.as_deref());
@@ -410,7 +410,7 @@ impl Receiver {
 
     /// Returns whether the primary waits for a sync, or for the answer to a heartbeat, that no
     /// report has carried and no imminent one will.
-    fn has_awaited_news(&self, database: &Database) -> bool {
+    fn has_awaited_progress(&self, database: &Database) -> bool {
         self.get_awaited_lsn().is_some_and(|reported_lsn| {
             let durable = database.get_log().get_durable_position();
             durable.lsn > reported_lsn

@@ -13,7 +13,7 @@ use waybill_store::IoMode;
 use waybill_vfs::StorageError;
 
 use crate::admission::{Admission, check_address};
-use crate::failover::Mail;
+use crate::failover::Event;
 use crate::lag::ClockOffset;
 use crate::protocol::{Action, Channel, CloseReason, Hello, MemberState, Message, Purpose};
 use crate::seed::SeedSource;
@@ -229,7 +229,7 @@ impl Sender {
                 }
                 self.node.record_announcement(&sender);
                 if let Some(term) = primary_term.filter(|&term| term > record.term) {
-                    self.node.post_mail(Mail::Term(sender, term));
+                    self.node.post_event(Event::Term(sender, term));
                 }
                 self.start_answer(now, action);
             }
@@ -272,7 +272,7 @@ impl Sender {
         match action {
             // Answered here, because the supervisor may be recovering.
             Action::Describe => drop(reply.send(self.node.describe_member(now))),
-            action => self.node.post_mail(Mail::Request(action, reply)),
+            action => self.node.post_event(Event::Request(action, reply)),
         }
         self.stage = Stage::Answering(answer);
     }

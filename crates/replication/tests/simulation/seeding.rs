@@ -9,7 +9,10 @@ use crate::cluster::{Cluster, PRIMARY};
 use crate::support::{format_put, get_digest};
 
 /// Returns a cluster with a stopped follower whose next frame is no longer retained.
-fn create_cluster_with_outrun_follower(row_count: usize, value_length: usize) -> (Cluster, usize) {
+fn create_cluster_with_follower_behind_retention(
+    row_count: usize,
+    value_length: usize,
+) -> (Cluster, usize) {
     let mut cluster = Cluster::new();
     cluster.commit_rows("early", 3, 10);
     let follower = cluster.add_follower(PRIMARY);
@@ -40,7 +43,7 @@ fn list_top_level_entries(cluster: &Cluster, index: usize) -> Vec<String> {
 
 #[test]
 fn reseed_keeps_chain_that_is_open_across_checkpoint() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(30, 100);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(30, 100);
     let import_id = begin_import(&cluster);
     cluster.commit_rows("interleaved", 30, 100);
     cluster.take_checkpoint(PRIMARY);
@@ -65,7 +68,7 @@ fn reseed_keeps_chain_that_is_open_across_checkpoint() {
 
 #[test]
 fn throttled_reseed_finishes_while_log_is_truncated_in_every_stage() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(40, 60_000);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(40, 60_000);
     cluster.start_node(follower).unwrap();
     cluster.machines[follower].link.bytes_per_tick = Some(100_000);
     cluster.wait_for_state(follower, State::Reseeding);
@@ -92,7 +95,7 @@ fn throttled_reseed_finishes_while_log_is_truncated_in_every_stage() {
 
 #[test]
 fn reseed_resumes_across_connection_losses_and_primary_restart() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(100, 60_000);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(100, 60_000);
     cluster.start_node(follower).unwrap();
     cluster.wait_for_state(follower, State::Reseeding);
     let mut connection_count = 0;
@@ -149,7 +152,7 @@ fn seed_survives_cut_or_bit_flip_at_every_byte() {
 
 #[test]
 fn power_loss_at_every_step_of_reseed_leaves_old_or_new_state() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 100);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 100);
     begin_import(&cluster);
     cluster.commit_rows("interleaved", 2, 10);
     cluster.take_checkpoint(PRIMARY);
@@ -190,7 +193,7 @@ fn power_loss_at_every_step_of_reseed_leaves_old_or_new_state() {
 
 #[test]
 fn damaged_checkpoint_file_is_reported_on_both_sides_and_never_installed() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 1000);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 1000);
     let name = cluster
         .get_database(PRIMARY)
         .pin_checkpoint()
@@ -226,7 +229,7 @@ fn damaged_checkpoint_file_is_reported_on_both_sides_and_never_installed() {
 
 #[test]
 fn full_disk_ends_seed_with_reason_and_later_attempt_succeeds() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 60_000);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 60_000);
     cluster.start_node(follower).unwrap();
     cluster.run_tick();
     let disk = cluster.machines[follower].disk.clone();
@@ -244,7 +247,7 @@ fn full_disk_ends_seed_with_reason_and_later_attempt_succeeds() {
 
 #[test]
 fn replaced_database_cannot_touch_files_of_new_one() {
-    let (mut cluster, follower) = create_cluster_with_outrun_follower(20, 100);
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 100);
     cluster.start_node(follower).unwrap();
     let old_database = cluster.get_database(follower);
     cluster.take_checkpoint(follower);

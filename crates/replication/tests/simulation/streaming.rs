@@ -183,7 +183,7 @@ fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
     cluster.wait_for_state(PRIMARY, State::Serving);
     cluster.wait_for_convergence(follower);
     cluster.commit_rows("before", 3, 10);
-    let sound_digest = get_digest(&cluster.get_database(PRIMARY));
+    let intact_digest = get_digest(&cluster.get_database(PRIMARY));
     cluster.commit_rows("damaged", 1, 10);
     cluster.commit_rows("after", 3, 10);
     let disk = &cluster.machines[PRIMARY].disk;
@@ -212,7 +212,7 @@ fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
     }
     assert_eq!(
         get_digest(&cluster.get_node(follower).get_readable().unwrap()),
-        sound_digest
+        intact_digest
     );
     assert_eq!(cluster.get_status(PRIMARY).state, State::Serving);
 }

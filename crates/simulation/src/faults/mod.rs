@@ -92,7 +92,7 @@ impl FaultInjector {
     }
 
     /// Flips a stored bit under a converged cluster, and keeps it running with restarts and seeds.
-    /// Nodes may then halt for good, so this ends a run. No node may serve or receive wrong data.
+    /// Nodes may then halt permanently, so this ends a run. No node may serve or receive wrong data.
     pub fn run_with_stored_damage(&mut self, cluster: &mut Cluster) -> Result {
         let node_count = cluster.machines.len();
         let world = &mut cluster.world;
@@ -179,7 +179,7 @@ impl FaultInjector {
 
     fn inject_crash(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
         let (world, machine) = (&mut cluster.world, &mut cluster.machines[index]);
-        // Further crashes strike the recovery from this one, or the work that follows it.
+        // Further crashes interrupt the recovery from this one, or the work that follows it.
         while world.choose_one_in(2) {
             machine.planned_faults.push_back(choose_disk_fault(world));
         }

@@ -38,7 +38,7 @@ pub enum CrashKind {
     PowerLoss,
 }
 
-/// A fault that strikes at a later I/O step of a process.
+/// A fault that occurs at a later I/O step of a process.
 #[derive(Clone, Copy, Debug)]
 pub enum DiskFault {
     /// The machine crashes after `skip_count` further steps.
@@ -71,7 +71,7 @@ pub(crate) struct Machine {
     /// The disk has a limited capacity until this time.
     pub disk_full_until: Option<Duration>,
     /// Whether the disk was full during this process. A job can report its error much later.
-    has_met_full_disk: bool,
+    has_seen_full_disk: bool,
     running: Option<(Process, Observer)>,
     /// The index of the I/O step at which the machine crashes.
     crash_point: Option<(u64, CrashKind)>,
@@ -89,7 +89,7 @@ impl Machine {
             planned_faults: VecDeque::new(),
             suspended_until: Duration::ZERO,
             disk_full_until: None,
-            has_met_full_disk: false,
+            has_seen_full_disk: false,
             running: None,
             crash_point: None,
             needs_initialization: world.settings.upstreams[index].is_none(),
@@ -127,7 +127,7 @@ impl Machine {
         }
     }
 
-    /// Cancels all faults that have not struck yet.
+    /// Cancels all faults that have not occurred yet.
     pub fn clear_faults(&mut self) {
         if !self.has_reached_crash_point() {
             self.crash_point = None;
@@ -176,7 +176,7 @@ impl Machine {
             .counters
             .add("re-seeds completed before a crash", reseed_count);
         world.network.stop_listening(index);
-        (self.running, self.crash_point, self.has_met_full_disk) = (None, None, false);
+        (self.running, self.crash_point, self.has_seen_full_disk) = (None, None, false);
         if has_own_log
             && self.progress.durable_lsn > 0
             && !self.must_refuse_service
@@ -197,7 +197,7 @@ impl Machine {
         if now < self.suspended_until {
             return Ok(());
         }
-        self.has_met_full_disk |= self.disk_full_until.is_some();
+        self.has_seen_full_disk |= self.disk_full_until.is_some();
         if self
             .disk_full_until
             .take_if(|deadline| now >= *deadline)
@@ -286,7 +286,7 @@ impl Machine {
                     self.suspended_until = Duration::MAX;
                     return self.check_error(world, &error);
                 }
-                // An injected error has struck a read of the observer, which must not fall behind.
+                // An injected error has failed a read of the observer, which must not fall behind.
                 Err(ReadFailure::Storage(error)) => self.check_error(world, &error)?,
             }
         }
@@ -322,7 +322,9 @@ impl Machine {
                 ("steps failed by stored damage", world.has_stored_damage)
             }
             _ if self.has_reached_crash_point() => ("steps interrupted by a crash", true),
-            Some(ErrorKind::StorageFull) => ("steps failed by a full disk", self.has_met_full_disk),
+            Some(ErrorKind::StorageFull) => {
+                ("steps failed by a full disk", self.has_seen_full_disk)
+            }
             Some(
                 ErrorKind::NotFound
                 | ErrorKind::AlreadyExists

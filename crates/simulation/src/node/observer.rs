@@ -49,7 +49,7 @@ pub struct Observer {
     /// A snapshot that a client keeps open across checkpoints and compactions.
     snapshot: Option<Arc<View>>,
     start_time: Duration,
-    standing: (Role, u64),
+    role_and_term: (Role, u64),
     diverged_directory: Option<PathBuf>,
     /// The result of the last call of [`Self::check_status`].
     pub state: State,
@@ -63,7 +63,7 @@ impl Observer {
             cursor: None,
             snapshot: None,
             start_time: world.get_time(),
-            standing: (Role::Follower, 0),
+            role_and_term: (Role::Follower, 0),
             diverged_directory: None,
             state: State::Recovering,
         }
@@ -304,8 +304,8 @@ impl Observer {
             );
         }
         let is_new_state = status.state != self.state;
-        if is_new_state || (status.role, status.term) != self.standing {
-            self.standing = (status.role, status.term);
+        if is_new_state || (status.role, status.term) != self.role_and_term {
+            self.role_and_term = (status.role, status.term);
             let name = if is_new_state && status.state == State::Reseeding {
                 "seeds started"
             } else {
@@ -315,7 +315,7 @@ impl Observer {
                 name,
                 format_args!(
                     "node {index} is {:?}, {:?} at LSN {applied_lsn}",
-                    self.standing, status.state
+                    self.role_and_term, status.state
                 ),
             );
             self.state = status.state;

@@ -22,7 +22,7 @@ use crate::{NodeIndex, Violation};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
     Stage(Stage),
-    /// Recovery, and then the duty of the node's role.
+    /// Recovery, and then the state machine of the node's role.
     Supervisor,
     SeedJob,
     Senders,
@@ -46,7 +46,7 @@ const TASKS: [(Task, u64); 12] = [
     (Task::Reader, 8),
 ];
 
-enum Duty {
+enum Phase {
     Recovery,
     Supervisor(Box<SupervisorDriver>),
 }
@@ -76,7 +76,7 @@ pub struct Process {
     index: NodeIndex,
     clock: Arc<dyn Clock>,
     preemptor: Preemptor,
-    duty: Duty,
+    phase: Phase,
     senders: Vec<(Sender, Socket)>,
     /// Differs for each process, so that each queue between two tasks grows long in some of them.
     task_weights: WeightedIndex<u64>,
@@ -104,7 +104,7 @@ impl Process {
             index,
             clock,
             preemptor,
-            duty: Duty::Recovery,
+            phase: Phase::Recovery,
             senders: Vec::new(),
             task_weights: WeightedIndex::new(weights).expect("all weights are positive"),
         })
@@ -127,16 +127,16 @@ impl Process {
         // Likewise, a nested step could acknowledge a frame that this one commits, and then crash.
         let may_commit =
             world.settings.failover.is_some() && matches!(task, Task::Supervisor | Task::Senders);
-        if world.choose_one_in(4) && !matches!(self.duty, Duty::Recovery) && !may_commit {
+        if world.choose_one_in(4) && !matches!(self.phase, Phase::Recovery) && !may_commit {
             self.preemptor.enable(&self.node, task, &mut world.random);
         }
-        let result = match (task, &mut self.duty) {
+        let result = match (task, &mut self.phase) {
             (Task::Stage(stage), _) => run_stage(&self.node, stage),
             (Task::Supervisor, _) => self
                 .run_supervisor(world)
                 .map(|()| true)
                 .map_err(StepError::Fatal),
-            (Task::SeedJob, Duty::Supervisor(driver)) => Ok(driver.run_job(world)),
+            (Task::SeedJob, Phase::Supervisor(driver)) => Ok(driver.run_job(world)),
             (Task::SeedJob, _) => Ok(false),
             (Task::Senders, _) => Ok(self.run_senders(world)),
             (Task::Reader, _) => match self.node.get_readable() {
@@ -172,16 +172,16 @@ impl Process {
 
     fn run_supervisor(&mut self, world: &mut World) -> Result<(), NodeError> {
         let now = self.get_time();
-        match &mut self.duty {
-            Duty::Recovery => {
+        match &mut self.phase {
+            Phase::Recovery => {
                 self.node.recover()?;
-                self.duty = Duty::Supervisor(Box::new(SupervisorDriver::new(
+                self.phase = Phase::Supervisor(Box::new(SupervisorDriver::new(
                     self.index,
                     self.node.clone(),
                     now,
                 )));
             }
-            Duty::Supervisor(driver) => driver.run_step(world, now)?,
+            Phase::Supervisor(driver) => driver.run_step(world, now)?,
         }
         Ok(())
     }

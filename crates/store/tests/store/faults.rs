@@ -37,7 +37,7 @@ fn recovers_exact_checkpoint_after_crash_at_every_io_step() {
             println!("seed={seed} step_index={step_index}");
             let fixture = &workload.fixture;
             fixture.recover(file_system.simulate_power_loss());
-            // Recovery from a kill removes files on the strength of a manifest that may be unsynced.
+            // Recovery from a kill removes files according to a manifest that may be unsynced.
             let killed = fixture.recover(file_system.simulate_kill());
             killed.recover(killed.file_system.simulate_power_loss());
         }

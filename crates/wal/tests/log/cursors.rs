@@ -20,23 +20,29 @@ fn build_options(tail_cache_bytes: usize) -> LogOptions {
 #[test]
 fn resumes_at_exact_next_frame_from_every_lsn_or_requires_reseed() -> Result {
     for tail_cache_bytes in [0, 10_000, 1 << 20] {
-        let (_, mut test) = TestLog::create_with(0, &build_options(tail_cache_bytes));
-        test.commit_groups(12)?;
-        test.write_frames(&[10])?;
-        let log = &test.opened.log;
+        let (_, mut test_log) = TestLog::create_with(0, &build_options(tail_cache_bytes));
+        test_log.commit_groups(12)?;
+        test_log.write_frames(&[10])?;
+        let log = &test_log.opened.log;
         for (required_after, start_lsn) in [(0, 0), (5, 0), (6, 6), (17, 12)] {
             log.truncate(required_after, 0)?;
             assert_eq!(log.get_start_position().lsn, start_lsn);
             for lsn in 0..=26 {
                 let expected = (start_lsn..=24).contains(&lsn);
-                let expected = expected.then(|| test.history.get_position(lsn));
+                let expected = expected.then(|| test_log.history.get_position(lsn));
                 assert_eq!(log.find_position(lsn)?, expected);
                 let cursor = log.open_cursor(lsn)?;
-                assert_eq!(cursor.as_ref().map(|it| it.get_position()), expected);
+                assert_eq!(
+                    cursor.as_ref().map(|cursor| cursor.get_position()),
+                    expected
+                );
                 if let Some(mut cursor) = cursor {
                     let batch = cursor.read_batch(1).unwrap();
                     assert_eq!(Some(batch.get_previous()), expected);
-                    assert_eq!(batch.get_last(), test.history.get_position(24.min(lsn + 1)));
+                    assert_eq!(
+                        batch.get_last(),
+                        test_log.history.get_position(24.min(lsn + 1))
+                    );
                 }
             }
         }
@@ -47,13 +53,13 @@ fn resumes_at_exact_next_frame_from_every_lsn_or_requires_reseed() -> Result {
 #[test]
 fn batches_respect_max_bytes_across_memory_and_disk() -> Result {
     for tail_cache_bytes in [0, 150_000, 1 << 20] {
-        let (_, mut test) = TestLog::create_with(0, &build_options(tail_cache_bytes));
+        let (_, mut test_log) = TestLog::create_with(0, &build_options(tail_cache_bytes));
         for length in [0, 10, 4072, 4073, 4071, MAX_PAYLOAD_BYTES, 5, 5, 5] {
-            test.commit_frames(&[length, 1, length])?;
+            test_log.commit_frames(&[length, 1, length])?;
         }
         for max_bytes in [0, 100, 5000, usize::MAX] {
-            let mut cursor = test.opened.log.open_cursor(0)?.unwrap();
-            while cursor.get_position() != test.history.get_last() {
+            let mut cursor = test_log.opened.log.open_cursor(0)?.unwrap();
+            while cursor.get_position() != test_log.history.get_last() {
                 let previous = cursor.get_position();
                 let batch = cursor.read_batch(max_bytes).unwrap();
                 assert!(batch.get_length() <= max_bytes || batch.iter().count() == 1);
@@ -70,13 +76,13 @@ fn batches_respect_max_bytes_across_memory_and_disk() -> Result {
 
 #[test]
 fn memory_tail_shares_batches_without_io() -> Result {
-    let (file_system, mut test) = TestLog::create_with(0, &build_options(100_000));
+    let (file_system, mut test_log) = TestLog::create_with(0, &build_options(100_000));
     let [mut current, mut lagging] =
-        [(); 2].map(|()| test.opened.log.open_cursor(0).unwrap().unwrap());
+        [(); 2].map(|()| test_log.opened.log.open_cursor(0).unwrap().unwrap());
     for _ in 0..3 {
-        let group = test.write_frames(&[40_000])?;
+        let group = test_log.write_frames(&[40_000])?;
         let written = group.get_batches()[0].clone();
-        test.opened.witness.record(&[group])?;
+        test_log.opened.witness.record(&[group])?;
         let step_count = file_system.get_step_count();
         let cached = current.read_cached(1 << 20).unwrap();
         assert_eq!(cached.as_bytes().as_ptr(), written.as_bytes().as_ptr());
@@ -91,10 +97,10 @@ fn memory_tail_shares_batches_without_io() -> Result {
 
 #[test]
 fn cursor_follows_the_writer_on_disk() -> Result {
-    let (_, mut test) = TestLog::create(0);
-    let mut cursor = test.opened.log.open_cursor(0)?.unwrap();
+    let (_, mut test_log) = TestLog::create(0);
+    let mut cursor = test_log.opened.log.open_cursor(0)?.unwrap();
     for _ in 0..10 {
-        let position = test.commit_frames(&[100])?;
+        let position = test_log.commit_frames(&[100])?;
         assert_eq!(cursor.read_batch(1000).unwrap().get_last(), position);
     }
     Ok(())
@@ -104,18 +110,19 @@ fn cursor_follows_the_writer_on_disk() -> Result {
 fn lsn_gap_before_epoch_is_recovered_and_has_no_position() -> Result {
     for group_count in 1..=3 {
         for tail_cache_bytes in [0, 1 << 20] {
-            let (file_system, mut test) = TestLog::create_with(0, &build_options(tail_cache_bytes));
-            test.commit_groups(group_count)?;
-            let before_gap = test.history.get_last();
+            let (file_system, mut test_log) =
+                TestLog::create_with(0, &build_options(tail_cache_bytes));
+            test_log.commit_groups(group_count)?;
+            let before_gap = test_log.history.get_last();
             let mut builder = BatchBuilder::new(before_gap);
             builder.jump_to(1_000_000);
             builder.append(FrameKind::Epoch, &[b"epoch"]);
-            let group = test.write_batch(builder.take_batch())?;
-            let epoch = test.opened.witness.record(&[group])?;
-            test.commit_groups(4)?;
+            let group = test_log.write_batch(builder.take_batch())?;
+            let epoch = test_log.opened.witness.record(&[group])?;
+            test_log.commit_groups(4)?;
             for log in [
-                &test.opened.log,
-                &test.recover(&file_system.clone_disk()).opened.log,
+                &test_log.opened.log,
+                &test_log.recover(&file_system.clone_disk()).opened.log,
             ] {
                 assert_eq!(log.find_position(500)?, None);
                 assert_eq!(log.find_position(1_000_000)?, Some(epoch));
@@ -132,11 +139,11 @@ fn lsn_gap_before_epoch_is_recovered_and_has_no_position() -> Result {
 
 #[test]
 fn cursor_stops_at_stored_damage_and_never_skips_it() -> Result {
-    let (file_system, mut test) = TestLog::create(0);
-    test.commit_groups(8)?;
+    let (file_system, mut test_log) = TestLog::create(0);
+    test_log.commit_groups(8)?;
     let frame = locate_frame(&file_system, 10);
     file_system.flip_bit(&frame.path, frame.end_offset * 8 - 1);
-    let mut cursor = test.opened.log.open_cursor(6)?.unwrap();
+    let mut cursor = test_log.opened.log.open_cursor(6)?.unwrap();
     assert_eq!(cursor.read_batch(1 << 20).unwrap().get_last().lsn, 9);
     let expected = format!("{} at offset {}", frame.path.display(), frame.offset);
     for _ in 0..2 {
@@ -151,8 +158,8 @@ fn cursor_stops_at_stored_damage_and_never_skips_it() -> Result {
 
 #[test]
 fn scrub_finds_damage_that_recovery_did_not_need() -> Result {
-    let (original, mut test) = TestLog::create(0);
-    test.commit_groups(12)?;
+    let (original, mut test_log) = TestLog::create(0);
+    test_log.commit_groups(12)?;
     let frame = locate_frame(&original, 9);
     let run_pass = |scrubber: &mut LogScrubber| {
         while !scrubber.run_step(2000)? {}
@@ -169,7 +176,7 @@ fn scrub_finds_damage_that_recovery_did_not_need() -> Result {
         if damage == "removed before open" {
             file_system.remove_file(&frame.path).unwrap();
         }
-        let log = open_tiny_log(&file_system, test.history.get_position(20))?.log;
+        let log = open_tiny_log(&file_system, test_log.history.get_position(20))?.log;
         match damage {
             "frame" => file_system.flip_bit(&frame.path, frame.end_offset * 8 - 1),
             "header" => file_system.flip_bit(&frame.path, 100),
@@ -195,19 +202,19 @@ fn scrub_finds_damage_that_recovery_did_not_need() -> Result {
 
 #[test]
 fn recycling_the_open_segment_of_a_cursor_is_reported_as_truncation() -> Result {
-    let (_, mut test) = TestLog::create(0);
-    test.commit_groups(9)?;
-    let mut cursor = test.opened.log.open_cursor(1)?.unwrap();
-    test.opened.log.truncate(6, 0)?;
-    test.commit_groups(3)?;
+    let (_, mut test_log) = TestLog::create(0);
+    test_log.commit_groups(9)?;
+    let mut cursor = test_log.opened.log.open_cursor(1)?.unwrap();
+    test_log.opened.log.truncate(6, 0)?;
+    test_log.commit_groups(3)?;
     assert!(matches!(cursor.read_batch(1), Err(CursorError::Truncated)));
     Ok(())
 }
 
 #[test]
 fn concurrent_truncation_and_recycling_are_never_reported_as_corruption() -> Result {
-    let (_, mut test) = TestLog::create(0);
-    let log = test.opened.log.clone();
+    let (_, mut test_log) = TestLog::create(0);
+    let log = test_log.opened.log.clone();
     let is_finished = AtomicBool::new(false);
     let read_oldest_frames = || {
         let mut scrubber = LogScrubber::new(&log);
@@ -229,7 +236,7 @@ fn concurrent_truncation_and_recycling_are_never_reported_as_corruption() -> Res
         scope.spawn(read_oldest_frames);
         scope.spawn(read_oldest_frames);
         let result = (0..3000).try_for_each(|_| {
-            test.commit_groups(2)?;
+            test_log.commit_groups(2)?;
             log.truncate(u64::MAX, 20_000)
         });
         is_finished.store(true, Ordering::Relaxed);

@@ -29,7 +29,9 @@ pub fn get_origin() -> LogPosition {
 
 /// Returns a payload without zero bytes that depends on `seed`.
 pub fn build_payload(seed: u64, length: usize) -> Vec<u8> {
-    let pattern = xxh3_64(&seed.to_le_bytes()).to_le_bytes().map(|it| it | 1);
+    let pattern = xxh3_64(&seed.to_le_bytes())
+        .to_le_bytes()
+        .map(|byte| byte | 1);
     pattern.into_iter().cycle().take(length).collect()
 }
 

@@ -89,7 +89,7 @@ impl Cluster {
             true => primary_command.parse_options()?.security.load_connector()?,
             false => Connector::default(),
         };
-        // If only the primary's directory is gone, a new database must not take its place.
+        // If only the primary's directory is gone, a new database must not replace it.
         if !primary_command.data_directory.exists() && !has_followers(&settings.directory)? {
             create_database(&primary_command.data_directory)?;
         }

@@ -65,7 +65,10 @@ impl Replica {
 /// Returns the next cursor and the rest of the reply.
 fn read_page(connection: &mut Connection, arguments: &str) -> (String, String) {
     let reply = connection.execute(&format!("FEED.READ {arguments}"));
-    let (cursor, rest) = (reply.strip_prefix('[').and_then(|it| it.split_once(' '))).expect(&reply);
+    let (cursor, rest) = (reply
+        .strip_prefix('[')
+        .and_then(|rest| rest.split_once(' ')))
+    .expect(&reply);
     (cursor.into(), rest.into())
 }
 

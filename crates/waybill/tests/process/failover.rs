@@ -403,27 +403,27 @@ fn concurrent_promotions_leave_one_primary() {
 }
 
 #[test]
-fn last_survivor_is_promoted_only_without_majority_and_stays_synchronous() {
-    let [_, _, survivor] = start_cluster(1, NO_ELECTION);
+fn last_node_is_promoted_only_without_majority_and_stays_synchronous() {
+    let [_, _, last_node] = start_cluster(1, NO_ELECTION);
     assert_contains(
-        &promote(&survivor, "--accept-data-loss")
+        &promote(&last_node, "--accept-data-loss")
             .expect_status(1)
             .stderr,
         "--without-majority",
     );
     assert_contains(
-        &promote(&survivor, "--accept-data-loss --without-majority")
+        &promote(&last_node, "--accept-data-loss --without-majority")
             .expect_status(1)
             .stderr,
         "too few voters",
     );
     assert_contains(
-        &survivor.connect().execute("COMMIT - PUT t a 1 n 1"),
+        &last_node.connect().execute("COMMIT - PUT t a 1 n 1"),
         "LOADING",
     );
-    let follower = Node::create_follower(&survivor.address);
-    survivor.connect().put_rows("a", 1);
-    follower.assert_same_data(&survivor);
+    let follower = Node::create_follower(&last_node.address);
+    last_node.connect().put_rows("a", 1);
+    follower.assert_same_data(&last_node);
 }
 
 #[test]

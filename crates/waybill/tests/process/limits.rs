@@ -14,7 +14,7 @@ fn check_stalled_clients(client_count: usize, bytes: &[u8]) {
     let budget_bytes = MEMORY_LIMIT_BYTES / 8;
     let mut client = primary.connect();
     client.put_rows("a", 1000);
-    // This request starts while memory is plentiful, and must be released all the same.
+    // This request starts while memory is within the budget, and must still be released.
     let mut first_client = primary.connect();
     let request = encode_commands(&[&format!("COMMIT - {}", generate_puts("c", 2000))]);
     first_client.send_bytes(&request[..request.len() - 1]);

@@ -163,7 +163,7 @@ fn flipped_bit_in_any_file_gives_an_error_or_the_right_data() {
     let (mut error_count, mut success_count) = (0, 0);
     for (path, contents) in &files {
         let data_offsets: Vec<_> = (0..contents.len())
-            .filter(|&at| contents[at] != 0)
+            .filter(|&offset| contents[offset] != 0)
             .collect();
         let padded_length = (data_offsets.last().unwrap() + 4096).min(contents.len());
         for sample_index in 0..SAMPLE_COUNT {

@@ -1,4 +1,4 @@
-//! Injects one compound fault at a time into a mesh, and waits until the cluster is whole again.
+//! Injects one compound fault at a time into a mesh, and waits until all nodes are voters again.
 
 use std::ops::{Range, RangeInclusive};
 use std::process::Command;
@@ -20,7 +20,7 @@ use crate::load::{
 };
 use crate::scenarios::FOLLOWER_COUNT;
 
-/// Longer than it takes by default to give up a silent upstream and to hold an election.
+/// Longer than it takes by default to time out a silent upstream and to hold an election.
 const ELECTION_DURATION: Duration = Duration::from_secs(3);
 /// Shorter than the default election timeout.
 const LAG_DURATION: Duration = Duration::from_millis(400);

@@ -10,7 +10,7 @@ use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::Support;
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
 use crate::follower::Follower;
-use crate::protocol::{MemberState, Standing};
+use crate::protocol::{MemberState, ReportedRole};
 
 /// Clients in JavaScript would round a larger LSN.
 const MAX_LSN: Lsn = 1 << 53;
@@ -60,7 +60,7 @@ impl Campaign {
             .fold(own.term, u64::max);
         let primary = answers
             .iter()
-            .find(|state| state.standing == Standing::Primary && state.term == highest_term);
+            .find(|state| state.role == ReportedRole::Primary && state.term == highest_term);
         let mut options = PromoteOptions::default();
         if let Some(request) = &mut self.request {
             options = request.options;

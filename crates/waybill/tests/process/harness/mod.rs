@@ -1,4 +1,4 @@
-//! Starts, observes and disturbs processes of the binary under test.
+//! Starts, observes and injects faults into processes of the binary under test.
 
 mod browser;
 mod cluster;

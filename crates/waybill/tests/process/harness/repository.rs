@@ -14,16 +14,16 @@ use super::{
 };
 
 /// A process that ends with the test.
-pub struct Background(Child);
+pub struct BackgroundProcess(Child);
 
-impl Background {
+impl BackgroundProcess {
     pub fn stop(mut self) {
         send_signal(self.0.id() as i32, Signal::TERM);
         assert!(self.0.wait().unwrap().success());
     }
 }
 
-impl Drop for Background {
+impl Drop for BackgroundProcess {
     fn drop(&mut self) {
         self.0.kill().unwrap();
         self.0.wait().unwrap();
@@ -33,7 +33,7 @@ impl Drop for Background {
 /// A repository in a directory, which a local S3 server may serve.
 pub struct Repository {
     /// With its endpoint.
-    server: Option<(Background, String)>,
+    server: Option<(BackgroundProcess, String)>,
     pub directory: TempDir,
 }
 
@@ -76,7 +76,7 @@ impl Repository {
             .stderr(Stdio::null())
             .spawn()
             .unwrap();
-        repository.server = Some((Background(server), format!("http://{address}")));
+        repository.server = Some((BackgroundProcess(server), format!("http://{address}")));
         wait_until("the S3 server listens", || {
             TcpStream::connect(address).is_ok()
         });
@@ -107,7 +107,7 @@ impl Repository {
         run_command(&mut self.build_command(&arguments)).expect_status(0)
     }
 
-    pub fn start_archiving(&self, node: &Node) -> Background {
+    pub fn start_archiving(&self, node: &Node) -> BackgroundProcess {
         let arguments = format!(
             "backup --continuous --log-interval 10ms --checkpoint-interval 300ms --address {}",
             node.address
@@ -115,7 +115,7 @@ impl Repository {
         let mut command = self.build_command(&arguments);
         // A killed backup leaves its spool behind.
         command.arg("--spool-dir").arg(self.directory.path());
-        Background(
+        BackgroundProcess(
             command
                 .stdout(Stdio::null())
                 .stderr(Stdio::null())
