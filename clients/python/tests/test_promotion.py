@@ -33,13 +33,6 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 
 def set_sync_followers(cluster: Cluster, count: int) -> None:
-    """Waits until all nodes are voters, and then sets the number of synchronous followers."""
-
-    def are_all_voters() -> bool:
-        voters = run_subcommand(cluster.addresses[0], "member", "list")
-        return all(address in voters for address in cluster.addresses)
-
-    wait_until(are_all_voters)
     run_subcommand(cluster.addresses[0], "member", "sync-followers", str(count))
 
 

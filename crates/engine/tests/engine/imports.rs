@@ -65,16 +65,22 @@ fn small_commit_overtakes_queued_import_frames() {
 #[test]
 fn import_is_aborted_for_each_documented_cause() {
     let causes: [fn(Primary, u64) -> Primary; 5] = [
-        |primary, id| (primary.execute(&format!("IMPORT.ABORT {id}")), primary).1,
+        |primary, id| {
+            primary.execute(&format!("IMPORT.ABORT {id}"));
+            primary
+        },
         |primary, _| primary.restart_after_power_loss(),
-        |primary, _| (primary.commit("TABLE.DROP - t"), primary).1,
-        |primary, _| (primary.clock.advance(61), primary).1,
         |primary, _| {
-            (
-                primary.commit(&format!("COMMIT - {}", generate_puts("k", 200))),
-                primary,
-            )
-                .1
+            primary.commit("TABLE.DROP - t");
+            primary
+        },
+        |primary, _| {
+            primary.clock.advance(61);
+            primary
+        },
+        |primary, _| {
+            primary.commit(&format!("COMMIT - {}", generate_puts("k", 200)));
+            primary
         },
     ];
     for cause in causes {

@@ -3,18 +3,17 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
+use waybill_replication::{Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE, create_cluster, has_same_data};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
 
 const CLUSTER_SIZE: usize = 5;
 const PROMOTED: usize = 1;
 
 fn create_promoted_cluster(sync_follower_count: usize) -> Cluster {
     let mut cluster = create_cluster(CLUSTER_SIZE - 1, sync_follower_count);
-    let command = AdminCommand::Promote(PromoteOptions::default());
-    cluster.run_admin_command(PROMOTED, command).unwrap();
+    cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
     cluster.run_for(Duration::from_millis(500));
     cluster
 }
@@ -83,7 +82,7 @@ fn deposed_primary_with_a_new_upstream_accepts_no_write_before_that_answers() {
     let mut cluster = create_promoted_cluster(0);
     let successor = 2;
     cluster.crash_node(PROMOTED);
-    cluster.run_admin_command(successor, FORCE).unwrap();
+    cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
     change_addresses(&mut cluster, format_new_address);
     cluster.machines[PROMOTED].options.follow = Some(format_new_address(successor));
     for _ in 0..2 {
@@ -128,20 +127,18 @@ fn old_copy_of_the_first_primary_that_knows_no_current_address_rejoins() {
     cluster.add_follower(PRIMARY);
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     let successor = cluster.add_follower(PRIMARY);
-    let command = AdminCommand::Promote(PromoteOptions::default());
-    cluster.run_admin_command(successor, command).unwrap();
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
     assert_copy_rejoins_at_new_addresses(cluster, copy, 1, successor);
 }
 
 #[test]
 fn old_copy_of_a_follower_that_knows_neither_the_primary_nor_an_address_rejoins() {
     let mut cluster = create_cluster(1, 0);
-    let promote = || AdminCommand::Promote(PromoteOptions::default());
-    cluster.run_admin_command(PROMOTED, promote()).unwrap();
+    cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
     wait_for_direct_followers(&mut cluster, &[PRIMARY, PROMOTED]);
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     let successor = cluster.add_follower(PROMOTED);
-    cluster.run_admin_command(successor, promote()).unwrap();
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
     assert_copy_rejoins_at_new_addresses(cluster, copy, PROMOTED, successor);
 }
 

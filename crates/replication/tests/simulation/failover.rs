@@ -9,7 +9,11 @@ use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 use crate::cluster::{Cluster, PRIMARY};
 use crate::support::{get_digest, submit_command};
 
-pub const FORCE: AdminCommand = AdminCommand::Promote(PromoteOptions {
+pub const PROMOTE: AdminCommand = AdminCommand::Promote(PromoteOptions {
+    accepts_data_loss: false,
+    ignores_majority: false,
+});
+pub const FORCE_PROMOTE: AdminCommand = AdminCommand::Promote(PromoteOptions {
     accepts_data_loss: true,
     ignores_majority: false,
 });
@@ -83,7 +87,7 @@ fn empty_or_copied_disk_does_not_vote_in_place_of_the_original() {
             "the other follower may be stale"
         );
         assert_eq!(cluster.get_status(2).term, 1);
-        let result = cluster.run_admin_command(2, AdminCommand::Promote(PromoteOptions::default()));
+        let result = cluster.run_admin_command(2, PROMOTE);
         assert!(result.unwrap_err().to_string().contains("1 of 3 voters"));
     }
 }
@@ -106,9 +110,7 @@ fn disk_from_before_the_first_enrollment_never_elects_itself() {
             cluster.add_follower(PRIMARY);
         }
         for index in [1, PRIMARY] {
-            cluster
-                .run_admin_command(index, AdminCommand::Promote(PromoteOptions::default()))
-                .unwrap();
+            cluster.run_admin_command(index, PROMOTE).unwrap();
             cluster.run_for(Duration::from_millis(300));
         }
         cluster.restart_node(PRIMARY, Some(old_disk));
@@ -181,8 +183,7 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     let mut cluster = create_cluster(2, 0);
     let (successor, stale) = (1, 2);
     let promote = |cluster: &mut Cluster, index| {
-        let command = AdminCommand::Promote(PromoteOptions::default());
-        cluster.run_admin_command(index, command).unwrap();
+        cluster.run_admin_command(index, PROMOTE).unwrap();
         cluster.wait_until(|cluster| (0..3).all(|other| has_same_data(cluster, other, index)));
     };
     // The copy is that of a primary which has served as a follower.
@@ -243,7 +244,7 @@ fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
         cluster.crash_node(PRIMARY);
         let disk = cluster.machines[1].disk.clone();
         disk.fail_from_step(disk.get_step_count() + step_offset);
-        let _receiver = cluster.get_node(1).submit_command(FORCE);
+        let _receiver = cluster.get_node(1).submit_command(FORCE_PROMOTE);
         cluster.wait_until(|cluster| {
             disk.get_injected_failure_count() > 0 || cluster.get_node(1).get_writable().is_ok()
         });
@@ -256,7 +257,7 @@ fn power_loss_at_every_step_of_forced_promotion_never_skips_the_jump() {
             2
         };
         if primary_index == 2 {
-            let change = cluster.run_admin_command(2, FORCE).unwrap();
+            let change = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap();
             assert!(
                 change.lsn >> 40 > promised_jump_count,
                 "{change:?} reuses a jump"
@@ -285,8 +286,7 @@ fn primary_that_cannot_store_its_vote_restarts_with_its_command_line() {
         .inject_fault(Fault::new(Operation::Rename, "/node"));
     // The handshake with the successor would store the term.
     machine.link.bytes_per_tick = Some(0);
-    let command = AdminCommand::Promote(PromoteOptions::default());
-    cluster.run_admin_command(1, command).unwrap();
+    cluster.run_admin_command(1, PROMOTE).unwrap();
     cluster.run_for(Duration::from_millis(500));
     let status = cluster.get_status(PRIMARY);
     assert_eq!((status.role, status.term), (Role::Follower, 1));
@@ -301,10 +301,7 @@ fn follower_of_a_relay_stays_with_it_and_can_be_promoted() {
     let mut cluster = create_cluster(2, 1);
     let leaf = cluster.add_follower(1);
     for new_primary in [2, leaf] {
-        let change = cluster.run_admin_command(
-            new_primary,
-            AdminCommand::Promote(PromoteOptions::default()),
-        );
+        let change = cluster.run_admin_command(new_primary, PROMOTE);
         assert!(!change.unwrap().may_lose_commits);
         cluster.run_for(Duration::from_secs(3));
         assert!((0..4).all(|index| has_same_data(&cluster, index, new_primary)));

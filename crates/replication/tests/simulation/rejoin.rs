@@ -9,7 +9,7 @@ use waybill_replication::State;
 use waybill_wal::{LogPosition, LogScanner, Lsn};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE, create_cluster, has_same_data};
+use crate::failover::{FORCE_PROMOTE, create_cluster, has_same_data};
 use crate::support::{DATA_DIRECTORY, format_put, get_digest};
 
 /// Spans several segments.
@@ -167,7 +167,7 @@ fn power_loss_at_every_step_of_removing_committed_frames_keeps_each_of_them() {
         let old_disk = cluster.machines[PRIMARY].disk.clone_disk();
         assert!(
             cluster
-                .run_admin_command(1, FORCE)
+                .run_admin_command(1, FORCE_PROMOTE)
                 .unwrap()
                 .may_lose_commits
         );
@@ -184,7 +184,7 @@ fn node_whose_diverged_frames_are_truncated_halts_and_keeps_its_data() {
     cluster.take_checkpoint(PRIMARY);
     let digest = get_digest(&cluster.get_database(PRIMARY));
     cluster.crash_node(PRIMARY);
-    cluster.run_admin_command(1, FORCE).unwrap();
+    cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
     cluster.start_node(PRIMARY).unwrap();
     cluster.wait_for_state(PRIMARY, State::Halted);
     cluster.run_for(Duration::from_secs(2));

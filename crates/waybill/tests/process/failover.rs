@@ -1,15 +1,12 @@
 //! Synchronous followers, promotion, automatic failover, rejoin and membership changes.
 
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use rustix::process::Signal;
-use waybill_client::{Client, ClientOptions, Transaction};
 
 use crate::harness::{
-    Disk, Node, Output, TIMEOUT, assert_contains, build_command, check_repeatedly, dump_frames,
-    run_command, run_in_directory, wait_until,
+    Disk, Node, Output, assert_contains, build_command, check_repeatedly, dump_frames, run_command,
+    run_in_directory, run_with_load, wait_until,
 };
 
 /// Keeps a slow machine from causing an election in a test that expects none.
@@ -29,7 +26,7 @@ fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) ->
     nodes.try_into().ok().expect("there are N nodes")
 }
 
-fn promote(node: &Node, flags: &str) -> Output {
+fn promote_node(node: &Node, flags: &str) -> Output {
     run_command(&mut build_command(&format!(
         "promote --address {} {flags}",
         node.address
@@ -58,61 +55,6 @@ fn wait_for_primary<'a>(nodes: impl IntoIterator<Item = &'a Node> + Clone) -> &'
         primary.is_some()
     });
     primary.unwrap()
-}
-
-/// Runs `disturb` while clients increment a counter, and returns the number of increments. Each
-/// must succeed. The argument of `disturb` waits for further increments.
-fn run_with_load(addresses: Vec<String>, disturb: impl FnOnce(&dyn Fn())) -> usize {
-    struct StopOnDrop<'a>(&'a AtomicBool);
-    impl Drop for StopOnDrop<'_> {
-        fn drop(&mut self) {
-            self.0.store(true, Relaxed);
-        }
-    }
-    let (lsns, is_stopped) = (Mutex::new(Vec::new()), AtomicBool::new(false));
-    let increment = async |client: &Client| {
-        while !is_stopped.load(Relaxed) {
-            let lsn = client
-                .commit(Transaction::new().increment("t", "count", "n", 1))
-                .await
-                .unwrap();
-            lsns.lock().unwrap().push(lsn);
-        }
-    };
-    thread::scope(|scope| {
-        let _stop = StopOnDrop(&is_stopped);
-        let load = scope.spawn(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()
-                .unwrap();
-            runtime.block_on(async {
-                let options = ClientOptions {
-                    request_timeout: 2 * TIMEOUT,
-                    retry_timeout: TIMEOUT,
-                    ..ClientOptions::default()
-                };
-                let client = Client::connect_with_options(&addresses, options)
-                    .await
-                    .unwrap();
-                futures_util::future::join_all((0..8).map(|_| increment(&client))).await;
-            });
-        });
-        let wait_for_commits = || {
-            let expected_count = lsns.lock().unwrap().len() + 100;
-            wait_until("commits are acknowledged", || {
-                assert!(!load.is_finished(), "the load has failed");
-                lsns.lock().unwrap().len() >= expected_count
-            });
-        };
-        wait_for_commits();
-        disturb(&wait_for_commits);
-        wait_for_commits();
-    });
-    let mut lsns = lsns.into_inner().unwrap();
-    lsns.sort_unstable();
-    assert!(lsns.is_sorted_by(|a, b| a < b), "two commits share an LSN");
-    lsns.len()
 }
 
 fn list_addresses(nodes: &[Node]) -> Vec<String> {
@@ -308,7 +250,7 @@ fn rolling_restart_with_switchovers_loses_no_request_in_either_mode() {
         let mut nodes: [_; 3] = start_cluster(sync_follower_count, "--election-timeout 5s");
         let count = run_with_load(list_addresses(&nodes), |wait_for_commits| {
             for (old_index, new_index) in [(0, 1), (1, 2), (2, 0)] {
-                let output = promote(&nodes[new_index], "").expect_status(0);
+                let output = promote_node(&nodes[new_index], "").expect_status(0);
                 assert_contains(&output.stdout, "no acknowledged commit is lost");
                 wait_for_commits();
                 // Each node restarts with the command line of its first role.
@@ -342,10 +284,13 @@ fn asynchronous_promotion_needs_consent_adopts_the_longest_log_and_reports_disca
             node.wait_for_info("state", "catching_up");
         }
 
-        assert_contains(&promote(&short, "").expect_status(1).stderr, "cannot prove");
+        assert_contains(
+            &promote_node(&short, "").expect_status(1).stderr,
+            "cannot prove",
+        );
         assert_eq!(short.connect().get_info_number("term"), 1);
         assert_contains(
-            &promote(&short, "--accept-data-loss")
+            &promote_node(&short, "--accept-data-loss")
                 .expect_status(0)
                 .stdout,
             "may be lost",
@@ -384,7 +329,7 @@ fn concurrent_promotions_leave_one_primary() {
     let outputs = thread::scope(|scope| {
         let threads = followers
             .each_ref()
-            .map(|node| scope.spawn(|| promote(node, "--accept-data-loss")));
+            .map(|node| scope.spawn(|| promote_node(node, "--accept-data-loss")));
         threads.map(|thread| thread.join().unwrap())
     });
     assert!(outputs.iter().any(|output| output.status == Some(0)));
@@ -406,13 +351,13 @@ fn concurrent_promotions_leave_one_primary() {
 fn last_node_is_promoted_only_without_majority_and_stays_synchronous() {
     let [_, _, last_node] = start_cluster(1, NO_ELECTION);
     assert_contains(
-        &promote(&last_node, "--accept-data-loss")
+        &promote_node(&last_node, "--accept-data-loss")
             .expect_status(1)
             .stderr,
         "--without-majority",
     );
     assert_contains(
-        &promote(&last_node, "--accept-data-loss --without-majority")
+        &promote_node(&last_node, "--accept-data-loss --without-majority")
             .expect_status(1)
             .stderr,
         "too few voters",

@@ -12,9 +12,18 @@ fn find_program<'a>(programs: &[&'a str], arguments: &[&str]) -> Option<&'a str>
     })
 }
 
+fn find_cli() -> Option<&'static str> {
+    find_program(&["valkey-cli", "redis-cli"], &["--version"])
+}
+
+/// The distribution's package is invisible to another Python that comes first in `PATH`.
+fn find_python_with_redis() -> Option<&'static str> {
+    find_program(&["python3", "/usr/bin/python3"], &["-c", "import redis"])
+}
+
 #[test]
 fn valkey_cli_commits_and_reads() {
-    let Some(program) = find_program(&["valkey-cli", "redis-cli"], &["--version"]) else {
+    let Some(program) = find_cli() else {
         return report_skip("neither valkey-cli nor redis-cli is installed");
     };
     let primary = Node::create_primary("");
@@ -45,9 +54,7 @@ fn valkey_cli_commits_and_reads() {
 
 #[test]
 fn redis_py_commits_and_reads() {
-    // The distribution's package is invisible to another Python that comes first in `PATH`.
-    let Some(python) = find_program(&["python3", "/usr/bin/python3"], &["-c", "import redis"])
-    else {
+    let Some(python) = find_python_with_redis() else {
         return report_skip("redis-py is not installed");
     };
     let primary = Node::create_primary("");
@@ -60,8 +67,8 @@ fn redis_py_commits_and_reads() {
 
 #[test]
 fn valkey_cli_and_redis_py_use_tls_and_passwords() {
-    let cli = find_program(&["valkey-cli", "redis-cli"], &["--version"]);
-    let python = find_program(&["python3", "/usr/bin/python3"], &["-c", "import redis"]);
+    let cli = find_cli();
+    let python = find_python_with_redis();
     let Some((cli, python)) = cli.zip(python) else {
         return report_skip("valkey-cli or redis-py is not installed");
     };

@@ -5,6 +5,7 @@
 //! followers that were left running must answer every tracking read. Pauses are only reported,
 //! because they depend on the machine.
 
+mod fault_kind;
 mod injector;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,8 @@ use super::FOLLOWER_COUNT;
 use crate::availability::Availability;
 use crate::cluster::Topology;
 use crate::run::RunArguments;
-use injector::{Event, FaultKind, Injector};
+use fault_kind::FaultKind;
+use injector::{Event, Injector};
 
 #[derive(clap::Args)]
 pub struct Plan {

@@ -4,6 +4,7 @@ mod browser;
 mod cluster;
 mod command;
 mod connection;
+mod counter_load;
 mod disk;
 mod http;
 mod load;
@@ -22,6 +23,7 @@ pub use command::{
     send_signal,
 };
 pub use connection::{Connection, encode_commands, generate_puts};
+pub use counter_load::run_with_load;
 pub use disk::{Disk, flip_bit, overwrite_bytes};
 pub use http::send_http_request;
 pub use load::Load;
