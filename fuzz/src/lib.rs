@@ -93,6 +93,8 @@ impl FrameInput<'_> {
             ImportBegin,
             ImportChunk,
             ImportAbort,
+            Membership,
+            Barrier,
         ];
         let payload = &self.payload[..self.payload.len().min(MAX_PAYLOAD_BYTES)];
         builder.append(
