@@ -135,7 +135,7 @@ fn unauthenticated_connection_is_closed_after_large_request() {
             &client.receive(),
             "NOAUTH authentication required for a request above",
         );
-        assert_eq!(client.receive(), "EOF");
+        client.assert_closed();
     }
 }
 
@@ -150,8 +150,7 @@ fn only_unauthenticated_connections_time_out() {
         busy.execute("PING") == "EOF"
     });
 
-    wait_until("the silent client is closed", || silent.has_reply());
-    assert_eq!(silent.receive(), "EOF");
+    silent.assert_closed();
     assert_eq!(authenticated.get_info_number("connection_count"), 1);
 }
 

@@ -54,10 +54,7 @@ fn check_stalled_clients(client_count: usize, bytes: &[u8]) {
                 .execute("READ SCAN t PREFIX b LIMIT 1000")
                 .starts_with('[')
         });
-        wait_until("the first client is disconnected", || {
-            first_client.has_reply()
-        });
-        assert_eq!(first_client.receive(), "EOF");
+        first_client.assert_closed();
         assert_contains(&primary.read_stderr(), "disconnecting a client");
     });
 }

@@ -34,7 +34,7 @@ fn pipelined_requests_keep_order_and_see_earlier_writes() {
     for (request, expected) in exchanges {
         assert_eq!(client.receive(), expected, "{request}");
     }
-    assert_eq!(client.receive(), "EOF");
+    client.assert_closed();
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn http_request_runs_nothing() {
         b"POST / HTTP/1.1\r\nHost: a\r\n\r\n*3\r\n$10\r\nTABLE.DROP\r\n$1\r\n-\r\n$1\r\nt\r\n",
     );
     assert!(client.receive().starts_with("ERR protocol error"));
-    assert_eq!(client.receive(), "EOF");
+    client.assert_closed();
     assert!(primary.connect().execute("TABLE.LIST").contains("[t "));
 }
 

@@ -205,8 +205,7 @@ fn unfinished_handshake_times_out() {
     node.spawn();
     let mut client = node.connect();
     client.send_bytes(&[22, 3, 1]);
-    wait_until("the connection is closed", || client.has_reply());
-    assert_eq!(client.receive(), "EOF");
+    client.assert_closed();
 }
 
 #[test]

@@ -34,6 +34,14 @@ impl Connection {
         error_kind != Some(ErrorKind::WouldBlock)
     }
 
+    /// Asserts that the node closes the connection next. [`Self::receive`] cannot show that, as it
+    /// also returns `EOF` after its timeout.
+    #[track_caller]
+    pub fn assert_closed(&mut self) {
+        wait_until("the connection is closed", || self.has_reply());
+        assert_eq!(self.receive(), "EOF");
+    }
+
     /// Returns the next reply, with arrays in `[]` and maps in `{}`, or `EOF`.
     pub fn receive(&mut self) -> String {
         let mut line = String::new();
