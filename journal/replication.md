@@ -119,3 +119,21 @@ after 268, 257 and 257 ms, of which 200 ms is a deliberate delay so that a quick
 Without a way back, every relay failure would move followers closer to the primary for good. The parent
 could announce the relay's return, but it cannot know whether the follower reaches the relay. So the follower
 probes it with a real handshake on a second connection, and leaves only when that succeeds.
+
+## What an idle node wakes up for
+
+Measured from `/proc/PID/task/*/schedstat` on an idle primary with four followers. A wake-up costs 60 to 100 µs on this VM.
+
+| Threads | Wake-ups/s | Share of a core | Cause |
+|---|---|---|---|
+| `log-sender` of the primary | 200 to 245 | 1.4 to 2.3% | A heartbeat and a report for each follower every 50 ms, on which `MAXLAG` and elections depend |
+| `io` of the primary | 78 | 0.6 to 0.7% | A replication socket stays registered with the runtime that accepted it, so each report wakes an I/O thread first |
+| `supervisor` of the primary | 53, now 10 | 0.4%, now 0.1% | It reviewed the membership every 25 ms |
+| `supervisor` of a follower | 44 to 55 | 0.4 to 0.6% | The heartbeats and reports |
+| Main thread | 25 | 0.2 to 0.3% | The memory governor and the expiry of snapshots |
+| Stage workers | 58 | 0.4% | Their idle interval of 250 ms |
+
+An idle primary now reviews with each survey, and when a follower connects or offers its vote. In four runs beside the old
+binary it used 3.0 to 3.4% of a core instead of 3.8 to 3.9%. Three earlier runs that alternated showed no gain (3.3 to 3.8% against
+3.0 to 3.4%), so the noise is as large as the effect on the total. A wrong guess: that the follower's failure detector had
+wake-ups of its own. Removing its timer changed nothing, because it expires together with the report's.

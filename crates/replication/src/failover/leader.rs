@@ -171,8 +171,18 @@ impl Leader {
         let is_starting = !is_serving && now < self.started_at + timings.election_timeout;
         match is_starting || self.pending.is_some() || self.pause.is_some() {
             true => now + POLL_INTERVAL,
+            false if is_serving && self.is_idle(now) => self.next_survey_at,
             false => self.next_review_at,
         }
+    }
+
+    /// Returns whether reviews can wait for the next survey: no sync and no membership is pending.
+    /// A report that may call for another membership wakes the supervisor.
+    fn is_idle(&self, now: Duration) -> bool {
+        now >= self.enrolling_until
+            && self.last_sync.0 == self.database.get_appended_position().lsn
+            && self.database.get_memberships().len() == 1
+            && (self.tracker.as_ref()).is_some_and(|tracker| !tracker.has_follower_changed())
     }
 
     /// Returns the addresses of the nodes that are not streaming, and so may be in a later term.

@@ -28,6 +28,8 @@ pub(crate) struct QuorumTracker {
 struct Progress {
     followers: BTreeMap<NodeId, FollowerProgress>,
     confirmed_at: Option<Timestamp>,
+    /// Whether a follower has connected, moved or changed its offer to vote since the last refresh.
+    has_follower_changed: bool,
 }
 
 /// The last report of a follower.
@@ -50,17 +52,29 @@ impl QuorumTracker {
         }
     }
 
-    /// Takes a report from a follower that this epoch has accepted.
-    pub fn record_report(&self, now: Duration, peer: &Peer, report: Report) {
-        if let Some(progress) = &mut *self.progress.lock() {
-            let follower = FollowerProgress {
-                peer: peer.clone(),
-                report,
-                received_at: now,
-            };
-            progress.followers.insert(peer.node_id, follower);
-            self.advance_quorum(now, progress);
-        }
+    /// Takes a report from a follower that this epoch has accepted. Returns whether the report may
+    /// call for another membership.
+    pub fn record_report(&self, now: Duration, peer: &Peer, report: Report) -> bool {
+        let Some(progress) = &mut *self.progress.lock() else {
+            return false;
+        };
+        let follower = FollowerProgress {
+            peer: peer.clone(),
+            report,
+            received_at: now,
+        };
+        let previous = progress.followers.insert(peer.node_id, follower);
+        let has_changed = previous.is_none_or(|previous| {
+            previous.peer != *peer || previous.report.offers_vote != report.offers_vote
+        });
+        progress.has_follower_changed |= has_changed;
+        self.advance_quorum(now, progress);
+        has_changed
+    }
+
+    /// Returns whether such a report has arrived since the last refresh.
+    pub fn has_follower_changed(&self) -> bool {
+        (self.progress.lock().as_ref()).is_some_and(|progress| progress.has_follower_changed)
     }
 
     /// Forgets the followers that were silent for `timeout`, and returns the others.
@@ -70,6 +84,7 @@ impl QuorumTracker {
         };
         // The membership, or the primary's own log, may have changed since the last report.
         self.advance_quorum(now, progress);
+        progress.has_follower_changed = false;
         (progress.followers).retain(|_, follower| now < follower.received_at + timeout);
         progress.followers.values().cloned().collect()
     }

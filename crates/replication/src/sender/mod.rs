@@ -234,7 +234,7 @@ impl Sender {
                 self.start_answer(now, action);
             }
             (Stage::Streaming(stream), Message::Report(report)) => {
-                stream.handle_report(now, report);
+                stream.handle_report(&self.node, now, report);
             }
             (Stage::Streaming(stream), Message::SeedRequest { file_offsets }) => {
                 if !stream

@@ -83,10 +83,12 @@ impl Stream {
         }
     }
 
-    pub fn handle_report(&mut self, now: Duration, mut report: Report) {
+    pub fn handle_report(&mut self, node: &NodeState, now: Duration, mut report: Report) {
         report.durable_lsn = report.durable_lsn.min(self.cursor.get_position().lsn);
-        if let Some(tracker) = &self.source.tracker {
-            tracker.record_report(now, &self.status.peer, report);
+        if let Some(tracker) = &self.source.tracker
+            && tracker.record_report(now, &self.status.peer, report)
+        {
+            node.event_signal.notify_one();
         }
         self.clock_offset = ClockOffset::new(report.sent_at, now);
         self.status.durable_lsn = report.durable_lsn;
