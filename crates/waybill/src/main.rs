@@ -33,6 +33,7 @@ fn main() -> ExitCode {
     let options = options.unwrap_or_else(|error| error.exit());
     logging::install_subscriber(&options.logging);
     raise_open_file_limit();
+    set_process_name();
     (options.command.run()).unwrap_or_else(|error| exit_status::report_error(&error))
 }
 
@@ -42,5 +43,12 @@ fn raise_open_file_limit() {
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// `cluster` starts its nodes through `/proc/self/exe`, so `ps` and `top` would list them as `exe`.
+fn set_process_name() {
+    if let Err(error) = rustix::thread::set_name(c"waybill") {
+        tracing::warn!(%error, "cannot set the process name");
     }
 }
