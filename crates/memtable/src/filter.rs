@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use waybill_prefetch::prefetch_lines;
+use waybill_prefetch::{defer_prefetch, prefetch_lines};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FIRST_WORD_COUNT: usize = 16;
@@ -20,13 +20,16 @@ const GENERATION_COUNT: usize = 12;
 const MAX_KEYS_PER_WORD: usize = 6;
 const MIGRATED_KEYS_PER_INSERT: usize = 16;
 
+/// The hash of a key, which is the same for all memtables.
+///
 /// 32 bits suffice: the writer keeps one hash per key, and collisions only add false positives.
-#[derive(Clone, Copy)]
-pub(crate) struct KeyHash(u32);
+#[derive(Clone, Copy, Debug)]
+pub struct KeyHash(u32);
 
 impl KeyHash {
+    /// Hashes `key`.
     #[inline]
-    pub(crate) fn new(key: &[u8]) -> Self {
+    pub fn new(key: &[u8]) -> Self {
         Self(xxh3_64(key) as u32)
     }
 
@@ -70,6 +73,13 @@ impl Filter {
     pub(crate) fn prefetch(&self, hash: KeyHash) {
         if let Some((word, _)) = self.find_bits(hash) {
             prefetch_lines(word, 1);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn defer_prefetch(&self, hash: KeyHash) {
+        if let Some((word, _)) = self.find_bits(hash) {
+            defer_prefetch(word);
         }
     }
 }

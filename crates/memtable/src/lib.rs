@@ -38,9 +38,10 @@ use std::ops::Bound;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use crate::chunk::{prepare_spare_page, release_spare_pages};
-use crate::filter::{Filter, KeyHash};
+use crate::filter::Filter;
+pub use crate::filter::KeyHash;
 use crate::node::Tree;
-pub use crate::scan::Scan;
+pub use crate::scan::{Scan, Seek};
 pub use crate::search::Search;
 pub use crate::writer::MemtableWriter;
 
@@ -77,34 +78,40 @@ struct Statistics {
 impl Memtable {
     /// Returns the newest entry for `key` with `commit_lsn <= at_lsn`, which may be a tombstone.
     pub fn get(&self, key: &[u8], at_lsn: u64) -> Option<Entry<'_>> {
-        self.begin_search(key)?.finish(at_lsn)
+        self.begin_search(key, KeyHash::new(key))?.finish(at_lsn)
     }
 
-    /// Starts the first memory access of a later lookup of `key`.
+    /// Defers the prefetch of what a later lookup of the key with `hash` reads first.
     #[inline]
-    pub fn prefetch_filter(&self, key: &[u8]) {
-        self.filter.prefetch(KeyHash::new(key));
+    pub fn prefetch_filter(&self, hash: KeyHash) {
+        self.filter.defer_prefetch(hash);
     }
 
     /// Begins [`Memtable::get`] in steps. Returns `None` if the key is certain to be absent.
     #[inline]
-    pub fn begin_search<'k>(&self, key: &'k [u8]) -> Option<Search<'_, 'k>> {
-        if !self.filter.may_contain(KeyHash::new(key)) {
+    pub fn begin_search<'k>(&self, key: &'k [u8], hash: KeyHash) -> Option<Search<'_, 'k>> {
+        if !self.filter.may_contain(hash) {
             return None;
         }
-        self.begin_descent(key)
-    }
-
-    /// As [`Memtable::begin_search`] without the filter. It loads what a scan from `key` reads first.
-    #[inline]
-    pub fn begin_descent<'k>(&self, key: &'k [u8]) -> Option<Search<'_, 'k>> {
         Some(Search::new(self.tree.load_root()?, key))
     }
 
     /// Iterates from `start` in ascending key order, or in descending order if `reverse`. Yields
     /// for each key what [`Memtable::get`] returns at `at_lsn`.
     pub fn scan(&self, start: Bound<&[u8]>, reverse: bool, at_lsn: u64) -> Scan<'_> {
-        Scan::new(self.tree.load_root(), start, reverse, at_lsn)
+        *self.begin_scan(start, None, reverse, at_lsn).finish()
+    }
+
+    /// Begins [`Memtable::scan`] in steps. The scan may stop anywhere after it has passed `end`.
+    #[inline]
+    pub fn begin_scan<'k>(
+        &self,
+        start: Bound<&'k [u8]>,
+        end: Option<&'k [u8]>,
+        reverse: bool,
+        at_lsn: u64,
+    ) -> Seek<'_, 'k> {
+        Seek::new(self.tree.load_root(), start, end, reverse, at_lsn)
     }
 
     /// Returns the bytes allocated for the entries, the tree and the filter.

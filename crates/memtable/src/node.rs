@@ -21,7 +21,7 @@ use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU64};
 
-use waybill_prefetch::prefetch_lines;
+use waybill_prefetch::{defer_prefetch_lines, prefetch_lines};
 
 use crate::arena::{Allocator, Arena, Region};
 use crate::key::get_head;
@@ -104,11 +104,7 @@ impl Tree {
 
     /// Returns the leaf whose range contains `key`, or `None` if the tree is empty.
     pub(crate) fn find_leaf(&self, key: &[u8]) -> Option<Node<'_>> {
-        let mut node = self.load_root()?;
-        while !node.is_leaf() {
-            node = node.find_child(key);
-        }
-        Some(node)
+        Some(self.load_root()?.find_leaf(key))
     }
 
     /// Returns the last leaf if `key` follows its first key. Compares only those two keys.
@@ -213,12 +209,26 @@ impl<'a> Node<'a> {
     }
 
     #[inline]
+    pub(crate) fn defer_prefetch(self) {
+        defer_prefetch_lines(self.0.as_ptr(), BASE_LINE_COUNT);
+    }
+
+    #[inline]
     pub(crate) fn load(self) -> NodeView<'a> {
         let permutation = Permutation(self.get_base().permutation.load(Acquire));
         NodeView {
             node: self,
             permutation,
         }
+    }
+
+    /// Returns the leaf at or below this node whose range contains `key`.
+    #[inline]
+    pub(crate) fn find_leaf(mut self, key: &[u8]) -> Self {
+        while !self.is_leaf() {
+            self = self.find_child(key);
+        }
+        self
     }
 
     /// Returns this branch's child whose range contains `key`, and prefetches it.
@@ -367,24 +377,40 @@ impl<'a> NodeView<'a> {
         Err(ranks.start)
     }
 
-    /// Prefetches the first record that a search of this node for `key` will read. Returns whether
-    /// there is one.
+    /// Returns the number of keys below `key` if the heads decide it, and otherwise the first record
+    /// that a search must read.
     #[inline]
-    pub(crate) fn prefetch_search(self, key: &[u8]) -> bool {
-        let Prefix {
-            length,
-            needs_check,
-        } = self.get_prefix();
-        if needs_check {
-            return false;
+    pub(crate) fn search_heads(self, key: &[u8]) -> Result<usize, Record<'a>> {
+        let prefix = self.get_prefix();
+        if prefix.needs_check {
+            return Err(self.get_record(0));
         }
-        let head = get_head(key, length.into());
-        let rank = self.count_heads_up_to(head).saturating_sub(1);
-        let is_tied = self.get_head(rank) == head;
-        if is_tied {
-            self.get_record(rank).prefetch();
+        let head = get_head(key, prefix.length.into());
+        match self.count_heads_up_to(head) {
+            count @ 1.. if self.get_head(count - 1) == head => Err(self.get_record(count - 1)),
+            count => Ok(count),
         }
-        is_tied
+    }
+
+    /// Returns ranks that include those of the leaf's keys from `start` through `end`, judging by
+    /// their heads. `start` must be in the leaf's range.
+    #[inline]
+    pub(crate) fn bound_ranks(
+        self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        reverse: bool,
+    ) -> Range<usize> {
+        if self.compare_with_prefix(start).is_ne() {
+            return 0..self.get_length();
+        }
+        let length = usize::from(self.get_prefix().length);
+        let end = end.filter(|end| end.starts_with(&start[..length]));
+        let heads = [Some(start), end].map(|key| Some(get_head(key?, length)));
+        let (lower, upper) = (heads[usize::from(reverse)], heads[usize::from(!reverse)]);
+        let below_lower = lower.and_then(|head| head.checked_sub(1));
+        below_lower.map_or(0, |head| self.count_heads_up_to(head))
+            ..upper.map_or(self.get_length(), |head| self.count_heads_up_to(head))
     }
 
     pub(crate) fn has_equal_heads(self) -> bool {

@@ -13,10 +13,13 @@ use std::marker::PhantomData;
 use std::ptr::NonNull;
 use std::slice;
 
-use waybill_prefetch::prefetch_lines;
+use waybill_prefetch::{defer_prefetch_lines, prefetch_lines};
 
 use crate::Entry;
 use crate::arena::{Allocator, Region};
+
+/// The cache lines of a row of typical length.
+const TYPICAL_LINE_COUNT: usize = 4;
 
 struct Header {
     commit_lsn: u64,
@@ -169,6 +172,11 @@ impl<'a> Record<'a> {
     /// Prefetches a whole row of typical length.
     #[inline]
     pub(crate) fn prefetch_with_value(self) {
-        prefetch_lines(self.0.as_ptr(), 4);
+        prefetch_lines(self.0.as_ptr(), TYPICAL_LINE_COUNT);
+    }
+
+    #[inline]
+    pub(crate) fn defer_prefetch(self) {
+        defer_prefetch_lines(self.0.as_ptr(), TYPICAL_LINE_COUNT);
     }
 }

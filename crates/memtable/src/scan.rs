@@ -8,6 +8,7 @@ use arrayvec::ArrayVec;
 
 use crate::Entry;
 use crate::node::{MAX_LEVEL_COUNT, Node, NodeView};
+use crate::search::Descent;
 
 /// An iterator over a memtable at one LSN, created by [`Memtable::scan`](crate::Memtable::scan).
 pub struct Scan<'a> {
@@ -17,65 +18,109 @@ pub struct Scan<'a> {
     at_lsn: u64,
 }
 
-impl<'a> Scan<'a> {
+/// The search for the start of a [`Scan`], in steps like a [`Search`](crate::Search). Created by
+/// [`Memtable::begin_scan`](crate::Memtable::begin_scan).
+pub struct Seek<'a, 'k> {
+    scan: Box<Scan<'a>>,
+    /// `None` if the scan needs no search.
+    descent: Option<Descent<'a, 'k>>,
+    includes_start: bool,
+    end: Option<&'k [u8]>,
+    /// The leaf of the start key, and ranks that include its keys between the start and `end`.
+    leaf: Option<(NodeView<'a>, Range<usize>)>,
+}
+
+impl<'a, 'k> Seek<'a, 'k> {
+    #[inline]
     pub(crate) fn new(
         root: Option<Node<'a>>,
-        start: Bound<&[u8]>,
+        start: Bound<&'k [u8]>,
+        end: Option<&'k [u8]>,
         reverse: bool,
         at_lsn: u64,
     ) -> Self {
-        let mut scan = Self {
+        let mut scan = Box::new(Scan {
             path: ArrayVec::new(),
             reverse,
             at_lsn,
-        };
-        match (root, start) {
-            (None, _) => {}
-            (Some(root), Bound::Unbounded) => scan.push_whole_node(root),
-            (Some(root), Bound::Included(key)) => scan.seek_key(root, key, true),
-            (Some(root), Bound::Excluded(key)) => scan.seek_key(root, key, false),
+        });
+        let descent = root.and_then(|root| match start {
+            Bound::Included(key) | Bound::Excluded(key) => Some(Descent::new(root, key)),
+            Bound::Unbounded => {
+                scan.push_whole_node(root);
+                None
+            }
+        });
+        Self {
+            scan,
+            descent,
+            includes_start: matches!(start, Bound::Included(_)),
+            end,
+            leaf: None,
         }
+    }
+
+    /// Defers the prefetch of the next node or records. Returns `false` if none is left.
+    #[inline]
+    pub fn advance(&mut self) -> bool {
+        let (Some(descent), None) = (&mut self.descent, &self.leaf) else {
+            return false;
+        };
+        let scan = &mut self.scan;
+        let Some(leaf) = descent.advance(|view, rank| scan.push_branch(view, rank)) else {
+            return true;
+        };
+        let ranks = leaf.bound_ranks(descent.key, self.end, scan.reverse);
+        (ranks.clone()).for_each(|rank| leaf.get_record(rank).defer_prefetch());
+        !self.leaf.insert((leaf, ranks)).1.is_empty()
+    }
+
+    /// Returns the iterator.
+    #[inline]
+    pub fn finish(mut self) -> Box<Scan<'a>> {
+        while self.advance() {}
+        let mut scan = self.scan;
+        let (Some(descent), Some((leaf, bounds))) = (self.descent, self.leaf) else {
+            return scan;
+        };
+        let boundary = match leaf.search(descent.key) {
+            Ok(rank) => rank + usize::from(self.includes_start == scan.reverse),
+            Err(rank) => rank,
+        };
+        let (ranks, is_last_leaf) = match scan.reverse {
+            true => (bounds.start..boundary, bounds.start > 0),
+            false => (boundary..bounds.end, bounds.end < leaf.get_length()),
+        };
+        if is_last_leaf {
+            scan.path.clear();
+        }
+        scan.push_ranks(leaf, ranks);
         scan
     }
+}
 
-    fn seek_key(&mut self, root: Node<'a>, key: &[u8], is_included: bool) {
-        let mut view = root.load();
-        while !view.node.is_leaf() {
-            let rank = view.find_child_rank(key);
-            let child = view.get_child(rank);
-            child.prefetch();
-            self.push_node(view, rank..rank + 1);
-            view = child.load();
-        }
-        let skipped_ranks = match view.search(key) {
-            Ok(rank) if !is_included => rank..rank + 1,
-            Ok(rank) if self.reverse => rank + 1..rank + 1,
-            Ok(rank) | Err(rank) => rank..rank,
-        };
-        self.push_node(view, skipped_ranks);
-    }
-
+impl<'a> Scan<'a> {
     fn push_whole_node(&mut self, node: Node<'a>) {
         let view = node.load();
-        let rank = if self.reverse { view.get_length() } else { 0 };
-        self.push_node(view, rank..rank);
-        if !node.is_leaf() {
-            (0..view.get_length()).for_each(|rank| view.get_child(rank).prefetch());
+        let ranks = 0..view.get_length();
+        self.push_ranks(view, ranks.clone());
+        match node.is_leaf() {
+            true => ranks.for_each(|rank| view.get_record(rank).prefetch_with_value()),
+            false => ranks.for_each(|rank| view.get_child(rank).prefetch()),
         }
     }
 
-    /// Schedules the ranks that follow `skipped_ranks` in the direction of the scan.
-    fn push_node(&mut self, view: NodeView<'a>, skipped_ranks: Range<usize>) {
-        let ranks = if self.reverse {
-            0..skipped_ranks.start
-        } else {
-            skipped_ranks.end..view.get_length()
-        };
-        if view.node.is_leaf() {
-            ranks
-                .clone()
-                .for_each(|rank| view.get_record(rank).prefetch_with_value());
+    /// Schedules the children that follow the one at `rank` in the direction of the scan.
+    #[inline]
+    fn push_branch(&mut self, view: NodeView<'a>, rank: usize) {
+        match self.reverse {
+            true => self.push_ranks(view, 0..rank),
+            false => self.push_ranks(view, rank + 1..view.get_length()),
         }
+    }
+
+    #[inline]
+    fn push_ranks(&mut self, view: NodeView<'a>, ranks: Range<usize>) {
         self.path.push((view, ranks.start as u8..ranks.end as u8));
     }
 }

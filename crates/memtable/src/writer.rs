@@ -104,7 +104,9 @@ fn find_leaves<'a>(tree: &'a Tree, group: &[Entry<'_>]) -> Option<[Node<'a>; GRO
         }
     }
     for (leaf, entry) in nodes.iter().zip(group) {
-        leaf.load().prefetch_search(entry.key);
+        if let Err(record) = leaf.load().search_heads(entry.key) {
+            record.prefetch();
+        }
     }
     Some(nodes)
 }

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_memtable::{Entry, Memtable, MemtableWriter};
+use waybill_memtable::{Entry, KeyHash, Memtable, MemtableWriter};
 
 /// Every entry of each key, oldest first.
 #[derive(Default)]
@@ -25,9 +25,15 @@ impl Model<'_> {
             .0
             .get(key)
             .and_then(|history| find_visible(history, at_lsn));
+        let stepped = memtable
+            .begin_search(key, KeyHash::new(key))
+            .and_then(|mut search| {
+                while search.advance() {}
+                search.finish(at_lsn)
+            });
         assert_eq!(
-            memtable.get(key, at_lsn),
-            expected,
+            [memtable.get(key, at_lsn), stepped],
+            [expected; 2],
             "key={key:?} at_lsn={at_lsn}"
         );
     }
@@ -38,10 +44,17 @@ impl Model<'_> {
         let ranges: [Box<dyn Iterator<Item = _>>; 2] = [Box::new(forward), Box::new(backward)];
         for (range, reverse) in ranges.into_iter().zip([false, true]) {
             let expected = range.filter_map(|(_, history)| find_visible(history, at_lsn));
+            let expected = Vec::from_iter(expected.take(limit));
+            let context = format!("start={start:?} reverse={reverse} at_lsn={at_lsn}");
+            let entries = memtable.scan(start, reverse, at_lsn).take(limit);
+            assert_eq!(Vec::from_iter(entries), expected, "{context}");
+
+            let end = expected.last().map(|entry| entry.key);
+            let entries = memtable.begin_scan(start, end, reverse, at_lsn).finish();
             assert_eq!(
-                Vec::from_iter(memtable.scan(start, reverse, at_lsn).take(limit)),
-                Vec::from_iter(expected.take(limit)),
-                "start={start:?} reverse={reverse} at_lsn={at_lsn}"
+                Vec::from_iter(entries.take(limit)),
+                expected,
+                "{context} end={end:?}"
             );
         }
     }

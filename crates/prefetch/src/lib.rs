@@ -1,5 +1,9 @@
 //! Software prefetching, which overlaps cache misses that would otherwise be taken one by one.
 
+mod deferred;
+
+pub use deferred::{defer_prefetch, defer_prefetch_lines, issue_deferred_prefetches};
+
 /// The unit in which the CPU loads memory.
 pub const CACHE_LINE_BYTES: usize = 64;
 

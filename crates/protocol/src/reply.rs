@@ -33,6 +33,11 @@ impl<'a> ReplyWriter<'a> {
         Self { output, version }
     }
 
+    /// Returns the version that the writer encodes.
+    pub fn get_version(&self) -> ProtocolVersion {
+        self.version
+    }
+
     /// Returns the length of the buffer.
     pub fn get_offset(&self) -> usize {
         self.output.len()

@@ -69,7 +69,7 @@ async fn run_session(
     } else {
         Disposition::Close
     };
-    session.submit_commits().await?;
+    session.end_turn().await?;
     session.transport.flush().await?;
     Ok((session.transport, disposition))
 }

@@ -204,7 +204,8 @@ impl TestFile {
                 if uses_prefetch {
                     probes
                         .clone()
-                        .for_each(|(table, key)| table.prefetch_filter(key));
+                        .for_each(|(table, key)| _ = table.prefetch_filter(key));
+                    waybill_prefetch::issue_deferred_prefetches();
                 }
                 probes
                     .for_each(|(table, key)| assert!(table.get(key, Blocking).unwrap().is_none()));

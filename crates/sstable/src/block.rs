@@ -14,7 +14,7 @@
 
 use std::ops::Range;
 
-use waybill_prefetch::{CACHE_LINE_BYTES, prefetch};
+use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
 
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
 
@@ -113,12 +113,7 @@ impl<'a> Block<'a> {
     #[inline]
     pub fn get_entry_header(self, index: usize) -> EntryHeader {
         let start = self.get_entry_offset(index);
-        let end = if index + 1 < self.entry_count {
-            self.get_entry_offset(index + 1)
-        } else {
-            let entries_length = u32::from_le_bytes(read_array(self.bytes, ENTRIES_LENGTH_OFFSET));
-            self.get_entries_offset() + entries_length as usize
-        };
+        let end = self.get_entry_boundary(index + 1);
         let flagged_length = read_u16(self.bytes, start);
         let key_start = start + ENTRY_HEADER_BYTES;
         EntryHeader {
@@ -128,35 +123,28 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Starts loading the entries that follow the first `entry_count`, or precede if `reverse`.
-    pub fn prefetch_entries(self, entry_count: usize, reverse: bool) {
-        let offset = self.get_entry_offset(entry_count.min(self.entry_count - 1));
-        let range = if reverse {
-            offset.saturating_sub(SCAN_PREFETCH_BYTES)..offset
-        } else {
-            offset..self.bytes.len().min(offset + SCAN_PREFETCH_BYTES)
-        };
-        prefetch(&self.bytes[range]);
+    /// Returns about ten entries that follow the first `entry_count`, or precede if `reverse`.
+    #[inline]
+    pub fn get_scan_bytes(self, entry_count: usize, reverse: bool) -> &'a [u8] {
+        let offset = self.get_entry_boundary(entry_count);
+        let end = self.bytes.len().min(offset + SCAN_PREFETCH_BYTES);
+        match reverse {
+            true => &self.bytes[offset.saturating_sub(SCAN_PREFETCH_BYTES)..offset],
+            false => &self.bytes[offset..end],
+        }
     }
 
-    /// Starts loading the header and a key of typical length of the entry at `index`.
+    /// Defers the prefetch of the header and a key of typical length of the entry at `index`.
     #[inline]
     pub fn prefetch_entry(self, index: usize) {
         let entry = &self.bytes[self.get_entry_offset(index)..];
-        prefetch(&entry[..entry.len().min(2 * CACHE_LINE_BYTES)]);
-    }
-
-    /// Returns the number of keys below `key`, counting `key` itself if `is_inclusive`.
-    pub fn count_keys_below(self, key: &[u8], is_inclusive: bool) -> usize {
-        self.count_in_ties(self.find_ties(key), key, is_inclusive)
+        defer_prefetch(&entry[..entry.len().min(CACHE_LINE_BYTES)]);
     }
 
     /// Returns the indexes of the keys that their heads do not order relative to `key`. All earlier
     /// keys are below it, and all later ones above.
     pub fn find_ties(self, key: &[u8]) -> Range<usize> {
         let entries_offset = self.get_entries_offset();
-        prefetch(&self.bytes[..entries_offset + ENTRY_HEADER_BYTES]);
-
         let prefix_length = read_u16(self.bytes, PREFIX_LENGTH_OFFSET).into();
         let prefix = &self.bytes[entries_offset + ENTRY_HEADER_BYTES..][..prefix_length];
         if get_common_length(key, prefix) < prefix_length {
@@ -173,7 +161,8 @@ impl<'a> Block<'a> {
         low..low + ties.count()
     }
 
-    /// Completes [`Self::count_keys_below`], given the result of [`Self::find_ties`].
+    /// Returns the number of keys below `key`, counting `key` itself if `is_inclusive`, given the
+    /// result of [`Self::find_ties`].
     pub fn count_in_ties(self, ties: Range<usize>, key: &[u8], is_inclusive: bool) -> usize {
         let (mut low, mut high) = (ties.start, ties.end);
         while low < high {
@@ -188,6 +177,16 @@ impl<'a> Block<'a> {
             }
         }
         low
+    }
+
+    /// Returns the offset at which the first `entry_count` entries end.
+    #[inline]
+    fn get_entry_boundary(self, entry_count: usize) -> usize {
+        if entry_count < self.entry_count {
+            return self.get_entry_offset(entry_count);
+        }
+        let entries_length = u32::from_le_bytes(read_array(self.bytes, ENTRIES_LENGTH_OFFSET));
+        self.get_entries_offset() + entries_length as usize
     }
 
     #[inline]

@@ -1,9 +1,11 @@
 //! Iteration over the entries of a file in either direction.
 
 use bytes::Bytes;
+use waybill_prefetch::{defer_prefetch, prefetch};
 
 use crate::block::{Block, EntryHeader};
 use crate::extent::{self, Extent};
+use crate::interleave::yield_to_others;
 use crate::reader::ExtentReader;
 use crate::window::ReadWindow;
 use crate::{IoMode, ReadError};
@@ -60,17 +62,24 @@ impl<'a> Cursor<'a> {
     }
 
     /// Moves to the first entry from `key` on, which is in the block at `extent` or adjacent to it.
-    pub(crate) fn seek(
+    pub(crate) async fn seek(
         &mut self,
         extent: Extent,
         key: &[u8],
         includes_key: bool,
     ) -> Result<(), ReadError> {
-        self.load_block(extent)?;
+        if self.window.is_some() {
+            self.load_block(extent)?;
+        } else {
+            self.block = self.reader.fetch_data_block(extent, self.mode).await?;
+            self.block_page = extent.first_page;
+        }
         let block = Block::new(&self.block);
-        let entry_count = block.count_keys_below(key, includes_key == self.reverse);
-        block.prefetch_entries(entry_count, self.reverse);
-        self.move_past(entry_count)
+        let ties = block.find_ties(key);
+        let boundary = if self.reverse { ties.end } else { ties.start };
+        defer_prefetch(block.get_scan_bytes(boundary, self.reverse));
+        yield_to_others().await;
+        self.move_past(block.count_in_ties(ties, key, includes_key == self.reverse))
     }
 
     /// Moves to the first entry beyond the boundary that follows `entry_count` entries of the block.
@@ -107,7 +116,7 @@ impl<'a> Cursor<'a> {
             0
         };
         if self.window.is_none() {
-            block.prefetch_entries(entry_count, self.reverse);
+            prefetch(block.get_scan_bytes(entry_count, self.reverse));
         }
         self.move_past(entry_count)
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
-use waybill_prefetch::{CACHE_LINE_BYTES, prefetch};
+use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
 
 use crate::cache::FileId;
 use crate::extent::PAGE_BYTES;
@@ -102,11 +102,11 @@ impl ExtentCache {
         self.evict_excess();
     }
 
-    /// Starts the memory access of a later [`Self::get`].
+    /// Defers the prefetch for a later [`Self::get`].
     #[inline]
     pub fn prefetch(&self, key: ExtentKey) {
         if let Some(set) = self.get_set(self.get_set_index(key)) {
-            prefetch(set);
+            defer_prefetch(set);
         }
     }
 
@@ -119,8 +119,6 @@ impl ExtentCache {
             .flatten()
             .find(|entry| entry.has_key(key))?;
         entry.use_count = MAX_USE_COUNT.min(entry.use_count + 1);
-        // Overlaps the CPU cache misses on the header and on the reference count.
-        prefetch(&entry.bytes[..4 * CACHE_LINE_BYTES]);
         Some(entry.bytes.clone())
     }
 

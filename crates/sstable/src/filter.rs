@@ -7,7 +7,7 @@
 use waybill_prefetch::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::extent::{self, PAGE_BYTES, read_array};
+use crate::extent::{self, PAGE_BYTES};
 
 /// Gives about 0.3% false positives.
 const BITS_PER_HASH: usize = 13;
@@ -46,13 +46,12 @@ impl<'a> HashedKey<'a> {
     }
 }
 
-/// The bits of one hash in a filter of a given size.
+/// The line of one hash in a filter of a given size.
 #[derive(Clone, Copy)]
 pub struct Probe {
     pub page_index: u32,
     /// The offset of the line in its page.
-    pub line_offset: usize,
-    bit_indexes: u64,
+    line_offset: usize,
 }
 
 impl Probe {
@@ -64,33 +63,43 @@ impl Probe {
         Self {
             page_index: (scaled >> 32) as u32,
             line_offset: (1 + line_index as usize) * LINE_BYTES,
-            // Keys of one line agree in their high bits; the product mixes in the low ones.
-            bit_indexes: hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16,
         }
     }
 
     #[inline]
-    fn get_bit_index(self, word_index: usize) -> u64 {
-        (self.bit_indexes >> (6 * word_index)) % 64
-    }
-
-    /// Returns whether all bits of the probe are set in `page`.
-    #[inline]
-    pub fn is_match(self, page: &[u8]) -> bool {
-        let line: [u8; LINE_BYTES] = read_array(page, self.line_offset);
-        let words = line.as_chunks().0.iter().enumerate();
-        let conjunction = words.fold(1, |conjunction, (index, word)| {
-            conjunction & (u64::from_le_bytes(*word) >> self.get_bit_index(index))
-        });
-        conjunction == 1
+    pub fn get_line(self, page: &[u8]) -> FilterLine<'_> {
+        let line = page[self.line_offset..].first_chunk();
+        FilterLine(line.expect("the line is inside the page"))
     }
 
     #[inline]
-    fn set_bits(self, page: &mut [u8; PAGE_BYTES]) {
+    fn set_bits(self, hash: u64, page: &mut [u8; PAGE_BYTES]) {
         let line = &mut page[self.line_offset..][..LINE_BYTES];
         for (index, word) in line.as_chunks_mut().0.iter_mut().enumerate() {
-            *word = (u64::from_le_bytes(*word) | 1 << self.get_bit_index(index)).to_le_bytes();
+            *word = (u64::from_le_bytes(*word) | 1 << get_bit_index(hash, index)).to_le_bytes();
         }
+    }
+}
+
+/// Returns the index of the bit that `hash` sets in the word at `word_index` of its line.
+#[inline]
+fn get_bit_index(hash: u64, word_index: usize) -> u64 {
+    // Keys of one line agree in their high bits; the product mixes in the low ones.
+    (hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (16 + 6 * word_index)) % 64
+}
+
+/// The cache line of a filter that has the bits of one key.
+#[derive(Clone, Copy, Debug)]
+pub struct FilterLine<'a>(pub(crate) &'a [u8; LINE_BYTES]);
+
+impl FilterLine<'_> {
+    /// Returns `false` only if the file lacks `key`, for which this line was chosen.
+    #[inline]
+    pub fn admits(self, key: &HashedKey) -> bool {
+        let words = self.0.as_chunks().0.iter().enumerate();
+        let bits =
+            words.map(|(index, word)| u64::from_le_bytes(*word) >> get_bit_index(key.hash, index));
+        bits.fold(1, |conjunction, bit| conjunction & bit) == 1
     }
 }
 
@@ -126,7 +135,7 @@ impl FilterBuilder {
                     prefetch(&pages[later.page_index as usize][later.line_offset]);
                 }
                 let probe = get_probe(hash);
-                probe.set_bits(&mut pages[probe.page_index as usize]);
+                probe.set_bits(hash, &mut pages[probe.page_index as usize]);
             }
         }
         pages

@@ -38,7 +38,7 @@ use waybill_vfs::StorageError;
 pub use builder::SstableBuilder;
 pub use cache::BlockCache;
 pub use cursor::Cursor;
-pub use filter::HashedKey;
+pub use filter::{FilterLine, HashedKey};
 pub use key_prefix::KeyPrefix;
 pub use page_pool::{lacks_cache_pages, prepare_cache_pages};
 pub use sstable::{Sstable, StoredValue};

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use waybill_prefetch::prefetch;
 
 use crate::cache::Reservation;
 use crate::extent::{self, Extent, PAGE_BYTES};
@@ -48,14 +47,6 @@ impl Section {
     #[inline]
     pub fn get_pinned_extent(&self, page_index: u32) -> Option<&Bytes> {
         self.pinned.get()?.0[page_index as usize].get()
-    }
-
-    /// Starts loading the address of the extent at `page_index`, if the section is pinned.
-    #[inline]
-    pub fn prefetch_address(&self, page_index: u32) {
-        if let Some((slots, _)) = self.pinned.get() {
-            prefetch(&slots[page_index as usize]);
-        }
     }
 
     /// Returns `extent`, pinning it or else passing it through the evicting cache.

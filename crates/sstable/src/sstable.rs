@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waybill_prefetch::prefetch;
+use waybill_prefetch::defer_prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{Block, EntryHeader};
@@ -17,7 +17,7 @@ use crate::interleave::{run_alone, yield_to_others};
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
-use crate::{BlockCache, HashedKey, IoMode, ReadError, SstableInfo};
+use crate::{BlockCache, FilterLine, HashedKey, IoMode, ReadError, SstableInfo};
 
 /// The heads and offsets of an index block with short separators.
 const INDEX_PREFETCH_BYTES: usize = 1152;
@@ -84,24 +84,18 @@ impl Sstable {
         &self.reader.descriptor.info
     }
 
-    /// Starts the memory access that a later [`Self::prefetch_filter`] depends on.
+    /// Defers the prefetch for a filter probe for `key`, a key or a prefix. Returns the line if it is
+    /// pinned, which makes that probe much cheaper than [`Self::may_contain`].
     #[inline]
-    pub fn prefetch_filter_address(&self, key: &HashedKey) {
+    pub fn prefetch_filter(&self, key: &HashedKey) -> Option<FilterLine<'_>> {
         let probe = key.get_probe(self.filter.get_page_count());
-        self.filter.prefetch_address(probe.page_index);
-    }
-
-    /// Starts the memory access of a later filter probe for `key`, so that the probes of several
-    /// files overlap.
-    #[inline]
-    pub fn prefetch_filter(&self, key: &HashedKey) {
-        let probe = key.get_probe(self.filter.get_page_count());
-        match self.filter.get_pinned_extent(probe.page_index) {
-            Some(page) => prefetch(&page[probe.line_offset]),
-            None => self
-                .reader
-                .prefetch_cache_entry(self.filter.get_page(probe.page_index)),
-        }
+        let Some(page) = self.filter.get_pinned_extent(probe.page_index) else {
+            (self.reader).prefetch_cache_entry(self.filter.get_page(probe.page_index));
+            return None;
+        };
+        let line = probe.get_line(page);
+        defer_prefetch(&line.0[0]);
+        Some(line)
     }
 
     /// Returns `false` only if the file has no entry for `key`.
@@ -109,11 +103,11 @@ impl Sstable {
     pub fn may_contain(&self, key: &HashedKey, mode: IoMode) -> Result<bool, ReadError> {
         let probe = key.get_probe(self.filter.get_page_count());
         if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
-            return Ok(probe.is_match(page));
+            return Ok(probe.get_line(page).admits(key));
         }
         let extent = self.filter.get_page(probe.page_index);
         let page = self.filter.read_extent(&self.reader, extent, mode)?;
-        Ok(probe.is_match(&page))
+        Ok(probe.get_line(&page).admits(key))
     }
 
     /// Returns `false` only if no key starts with `prefix`, which must come from `get_scan_prefix`
@@ -140,12 +134,23 @@ impl Sstable {
         reverse: bool,
         mode: IoMode,
     ) -> Result<Cursor<'_>, ReadError> {
+        run_alone(self.seek(start, reverse, mode))
+    }
+
+    /// [`Self::scan`] as an [interleaved](crate::interleave) lookup.
+    #[inline]
+    pub fn seek(
+        &self,
+        start: Bound<&[u8]>,
+        reverse: bool,
+        mode: IoMode,
+    ) -> impl Future<Output = Result<Cursor<'_>, ReadError>> {
         self.create_cursor(start, reverse, mode, None)
     }
 
     /// Returns a blocking forward cursor that uses large reads and does not cache data blocks.
     pub fn scan_sequentially(&self, start: Bound<&[u8]>) -> Result<Cursor<'_>, ReadError> {
-        self.create_cursor(start, false, IoMode::Blocking, Some(Box::default()))
+        run_alone(self.create_cursor(start, false, IoMode::Blocking, Some(Box::default())))
     }
 
     /// Reads and verifies every byte of the file, bypassing the block cache.
@@ -207,10 +212,8 @@ impl Sstable {
         let Some(extent) = self.find_data_block(key, true, mode).await? else {
             return Ok(None);
         };
-        self.reader.prefetch_cache_entry(extent);
-        yield_to_others().await;
-        let bytes = self.reader.read_cached_extent(extent, mode)?;
-        let header = find_last_entry_below(&bytes, key, true).await;
+        let bytes = self.reader.fetch_data_block(extent, mode).await?;
+        let header = find_last_entry_below(&bytes, key, true, false).await;
         let header = header.filter(|header| header.get_entry(&bytes).0 == key);
         Ok(header.map(|header| StoredValue {
             block: bytes,
@@ -232,11 +235,13 @@ impl Sstable {
         }
         while extent.first_page >= footer.data_page_count {
             let bytes = self.index.read_extent(&self.reader, extent, mode)?;
-            if extent != footer.root {
-                prefetch(&bytes[..INDEX_PREFETCH_BYTES]);
+            let is_root = extent == footer.root;
+            if !is_root {
+                defer_prefetch(&bytes[..INDEX_PREFETCH_BYTES]);
                 yield_to_others().await;
             }
-            let Some(header) = find_last_entry_below(&bytes, key, is_inclusive).await else {
+            let Some(header) = find_last_entry_below(&bytes, key, is_inclusive, is_root).await
+            else {
                 return Ok(None);
             };
             extent = Extent::decode(header.version);
@@ -244,7 +249,7 @@ impl Sstable {
         Ok(Some(extent))
     }
 
-    fn create_cursor(
+    async fn create_cursor(
         &self,
         start: Bound<&[u8]>,
         reverse: bool,
@@ -262,26 +267,29 @@ impl Sstable {
         if !reverse && (info.entry_count == 0 || key > &info.last_key[..]) {
             return Ok(cursor);
         }
-        match run_alone(self.find_data_block(key, includes_key || !reverse, mode))? {
-            Some(extent) => cursor.seek(extent, key, includes_key)?,
-            None if reverse => {}
-            None => cursor.seek(Extent::from_page(0), key, includes_key)?,
+        let extent = self.find_data_block(key, includes_key || !reverse, mode);
+        if let Some(extent) = (extent.await?).or((!reverse).then_some(Extent::from_page(0))) {
+            cursor.seek(extent, key, includes_key).await?;
         }
         Ok(cursor)
     }
 }
 
-/// Returns the last entry of a block whose key is below `key`, or equal if `is_inclusive`.
+/// Returns the last entry of a block whose key is below `key`, or equal if `is_inclusive`. The
+/// entries are prefetched unless the block `is_in_cpu_cache`.
 #[inline]
 async fn find_last_entry_below(
     bytes: &[u8],
     key: &[u8],
     is_inclusive: bool,
+    is_in_cpu_cache: bool,
 ) -> Option<EntryHeader> {
     let block = Block::new(bytes);
     let ties = block.find_ties(key);
-    block.prefetch_entry(ties.end.checked_sub(1)?);
-    yield_to_others().await;
+    if !is_in_cpu_cache {
+        block.prefetch_entry(ties.end.checked_sub(1)?);
+        yield_to_others().await;
+    }
     let index = block
         .count_in_ties(ties, key, is_inclusive)
         .checked_sub(1)?;

@@ -1,5 +1,7 @@
 //! Keys and key ranges in the forms that lookups and scans need.
 
+use std::cmp::Ordering;
+
 use waybill_sstable::{HashedKey, KeyPrefix};
 
 /// Returns the bytes of `key` after its complete prefix, if it has one.
@@ -7,17 +9,52 @@ pub(crate) fn get_suffix(key_prefix: KeyPrefix, key: &[u8]) -> Option<&[u8]> {
     Some(&key[key_prefix.get_complete_prefix(key)?.len()..])
 }
 
+/// Returns the first 16 bytes of `bytes`, padded with zeros, as a big-endian number. A lower head
+/// implies lower bytes, so most comparisons with a stored head need not load the stored bytes.
+#[inline]
+pub(crate) fn get_head(bytes: &[u8]) -> u128 {
+    let mut head = [0; size_of::<u128>()];
+    match bytes.first_chunk() {
+        Some(chunk) => head = *chunk,
+        None => head[..bytes.len()].copy_from_slice(bytes),
+    }
+    u128::from_be_bytes(head)
+}
+
+/// Bytes with their [head](get_head), ordered as the bytes are.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Headed<'a> {
+    pub head: u128,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Headed<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        let head = get_head(bytes);
+        Self { head, bytes }
+    }
+
+    /// Compares this with the bytes that have `head`, which `get_bytes` returns if they are needed.
+    #[inline]
+    pub fn compare<'b>(self, head: u128, get_bytes: impl FnOnce() -> &'b [u8]) -> Ordering {
+        (self.head.cmp(&head)).then_with(|| self.bytes.cmp(get_bytes()))
+    }
+}
+
 /// What a point lookup derives from its key once, for all layers.
 pub(crate) struct LookupKey<'a> {
     pub hashed: HashedKey<'a>,
-    pub suffix: Option<&'a [u8]>,
+    pub headed: Headed<'a>,
+    pub suffix: Option<Headed<'a>>,
 }
 
 impl<'a> LookupKey<'a> {
     pub fn new(key_prefix: KeyPrefix, key: &'a [u8]) -> Self {
         Self {
             hashed: HashedKey::new(key),
-            suffix: get_suffix(key_prefix, key),
+            headed: Headed::new(key),
+            suffix: get_suffix(key_prefix, key).map(Headed::new),
         }
     }
 }

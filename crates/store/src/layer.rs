@@ -60,6 +60,7 @@ impl<'a> Row<'a> {
 }
 
 impl Layer {
+    #[inline]
     pub fn as_run(&self) -> Option<&Arc<Run>> {
         match self {
             Self::Memory(..) => None,
@@ -67,6 +68,7 @@ impl Layer {
         }
     }
 
+    #[inline]
     pub fn get_range_tombstones(&self) -> &RangeTombstones {
         match self {
             Self::Memory(_, range_tombstones) => range_tombstones,

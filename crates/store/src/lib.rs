@@ -31,6 +31,7 @@ mod range_tombstones;
 mod run;
 mod run_builder;
 mod run_cursor;
+mod scan;
 mod scheduler;
 mod spare_files;
 mod staging;
@@ -51,7 +52,7 @@ pub use store::{Store, StoreStatistics, TableStatistics};
 pub use tiering::WriteLoad;
 pub use view::{LOOKUP_BATCH_LENGTH, View};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
-pub use waybill_sstable::interleave::run_interleaved;
+pub use waybill_sstable::interleave::{run_alone, run_interleaved};
 pub use waybill_sstable::{IoMode, KeyPrefix, ReadError, lacks_cache_pages, prepare_cache_pages};
 pub use writer::{RowWrite, StoreWriter};
 

@@ -5,6 +5,8 @@
 
 use std::cmp::Ordering;
 
+use smallvec::SmallVec;
+use waybill_sstable::interleave::run_alone;
 use waybill_sstable::{IoMode, ReadError};
 
 use crate::gaps::GapFinder;
@@ -45,12 +47,9 @@ pub(crate) struct Merge<'a> {
     plan: MergePlan<'a>,
     sources: Vec<Source<'a>>,
     /// The indexes of the valid sources, sorted so that the last one has the current entry.
-    order: Vec<usize>,
+    order: SmallVec<[usize; 8]>,
     /// The source that was enqueued last, if its key precedes those of all others.
     leading_source: Option<usize>,
-    /// The runs of a reverse prefix scan that are not yet open, as their maximum suffix and layer
-    /// index, sorted. A run is opened once the scan descends to that suffix.
-    deferred_runs: Vec<(&'a [u8], usize)>,
     fragment_cursors: Vec<FragmentCursor<'a>>,
     skip_count: u64,
     pub gap_finder: GapFinder,
@@ -59,46 +58,57 @@ pub(crate) struct Merge<'a> {
 impl<'a> Merge<'a> {
     /// Starts at the first entry of `layers`, which are ordered newest first.
     pub fn open(layers: &'a [Layer], plan: MergePlan<'a>) -> Result<Self, ReadError> {
-        let mut merge = Self {
-            layers,
-            plan,
-            sources: Vec::new(),
-            order: Vec::new(),
-            leading_source: None,
-            deferred_runs: Vec::new(),
-            fragment_cursors: Vec::new(),
-            skip_count: 0,
-            gap_finder: GapFinder::new(plan.min_gap_length),
-        };
-        for (layer_index, layer) in layers.iter().enumerate() {
-            let range_tombstones = layer.get_range_tombstones();
-            if !range_tombstones.is_empty() {
-                merge.fragment_cursors.push(FragmentCursor {
-                    layer_index,
-                    range_tombstones,
-                    nearest: None,
-                });
-            }
-            match (layer, plan.get_prefix()) {
-                (Layer::Run(run), Some(_)) if plan.reverse => {
-                    merge
-                        .deferred_runs
-                        .push((&run.record.max_suffix, layer_index));
-                }
-                _ => merge.open_source(layer_index)?,
-            }
+        let mut merge = Self::without_sources(layers, plan);
+        for layer_index in 0..layers.len() {
+            merge.add_source(run_alone(Source::open(layers, layer_index, &plan))?);
         }
-        merge.deferred_runs.sort_unstable();
-        merge.skip_hidden_entries()?;
+        while merge.skip_hidden_entry()? {}
         Ok(merge)
     }
 
+    /// Returns a merge whose caller adds the sources, each before the merge passes its first key.
+    /// The caller also skips the hidden entries, and moves with [`Self::pass_key`].
+    pub fn without_sources(layers: &'a [Layer], plan: MergePlan<'a>) -> Self {
+        let fragment_cursors = (layers.iter().map(Layer::get_range_tombstones).enumerate())
+            .filter(|(_, range_tombstones)| !range_tombstones.is_empty())
+            .map(|(layer_index, range_tombstones)| FragmentCursor {
+                layer_index,
+                range_tombstones,
+                nearest: None,
+            });
+        Self {
+            layers,
+            plan,
+            sources: Vec::new(),
+            order: SmallVec::new(),
+            leading_source: None,
+            fragment_cursors: fragment_cursors.collect(),
+            skip_count: 0,
+            gap_finder: GapFinder::new(plan.min_gap_length),
+        }
+    }
+
+    pub fn add_source(&mut self, source: Option<Source<'a>>) {
+        if let Some(source) = source {
+            self.sources.push(source);
+            self.enqueue_source(self.sources.len() - 1);
+        }
+    }
+
+    #[inline]
     pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
         self.sources[*self.order.last()?].get_entry()
     }
 
-    /// Moves to the next key. There must be a current entry.
+    /// Moves to the next key that is not hidden. There must be a current entry.
     pub fn advance(&mut self) -> Result<(), ReadError> {
+        self.pass_key()?;
+        while self.skip_hidden_entry()? {}
+        Ok(())
+    }
+
+    /// Moves to the next key, even if it is hidden. There must be a current entry.
+    pub fn pass_key(&mut self) -> Result<(), ReadError> {
         let current = self.order.pop().expect("the merge has a current entry");
         // The older entries of this key go first, while the key is still available to compare.
         while self.leading_source != Some(current)
@@ -108,8 +118,7 @@ impl<'a> Merge<'a> {
             self.order.pop();
             self.advance_source(next)?;
         }
-        self.advance_source(current)?;
-        self.skip_hidden_entries()
+        self.advance_source(current)
     }
 
     /// Counts the current entry as deleted, so that a scan over very many leaves a latency-critical
@@ -126,34 +135,6 @@ impl<'a> Merge<'a> {
             } if self.skip_count > MAX_CACHE_ONLY_SKIP_COUNT => Err(ReadError::WouldBlock),
             _ => Ok(()),
         }
-    }
-
-    fn open_source(&mut self, layer_index: usize) -> Result<(), ReadError> {
-        if let Some(source) = Source::open(self.layers, layer_index, self.plan)? {
-            self.sources.push(source);
-            self.enqueue_source(self.sources.len() - 1);
-        }
-        Ok(())
-    }
-
-    /// Returns the index of the source with the next entry, after opening each deferred run that
-    /// could have that entry.
-    fn find_next_source(&mut self) -> Result<Option<usize>, ReadError> {
-        while let Some(&(max_suffix, layer_index)) = self.deferred_runs.last() {
-            let prefix_length = self
-                .plan
-                .get_prefix()
-                .map_or(0, |prefix| prefix.get_bytes().len());
-            if self
-                .get_entry()
-                .is_some_and(|entry| entry.key[prefix_length..] > *max_suffix)
-            {
-                break;
-            }
-            self.deferred_runs.pop();
-            self.open_source(layer_index)?;
-        }
-        Ok(self.order.last().copied())
     }
 
     fn advance_source(&mut self, index: usize) -> Result<(), ReadError> {
@@ -188,8 +169,12 @@ impl<'a> Merge<'a> {
         self.order.insert(position, index);
     }
 
-    fn skip_hidden_entries(&mut self) -> Result<(), ReadError> {
-        while let Some(index) = self.find_next_source()?
+    /// Moves the source of the current entry on if a range tombstone hides that entry. Returns
+    /// whether one does.
+    #[inline]
+    pub fn skip_hidden_entry(&mut self) -> Result<bool, ReadError> {
+        if !self.fragment_cursors.is_empty()
+            && let Some(&index) = self.order.last()
             && let Some((layer_index, fragment)) = self.find_hiding_fragment(index)
         {
             self.count_skipped_entry()?;
@@ -202,8 +187,9 @@ impl<'a> Merge<'a> {
             if is_valid {
                 self.enqueue_source(index);
             }
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Returns the fragment that hides the entry of a source, with the index of its layer.

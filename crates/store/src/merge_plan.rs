@@ -60,6 +60,14 @@ impl<'a> MergePlan<'a> {
         }
     }
 
+    /// Returns a key beyond which the merge needs no entry.
+    pub fn get_end(&self) -> Option<&'a [u8]> {
+        match self.reverse {
+            true => Some(self.range.lower).filter(|lower| !lower.is_empty()),
+            false => self.range.upper,
+        }
+    }
+
     /// Returns the complete prefix that all keys in the range share, if it is known.
     pub fn get_prefix(&self) -> Option<&'a HashedKey<'a>> {
         match self.access {
@@ -69,6 +77,7 @@ impl<'a> MergePlan<'a> {
     }
 
     /// Returns whether a cursor that has moved to `key` is still within the range.
+    #[inline]
     pub fn includes(&self, key: &[u8]) -> bool {
         match self.reverse {
             // `memcmp` takes over 100 ns on the dangling pointer of an empty slice.

@@ -2,6 +2,7 @@
 
 use waybill_memtable::{Entry, Scan};
 use waybill_sstable::ReadError;
+use waybill_sstable::interleave::{run_alone, yield_to_others};
 
 use crate::layer::Layer;
 use crate::merge_plan::MergePlan;
@@ -29,13 +30,13 @@ pub(crate) struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    /// Returns `None` if the layer has no entry in the range of `plan`.
-    pub fn open(
+    /// Returns `None` if the layer has no entry in the range of `plan`. An interleaved lookup.
+    pub async fn open(
         layers: &'a [Layer],
         layer_index: usize,
-        mut plan: MergePlan<'a>,
+        plan: &MergePlan<'a>,
     ) -> Result<Option<Self>, ReadError> {
-        let layer = &layers[layer_index];
+        let (layer, mut plan) = (&layers[layer_index], *plan);
         if let Layer::Run(run) = layer
             && let Some(start_key) = &run.record.start_key
         {
@@ -46,11 +47,16 @@ impl<'a> Source<'a> {
         }
         let cursor = match layer {
             Layer::Memory(memtable, _) => {
-                let mut scan = memtable.scan(plan.get_start(), plan.reverse, plan.sequence);
+                let (start, end) = (plan.get_start(), plan.get_end());
+                let mut seek = memtable.begin_scan(start, end, plan.reverse, plan.sequence);
+                while seek.advance() {
+                    yield_to_others().await;
+                }
+                let mut scan = seek.finish();
                 let entry = scan.next();
-                LayerCursor::Memory(Box::new(scan), entry)
+                LayerCursor::Memory(scan, entry)
             }
-            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &plan)?),
+            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &plan).await?),
         };
         let source = Self {
             layer_index,
@@ -60,6 +66,7 @@ impl<'a> Source<'a> {
         Ok(source.is_valid().then_some(source))
     }
 
+    #[inline]
     pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
         match &self.cursor {
             LayerCursor::Memory(_, entry) => entry.as_ref().map(|entry| MergeEntry {
@@ -71,6 +78,7 @@ impl<'a> Source<'a> {
         }
     }
 
+    #[inline]
     pub fn get_key(&self) -> &[u8] {
         self.get_entry().expect("the source is valid").key
     }
@@ -80,12 +88,14 @@ impl<'a> Source<'a> {
         matches!(&self.cursor, LayerCursor::Memory(_, Some(entry)) if entry.commit_lsn < fragment.sequence)
     }
 
+    #[inline]
     fn is_valid(&self) -> bool {
         self.get_entry()
             .is_some_and(|entry| self.plan.includes(entry.key))
     }
 
     /// Moves to the next entry. Returns whether there is one.
+    #[inline]
     pub fn advance(&mut self) -> Result<bool, ReadError> {
         match &mut self.cursor {
             LayerCursor::Memory(scan, entry) => *entry = scan.next(),
@@ -109,7 +119,7 @@ impl<'a> Source<'a> {
             true => plan.range.upper = Some(&fragment.from),
             false => plan.range.lower = &fragment.before,
         }
-        let source = Self::open(layers, self.layer_index, plan)?;
+        let source = run_alone(Self::open(layers, self.layer_index, &plan))?;
         Ok(source.map(|source| *self = source).is_some())
     }
 }

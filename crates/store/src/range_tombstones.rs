@@ -36,6 +36,7 @@ pub(crate) struct RangeTombstones {
 }
 
 impl RangeTombstones {
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.memory_bytes == 0
     }
@@ -119,12 +120,14 @@ impl RangeTombstones {
         true
     }
 
+    #[inline]
     pub fn find_covering(&self, key: &[u8]) -> Option<&Fragment> {
         self.find_at_or_before(key)
             .filter(|fragment| *key < *fragment.before)
     }
 
     /// Returns the fragment that covers `key`, or else the nearest one below it.
+    #[inline]
     pub fn find_at_or_before(&self, key: &[u8]) -> Option<&Fragment> {
         if self.is_empty() {
             return None;

@@ -9,7 +9,7 @@ use waybill_sstable::{ReadError, StoredValue};
 use waybill_vfs::StorageError;
 
 use crate::directory::{Directory, TableFile};
-use crate::key::LookupKey;
+use crate::key::{Headed, LookupKey, get_head};
 use crate::manifest::{FileRecord, RunRecord};
 use crate::range_tombstones::RangeTombstones;
 use crate::{IoMode, Result};
@@ -28,6 +28,10 @@ pub(crate) struct Run {
     pub record: Arc<RunRecord>,
     /// Parallel to `record.files`.
     pub files: Vec<Arc<TableFile>>,
+    /// The heads of the first and the last key of each file.
+    file_heads: Box<[(u128, u128)]>,
+    max_suffix_head: u128,
+    has_start_key: bool,
     pub range_tombstone_file: Option<Arc<TableFile>>,
     pub range_tombstones: RangeTombstones,
     pub totals: RunTotals,
@@ -59,7 +63,16 @@ impl Run {
             totals.tombstone_count += file.info.tombstone_count;
             totals.max_version = totals.max_version.max(file.max_version);
         }
+        let get_heads = |file: &Arc<TableFile>| {
+            (
+                get_head(file.get_first_key()),
+                get_head(file.get_last_key()),
+            )
+        };
         Arc::new(Self {
+            file_heads: files.iter().map(get_heads).collect(),
+            max_suffix_head: get_head(&record.max_suffix),
+            has_start_key: record.start_key.is_some(),
             record: Arc::new(record),
             files,
             range_tombstone_file,
@@ -99,21 +112,39 @@ impl Run {
     }
 
     /// Returns whether an unfinished merge has taken over `key`.
+    #[inline]
     pub fn is_trimmed(&self, key: &[u8]) -> bool {
-        self.record
-            .start_key
-            .as_deref()
-            .is_some_and(|start_key| key < start_key)
+        self.has_start_key
+            && (self.record.start_key.as_deref()).is_some_and(|start_key| key < start_key)
+    }
+
+    /// Returns `record.max_suffix`.
+    #[inline]
+    pub fn get_max_suffix(&self) -> Headed<'_> {
+        Headed {
+            head: self.max_suffix_head,
+            bytes: &self.record.max_suffix,
+        }
     }
 
     /// Returns the index of the first file that ends at or after `key`.
-    pub fn find_file_index(&self, key: &[u8]) -> usize {
-        self.files.partition_point(|file| file.get_last_key() < key)
+    #[inline]
+    pub fn find_file_index(&self, key: Headed<'_>) -> usize {
+        let heads = &self.file_heads[..];
+        let index = heads.partition_point(|&(_, last_head)| last_head < key.head);
+        match heads.get(index) {
+            Some(&(_, last_head)) if last_head == key.head => {
+                index + self.files[index..].partition_point(|file| file.get_last_key() < key.bytes)
+            }
+            _ => index,
+        }
     }
 
     /// Returns the first file whose key range intersects `first_key..=last_key`.
     pub fn find_file(&self, first_key: &[u8], last_key: &[u8]) -> Option<&Arc<TableFile>> {
-        let file = self.files.get(self.find_file_index(first_key))?;
+        let file = self
+            .files
+            .get(self.find_file_index(Headed::new(first_key)))?;
         (file.get_first_key() <= last_key).then_some(file)
     }
 
@@ -126,17 +157,30 @@ impl Run {
     }
 
     /// Returns the only file that can have `key`.
+    #[inline]
     pub fn find_candidate_file(&self, key: &LookupKey) -> Option<&Arc<TableFile>> {
-        let bytes = key.hashed.get_bytes();
-        let is_excluded = key
-            .suffix
-            .is_some_and(|suffix| *suffix > *self.record.max_suffix)
-            || self.is_trimmed(bytes);
-        if is_excluded {
-            None
-        } else {
-            self.find_file(bytes, bytes)
+        let exceeds_max_suffix = |suffix: Headed<'_>| {
+            (suffix.compare(self.max_suffix_head, || &self.record.max_suffix)).is_gt()
+        };
+        if key.suffix.is_some_and(exceeds_max_suffix) || self.is_trimmed(key.headed.bytes) {
+            return None;
         }
+        let index = self.find_file_index(key.headed);
+        let file = self.files.get(index)?;
+        let ordering = (key.headed).compare(self.file_heads[index].0, || file.get_first_key());
+        ordering.is_ge().then_some(file)
+    }
+
+    /// Returns a file such that no other one has a key with `prefix`, if there is such a file.
+    #[inline]
+    pub fn find_only_file(&self, prefix: Headed<'_>) -> Option<&Arc<TableFile>> {
+        let last_index = self.files.len().checked_sub(1)?;
+        if last_index == 0 {
+            return self.files.first();
+        }
+        let index = self.find_file_index(prefix).min(last_index);
+        let file = &self.files[index];
+        (index == last_index || !file.get_last_key().starts_with(prefix.bytes)).then_some(file)
     }
 
     /// Returns this run without its rows below `start_key`, releasing the files that only have such
@@ -146,7 +190,7 @@ impl Run {
             start_key: Some(start_key.to_vec()),
             ..RunRecord::clone(&self.record)
         };
-        let files = self.files[self.find_file_index(start_key)..].to_vec();
+        let files = self.files[self.find_file_index(Headed::new(start_key))..].to_vec();
         let tombstone_file = self.range_tombstone_file.clone();
         Self::new(record, files, tombstone_file, self.range_tombstones.clone())
     }

@@ -3,9 +3,11 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
+use waybill_sstable::interleave::run_alone;
 use waybill_sstable::{Cursor, ReadError};
 
 use crate::directory::TableFile;
+use crate::key::Headed;
 use crate::merge_plan::{Access, MergePlan};
 use crate::merge_source::MergeEntry;
 use crate::run::Run;
@@ -20,17 +22,18 @@ pub(crate) struct RunCursor<'a> {
 impl<'a> RunCursor<'a> {
     /// Starts at the first entry of `plan.range`, which must not extend below the start key of
     /// `run`. The cursor may continue past the end of the range, but opens no file there.
-    pub fn open(run: &'a Run, plan: &MergePlan<'_>) -> Result<Self, ReadError> {
-        let files = &run.files[run.find_file_index(plan.range.lower)..];
+    pub async fn open(run: &'a Run, plan: &MergePlan<'_>) -> Result<Self, ReadError> {
+        let files = &run.files[run.find_file_index(Headed::new(plan.range.lower))..];
         let file_count = files.partition_point(|file| plan.range.ends_after(file.get_first_key()));
         let mut run_cursor = Self {
             remaining_files: &files[..file_count],
             cursor: None,
         };
-        run_cursor.open_next_file(plan, plan.get_start())?;
+        run_cursor.open_next_file(plan, plan.get_start()).await?;
         Ok(run_cursor)
     }
 
+    #[inline]
     pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
         let (key, version, value) = self.cursor.as_ref()?.get_entry()?;
         Some(MergeEntry {
@@ -40,17 +43,23 @@ impl<'a> RunCursor<'a> {
         })
     }
 
+    #[inline]
     pub fn advance(&mut self, plan: &MergePlan<'_>) -> Result<(), ReadError> {
         if let Some(cursor) = &mut self.cursor {
             cursor.advance()?;
             if cursor.get_entry().is_none() {
-                self.open_next_file(plan, Bound::Unbounded)?;
+                self.move_to_next_file(plan)?;
             }
         }
         Ok(())
     }
 
-    fn open_next_file(
+    #[cold]
+    fn move_to_next_file(&mut self, plan: &MergePlan<'_>) -> Result<(), ReadError> {
+        run_alone(self.open_next_file(plan, Bound::Unbounded))
+    }
+
+    async fn open_next_file(
         &mut self,
         plan: &MergePlan<'_>,
         start: Bound<&[u8]>,
@@ -68,7 +77,7 @@ impl<'a> RunCursor<'a> {
                     {
                         continue;
                     }
-                    file.sstable.scan(start, plan.reverse, mode)?
+                    file.sstable.seek(start, plan.reverse, mode).await?
                 }
             };
             if cursor.get_entry().is_some() {

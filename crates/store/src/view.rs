@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
+use smallvec::SmallVec;
 use waybill_sstable::interleave::{run_alone, run_interleaved};
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 use waybill_vfs::StorageError;
@@ -11,9 +12,9 @@ use crate::TableId;
 use crate::gaps::{GapQueue, GapReport};
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
-use crate::lookup::{find_entry, prefetch_scan};
-use crate::merge::Merge;
+use crate::lookup::find_entry;
 use crate::merge_plan::{Access, MergePlan};
+use crate::scan::scan_layers;
 
 /// The number of lookups whose cache misses one core can overlap.
 pub const LOOKUP_BATCH_LENGTH: usize = 16;
@@ -69,10 +70,17 @@ impl<S> View<S> {
         keys: impl IntoIterator<Item = (TableId, &'k [u8])>,
         mode: IoMode,
     ) -> Vec<Result<Option<Row<'_>>, ReadError>> {
-        let lookups = keys
+        let mut rows = Vec::new();
+        let keys = keys
             .into_iter()
-            .map(|(table, key)| self.find_row(table, key, mode));
-        run_interleaved(lookups).collect()
+            .collect::<SmallVec<[_; LOOKUP_BATCH_LENGTH]>>();
+        rows.resize_with(keys.len(), || Ok(None));
+        run_interleaved(
+            keys,
+            |(table, key)| self.find_row(table, key, mode),
+            |index, row| rows[index] = row,
+        );
+        rows
     }
 
     /// [`Self::get`] as a future for [`run_interleaved`].
@@ -91,23 +99,6 @@ impl<S> View<S> {
         Ok(entry.and_then(Row::from_entry))
     }
 
-    /// Prepares a [`Self::scan`] with the same arguments. A future for [`run_interleaved`].
-    pub async fn prefetch_scan(
-        &self,
-        table: TableId,
-        lower: &[u8],
-        upper: Option<&[u8]>,
-        reverse: bool,
-    ) {
-        let start = if reverse { upper } else { Some(lower) };
-        if let Some(table) = self.find_table(table)
-            && let Some(start) = start.filter(|start| !start.is_empty())
-        {
-            let prefix = table.key_prefix.get_scan_prefix(lower, upper);
-            prefetch_scan(&table.layers, start, prefix.map(HashedKey::new)).await;
-        }
-    }
-
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
     /// ascending or `reverse` key order, until it returns `Break`.
     ///
@@ -120,7 +111,20 @@ impl<S> View<S> {
         upper: Option<&[u8]>,
         reverse: bool,
         mode: IoMode,
-        mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
+        visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        run_alone(self.visit_rows(table, lower, upper, reverse, mode, visit))
+    }
+
+    /// [`Self::scan`] as a future for [`run_interleaved`].
+    pub async fn visit_rows(
+        &self,
+        table: TableId,
+        lower: &[u8],
+        upper: Option<&[u8]>,
+        reverse: bool,
+        mode: IoMode,
+        visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
         let Some(table) = self.find_table(table) else {
             return Ok(());
@@ -137,17 +141,8 @@ impl<S> View<S> {
             },
             min_gap_length: Some(self.gap_queue.min_gap_length),
         };
-        let record_error = |error: &ReadError| self.record_error(error);
-        let mut merge = Merge::open(&table.layers, plan).inspect_err(record_error)?;
-        while let Some(entry) = merge.get_entry() {
-            match entry.value {
-                Some(value) if visit(entry.key, entry.version, value).is_break() => break,
-                Some(_) => merge.gap_finder.end_gap(),
-                None => merge.count_skipped_entry()?,
-            }
-            merge.advance().inspect_err(record_error)?;
-        }
-        for gap in merge.gap_finder.take_gaps() {
+        let result = scan_layers(&table.layers, plan, visit).await;
+        for gap in result.inspect_err(|error| self.record_error(error))? {
             self.gap_queue.push(GapReport {
                 table: table.id,
                 sequence: self.sequence,

@@ -50,6 +50,17 @@ impl CacheMisses {
         output
     }
 
+    /// Takes over what the running attempt has missed so far, if that attempt has several operations.
+    pub fn claim_current_misses(&mut self) {
+        CURRENT_MISSES.with_borrow_mut(|misses| {
+            (self.pending).extend(
+                misses
+                    .iter_mut()
+                    .flat_map(|misses| misses.pending.drain(..)),
+            );
+        });
+    }
+
     /// Returns whether the last attempt missed a range.
     pub fn has_pending_reads(&self) -> bool {
         !self.pending.is_empty()

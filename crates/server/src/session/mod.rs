@@ -2,7 +2,7 @@
 //!
 //! Ordering: replies keep request order, writes take effect in request order, and a read sees the
 //! connection's earlier writes. Consecutive commits travel as one batch and do not wait for each
-//! other.
+//! other. Consecutive reads also form a batch, which is answered before any other command begins.
 
 mod authentication;
 mod cluster;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
-use waybill_protocol::{Arguments, Command, Error, Hello, ReplyWriter};
+use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use crate::command_docs::write_command_docs;
@@ -59,6 +59,8 @@ pub struct Session<'a> {
     role: Role,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
     commits: Option<(Arc<Database>, CommitBatch)>,
+    /// The queries of reads that are parsed but not answered. The same holds for them.
+    reads: Vec<OwnedArguments>,
     /// The database that this turn reads from.
     readable: Option<Arc<Database>>,
 }
@@ -70,6 +72,7 @@ impl<'a> Session<'a> {
             transport,
             role: context.security.get_initial_role(),
             commits: None,
+            reads: Vec::new(),
             readable: None,
         }
     }
@@ -80,7 +83,11 @@ impl<'a> Session<'a> {
             self.end_turn().await?;
             self.transport.wait_until(Transport::has_capacity).await?;
         }
-        let result = match Command::parse(request) {
+        let command = Command::parse(request);
+        if !matches!(command, Ok(Command::Read { .. })) {
+            self.answer_reads().await?;
+        }
+        let result = match command {
             Ok(command) if let Err(error) = self.authorize(&command) => Err(error.into()),
             Ok(Command::Commit { id, operations }) => self
                 .commit(id, operations)
@@ -105,6 +112,7 @@ impl<'a> Session<'a> {
 
     /// Queues an error reply.
     pub async fn reject(&mut self, error: &Error) -> io::Result<()> {
+        self.answer_reads().await?;
         self.submit_commits().await?;
         counters::write_error(&mut self.get_writer(), error);
         Ok(())
@@ -112,14 +120,15 @@ impl<'a> Session<'a> {
 
     /// Must be called before the connection waits for input or yields.
     pub async fn end_turn(&mut self) -> io::Result<()> {
+        self.answer_reads().await?;
         self.readable = None;
         self.submit_commits().await
     }
 
     fn get_writer(&mut self) -> ReplyWriter<'_> {
         debug_assert!(
-            self.commits.is_none(),
-            "earlier commits must be submitted first"
+            self.commits.is_none() && self.reads.is_empty(),
+            "earlier commits must be submitted, and earlier reads answered first"
         );
         self.transport.replies.get_writer()
     }

@@ -1,10 +1,10 @@
 //! Commands that read the state.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_digest, convert_storage_error};
 use waybill_protocol::{
@@ -17,12 +17,16 @@ use super::{Failure, Session};
 use crate::budget::Reservation;
 use crate::context::ServerContext;
 use crate::counters;
-use crate::read::{try_write_read_reply, write_read_reply};
+use crate::read::{FirstAttempts, MAX_INLINE_REPLY_BYTES, try_write_read_reply, write_read_reply};
 use crate::reply_queue::DeferredReply;
+use crate::transport::Transport;
 
 /// How long `DB.DIGEST AT` waits for its LSN.
 const DIGEST_LSN_TIMEOUT: Duration = Duration::from_secs(60);
 const TYPICAL_REPLY_BYTES: usize = 2048;
+/// Pipelined reads are collected until they reach either of these, and then run interleaved.
+const MAX_BATCH_READ_COUNT: usize = 16;
+const MAX_BATCH_ARGUMENT_COUNT: usize = 256;
 
 impl Session<'_> {
     pub(super) async fn read(
@@ -33,36 +37,74 @@ impl Session<'_> {
         counters::record_read();
         self.wait_for_writes().await?;
         if options.min_lsn > 0 || options.max_lag.is_some() || options.snapshot_id.is_some() {
+            self.answer_reads().await?;
             let view = Box::pin(self.get_view(options)).await?;
-            self.read_from_view(&view, queries);
+            self.read_from_view(&view, &[OwnedArguments::from(&queries)]);
             return Ok(());
         }
-        let view = match &self.readable {
-            Some(database) => database.load_view(),
-            None => self
-                .readable
-                .insert(self.context.get_readable()?)
-                .load_view(),
-        };
-        self.read_from_view(&view, queries);
+        self.reads.push(OwnedArguments::from(&queries));
+        let argument_counts = self.reads.iter().map(|read| read.get_arguments().len());
+        if self.reads.len() == MAX_BATCH_READ_COUNT
+            || argument_counts.sum::<usize>() >= MAX_BATCH_ARGUMENT_COUNT
+        {
+            self.answer_reads().await?;
+        }
         Ok(())
     }
 
-    /// Answers from memory if that is quick, and otherwise from a task.
-    fn read_from_view(&mut self, view: &Arc<View>, queries: Arguments<'_>) {
-        let mut misses = CacheMisses::default();
-        let mut writer = self.get_writer();
-        if misses.run_attempt(|| try_write_read_reply(view, queries.clone(), &mut writer)) {
-            return;
+    /// Queues the replies to the reads that are parsed so far.
+    #[inline]
+    pub(super) async fn answer_reads(&mut self) -> io::Result<()> {
+        if !self.reads.is_empty() {
+            self.answer_first_reads(self.reads.len());
         }
-        let replies = &mut self.transport.replies;
-        replies.push_read(tokio::spawn(complete_read(
-            self.context.clone(),
-            view.clone(),
-            OwnedArguments::from(&queries),
-            replies.version,
-            misses,
-        )));
+        while !self.reads.is_empty() {
+            self.readable = None;
+            self.transport.wait_for(yield_now()).await?;
+            self.transport.wait_until(Transport::has_capacity).await?;
+            self.answer_first_reads(1);
+        }
+        Ok(())
+    }
+
+    /// Queues the replies to at least one and at most `max_count` of the parsed reads.
+    fn answer_first_reads(&mut self, max_count: usize) {
+        let mut reads = mem::take(&mut self.reads);
+        let database = (self.readable.take()).map_or_else(|| self.context.get_readable(), Ok);
+        let answered_count = match database {
+            Ok(database) => {
+                let view = self.readable.insert(database).load_view();
+                self.read_from_view(&view, &reads[..max_count])
+            }
+            Err(error) => {
+                (0..max_count).for_each(|_| counters::write_error(&mut self.get_writer(), &error));
+                max_count
+            }
+        };
+        reads.drain(..answered_count);
+        self.reads = reads;
+    }
+
+    /// Answers each read from memory if that is quick, and otherwise from a task. Stops early if the
+    /// connection has to wait or to yield. Returns the number of reads that it has answered.
+    fn read_from_view(&mut self, view: &Arc<View>, reads: &[OwnedArguments]) -> usize {
+        let version = self.transport.replies.version;
+        let max_backlog_bytes = self.transport.replies.get_backlog_bytes() + MAX_INLINE_REPLY_BYTES;
+        let mut attempts = FirstAttempts::start(view, reads, version);
+        for (index, read) in reads.iter().enumerate() {
+            if let Err(misses) = attempts.write_next_reply(&mut self.get_writer()) {
+                let queries = OwnedArguments::from(&read.get_arguments());
+                let read =
+                    complete_read(self.context.clone(), view.clone(), queries, version, misses);
+                self.transport.replies.push_read(tokio::spawn(read));
+            }
+            if !self.transport.has_capacity()
+                || self.transport.replies.get_backlog_bytes() > max_backlog_bytes
+            {
+                return index + 1;
+            }
+        }
+        reads.len()
     }
 
     /// Waits for the connection's earlier writes, and returns the database if it serves reads.

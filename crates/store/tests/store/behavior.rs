@@ -268,3 +268,48 @@ fn scan_seeks_past_range_delete_in_the_same_memtable() {
     fixture.put_rows([5000]);
     assert_eq!(count_rows(&fixture, false, IoMode::Blocking).unwrap(), 3);
 }
+
+/// The keys of all files, and the suffixes of all runs, have equal heads, and prefixes span files.
+#[test]
+fn reads_keys_that_differ_only_after_16_bytes() {
+    let options = StoreOptions {
+        file_bytes: 8 << 10,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    let format_event = |group: u64, index: u64| format!("{group:020}/{index:020}").into_bytes();
+    let has_event = |group: u64, index: u64| !(index / 30 + group).is_multiple_of(3);
+    let mut events = Vec::new();
+    for indexes in [30..60, 0..30, 60..90, 90..120, 120..125] {
+        fixture.complete_checkpoint();
+        fixture.lsn += 1;
+        for (group, index) in indexes.flat_map(|index| (0..9).map(move |group| (group, index))) {
+            events.push((group, index));
+            if has_event(group, index) {
+                fixture.write_row(TABLE, &format_event(group, index), Some(&[1; 100]));
+            }
+        }
+        fixture.publish();
+    }
+
+    let view = fixture.store.get_view();
+    for (group, index) in events {
+        let row = view.get(TABLE, &format_event(group, index), IoMode::Blocking);
+        assert_eq!(
+            row.unwrap().is_some(),
+            has_event(group, index),
+            "group={group} index={index}"
+        );
+    }
+    for (group, reverse) in (0..10).flat_map(|group| [(group, false), (group, true)]) {
+        let [lower, upper] = ['/', '0'].map(|last| format!("{group:020}{last}").into_bytes());
+        let mut expected = list_model_rows(&fixture.model, TABLE);
+        expected.retain(|(key, ..)| key.starts_with(&lower));
+        if reverse {
+            expected.reverse();
+        }
+        let range = (&lower[..], Some(&upper[..]));
+        let rows = scan_rows(&view, TABLE, range, reverse, usize::MAX, IoMode::Blocking);
+        assert!(rows.unwrap() == expected, "group={group} reverse={reverse}");
+    }
+}

@@ -38,6 +38,46 @@ fn pipelined_requests_keep_order_and_see_earlier_writes() {
 }
 
 #[test]
+fn pipelined_reads_get_the_replies_of_single_ones() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    client.put_rows("a", 400);
+    client.execute("DB.CHECKPOINT");
+    client.put_rows("b", 400);
+    let many_queries = format!("READ{}", " SCAN t PREFIX b LIMIT 1 GET t absent".repeat(20));
+    let reads = [
+        "READ SCAN t PREFIX a REV LIMIT 3 SCAN t FROM b LIMIT 2",
+        "READ SCAN t LIMIT 1 GET absent k",
+        "READ SCAN t LIMIT 64",
+        "READ SCAN t REV LIMIT 120",
+        "READ",
+        "READ SCAN t LIMIT 120",
+        &many_queries,
+        "READ SCAN t LIMIT 800",
+        "READ GET t",
+        "READ MINLSN 1 SCAN t LIMIT 1",
+        "READ MINLSN x",
+    ];
+    let replies = reads.map(|read| client.execute(read));
+    // Long runs of reads fill a batch, and their replies exceed its limit.
+    let indexes = Vec::from_iter(
+        (0..9)
+            .cycle()
+            .take(40)
+            .chain([5; 20])
+            .chain([0, 9, 0, 10, 0]),
+    );
+    let mut requests = Vec::from_iter(indexes.iter().map(|&index| reads[index]));
+    requests.extend(["COMMIT - PUT t a 0", "READ SCAN t LIMIT 1"]);
+    client.send(&requests);
+    for index in indexes {
+        assert!(client.receive() == replies[index], "{}", reads[index]);
+    }
+    let lsn = client.receive();
+    assert_eq!(client.receive(), format!("[{lsn} [[[a {lsn} []]]]]"));
+}
+
+#[test]
 fn resp3_returns_maps() {
     let primary = Node::create_primary("");
     let mut client = primary.connect();
