@@ -1,8 +1,11 @@
 //! Encodes replies in RESP2 or RESP3.
 
+use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use crate::Error;
+
+const MAX_DIGIT_COUNT: usize = 20;
 
 /// The protocol version of a connection, selected by `HELLO`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,21 +67,29 @@ impl<'a> ReplyWriter<'a> {
     /// Writes an integer.
     #[inline]
     pub fn write_integer(&mut self, value: u64) {
-        self.write_line(b':', itoa::Buffer::new().format(value).as_bytes());
+        self.write_header(b':', value);
     }
 
     /// Writes a bulk string.
-    #[inline]
+    #[inline(always)]
     pub fn write_bytes(&mut self, bytes: &[u8]) {
-        self.write_header(b'$', bytes.len());
-        self.output.extend_from_slice(bytes);
-        self.output.extend_from_slice(b"\r\n");
+        match encode_short_header(b'$', bytes.len() as u64) {
+            Some(header) => self.write_terminated(header, bytes),
+            None => {
+                self.write_header(b'$', bytes.len() as u64);
+                self.write_terminated(Header::default(), bytes);
+            }
+        }
     }
 
     /// Writes a signed integer as a bulk string, which no client rounds.
     #[inline]
     pub fn write_decimal(&mut self, value: i64) {
-        self.write_bytes(itoa::Buffer::new().format(value).as_bytes());
+        let Ok(value) = u64::try_from(value) else {
+            return self.write_bytes(itoa::Buffer::new().format(value).as_bytes());
+        };
+        self.write_header(b'$', count_digits(value) as u64);
+        self.write_digits(value);
     }
 
     /// Appends elements that another writer of the same version has encoded.
@@ -97,7 +108,7 @@ impl<'a> ReplyWriter<'a> {
     /// Starts an array; the caller writes `length` elements.
     #[inline]
     pub fn begin_array(&mut self, length: usize) {
-        self.write_header(b'*', length);
+        self.write_header(b'*', length as u64);
     }
 
     /// Starts an array whose length is not known yet. Its elements are not moved afterwards if
@@ -125,39 +136,104 @@ impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn begin_map(&mut self, pair_count: usize) {
         match self.version {
-            ProtocolVersion::Resp2 => self.write_header(b'*', 2 * pair_count),
-            ProtocolVersion::Resp3 => self.write_header(b'%', pair_count),
+            ProtocolVersion::Resp2 => self.write_header(b'*', 2 * pair_count as u64),
+            ProtocolVersion::Resp3 => self.write_header(b'%', pair_count as u64),
         }
     }
 
-    /// Short lengths dominate replies, and a fixed-size copy needs no call to `memcpy`.
-    #[inline]
-    fn write_header(&mut self, marker: u8, length: usize) {
-        let digit = |divisor: usize| b'0' + (length / divisor % 10) as u8;
-        match length {
-            0..10 => self
-                .output
-                .extend_from_slice(&[marker, digit(1), b'\r', b'\n']),
-            10..100 => self
-                .output
-                .extend_from_slice(&[marker, digit(10), digit(1), b'\r', b'\n']),
-            100..1000 => self.output.extend_from_slice(&[
-                marker,
-                digit(100),
-                digit(10),
-                digit(1),
-                b'\r',
-                b'\n',
-            ]),
-            _ => self.write_line(marker, itoa::Buffer::new().format(length).as_bytes()),
+    #[inline(always)]
+    fn write_header(&mut self, marker: u8, number: u64) {
+        let Some(header) = encode_short_header(marker, number) else {
+            self.output.push(marker);
+            return self.write_digits(number);
+        };
+        // A copy of fixed size needs no call to `memcpy`.
+        let end_offset = self.output.len() + header.length;
+        self.output.extend_from_slice(&header.bytes);
+        self.output.truncate(end_offset);
+    }
+
+    /// Writes `number` and a line break. Digits that were formatted elsewhere could be copied only
+    /// after all earlier stores, which often miss the CPU cache, have completed.
+    fn write_digits(&mut self, mut number: u64) {
+        let start_offset = self.output.len();
+        let end_offset = start_offset + count_digits(number);
+        self.output.extend_from_slice(&[0; MAX_DIGIT_COUNT + 2]);
+        self.output.truncate(end_offset + 2);
+        let (digits, terminator) =
+            self.output[start_offset..].split_at_mut(end_offset - start_offset);
+        terminator.copy_from_slice(b"\r\n");
+        for digit in digits.iter_mut().rev() {
+            *digit = b'0' + (number % 10) as u8;
+            number /= 10;
         }
     }
 
     #[inline]
     fn write_line(&mut self, marker: u8, text: &[u8]) {
-        self.output.push(marker);
-        self.output.extend_from_slice(text);
-        self.output.extend_from_slice(b"\r\n");
+        let bytes = u64::from(marker).to_le_bytes();
+        self.write_terminated(Header { bytes, length: 1 }, text);
+    }
+
+    /// Writes `header`, `text` and a line break, with one check of the capacity.
+    #[inline(always)]
+    fn write_terminated(&mut self, header: Header, text: &[u8]) {
+        self.output.reserve(header.bytes.len() + text.len() + 2);
+        let end_offset = self.output.len() + header.length + text.len() + 2;
+        let spare = self.output.spare_capacity_mut();
+        spare[..header.bytes.len()].write_copy_of_slice(&header.bytes);
+        let (body, terminator) = spare[header.length..].split_at_mut(text.len());
+        copy_bytes(body, text);
+        terminator[..2].write_copy_of_slice(b"\r\n");
+        // SAFETY: the three copies have initialized the bytes up to `end_offset`, as no header is
+        // longer than its array.
+        unsafe { self.output.set_len(end_offset) };
+    }
+}
+
+/// The first `length` of `bytes`.
+#[derive(Clone, Copy, Default)]
+struct Header {
+    bytes: [u8; 8],
+    length: usize,
+}
+
+#[inline]
+fn count_digits(number: u64) -> usize {
+    number.max(1).ilog10() as usize + 1
+}
+
+/// Returns the line of `marker` and `number`, if that has at most three digits.
+#[inline(always)]
+fn encode_short_header(marker: u8, number: u64) -> Option<Header> {
+    let digit = |divisor: u64| u64::from(b'0') + number / divisor % 10;
+    let (digits, digit_count) = match number {
+        0..10 => (digit(1), 1),
+        10..100 => (digit(10) | digit(1) << 8, 2),
+        100..1000 => (digit(100) | digit(10) << 8 | digit(1) << 16, 3),
+        _ => return None,
+    };
+    let line_break = u64::from(u16::from_le_bytes(*b"\r\n")) << (8 * digit_count);
+    Some(Header {
+        bytes: (u64::from(marker) | (digits | line_break) << 8).to_le_bytes(),
+        length: digit_count + 3,
+    })
+}
+
+/// Copies most names, numbers and keys as two overlapping chunks, without a call to `memcpy`.
+#[inline(always)]
+fn copy_bytes(target: &mut [MaybeUninit<u8>], source: &[u8]) {
+    let mut copy_ends = |chunk_length: usize| {
+        let offset = source.len() - chunk_length;
+        target[..chunk_length].write_copy_of_slice(&source[..chunk_length]);
+        target[offset..][..chunk_length].write_copy_of_slice(&source[offset..]);
+    };
+    match source.len() {
+        4..8 => copy_ends(4),
+        8..16 => copy_ends(8),
+        16..32 => copy_ends(16),
+        32..=64 => copy_ends(32),
+        _ => _ = target.write_copy_of_slice(source),
     }
 }
 
@@ -192,10 +268,28 @@ mod tests {
 
     #[test]
     fn encodes_lengths_of_every_digit_count() {
-        for length in [0, 9, 10, 99, 100, 999, 1000] {
-            let (text, mut output) = ("x".repeat(length), Vec::new());
+        for length in 0..1100 {
+            let text = String::from_iter(('a'..='w').cycle().take(length));
+            let mut output = Vec::new();
             ReplyWriter::new(&mut output, ProtocolVersion::Resp2).write_bytes(text.as_bytes());
-            assert_eq!(output, format!("${length}\r\n{text}\r\n").as_bytes());
+            ReplyWriter::new(&mut output, ProtocolVersion::Resp2).begin_array(length);
+            assert_eq!(
+                output,
+                format!("${length}\r\n{text}\r\n*{length}\r\n").as_bytes()
+            );
+        }
+    }
+
+    #[test]
+    fn encodes_numbers_of_every_digit_count() {
+        let limits = (0..20).flat_map(|exponent| [10_u64.pow(exponent) - 1, 10_u64.pow(exponent)]);
+        for number in limits.chain([1_234_567_890, u64::MAX]) {
+            let (signed, mut output) = ((number as i64).to_string(), Vec::new());
+            let mut writer = ReplyWriter::new(&mut output, ProtocolVersion::Resp2);
+            writer.write_integer(number);
+            writer.write_decimal(number as i64);
+            let expected = format!(":{number}\r\n${}\r\n{signed}\r\n", signed.len());
+            assert_eq!(output, expected.as_bytes());
         }
     }
 

@@ -4,7 +4,6 @@ use waybill_engine::{Table, Value, decode_row};
 use waybill_protocol::{ReplyWriter, TableDefinition};
 
 /// Writes the key, the version and the columns of `row`.
-#[inline]
 pub fn write_row(
     writer: &mut ReplyWriter<'_>,
     table: &Table,
@@ -19,7 +18,7 @@ pub fn write_row(
 }
 
 /// Writes the map of the non-null columns of `row`.
-#[inline]
+#[inline(always)]
 pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &TableDefinition, row: &[u8]) {
     let columns = decode_row(row);
     writer.begin_map(columns.clone().count());
