@@ -13,12 +13,19 @@ pub(crate) fn get_suffix(key_prefix: KeyPrefix, key: &[u8]) -> Option<&[u8]> {
 /// implies lower bytes, so most comparisons with a stored head need not load the stored bytes.
 #[inline]
 pub(crate) fn get_head(bytes: &[u8]) -> u128 {
-    let mut head = [0; size_of::<u128>()];
-    match bytes.first_chunk() {
-        Some(chunk) => head = *chunk,
-        None => head[..bytes.len()].copy_from_slice(bytes),
+    let shift = 8 * (size_of::<u128>().saturating_sub(bytes.len()) as u32);
+    if let Some(head) = bytes.first_chunk() {
+        u128::from_be_bytes(*head)
+    } else if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        // The two chunks agree where they overlap.
+        u128::from(u64::from_be_bytes(*first)) << 64
+            | u128::from(u64::from_be_bytes(*last)) << shift
+    } else {
+        let unpadded = bytes
+            .iter()
+            .fold(0, |head, &byte| head << 8 | u64::from(byte));
+        u128::from(unpadded).unbounded_shl(shift)
     }
-    u128::from_be_bytes(head)
 }
 
 /// Bytes with their [head](get_head), ordered as the bytes are.
@@ -78,5 +85,23 @@ impl KeyRange<'_> {
 
     pub fn ends_after(&self, key: &[u8]) -> bool {
         self.upper.is_none_or(|upper| key < upper)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn head_is_the_zero_padded_start_for_every_length() {
+        let bytes: Vec<u8> = (0xe0..0xf4).collect();
+        for length in 0..=bytes.len() {
+            let padded = [&bytes[..length], &[0; 16]].concat();
+            assert_eq!(
+                get_head(&bytes[..length]).to_be_bytes(),
+                padded[..16],
+                "length={length}"
+            );
+        }
     }
 }

@@ -113,7 +113,9 @@ impl<'a> Merge<'a> {
         // The older entries of this key go first, while the key is still available to compare.
         while self.leading_source != Some(current)
             && let Some(&next) = self.order.last()
-            && self.sources[next].get_key() == self.sources[current].get_key()
+            && self.sources[next]
+                .compare_key(&self.sources[current])
+                .is_eq()
         {
             self.order.pop();
             self.advance_source(next)?;
@@ -146,11 +148,10 @@ impl<'a> Merge<'a> {
 
     fn enqueue_source(&mut self, index: usize) {
         let source = &self.sources[index];
-        let key = source.get_key();
         let compare_key = |other: usize| -> Ordering {
             match self.plan.reverse {
-                true => self.sources[other].get_key().cmp(key),
-                false => key.cmp(self.sources[other].get_key()),
+                true => self.sources[other].compare_key(source),
+                false => source.compare_key(&self.sources[other]),
             }
         };
         // One source usually supplies many consecutive entries, at one comparison each.
@@ -163,8 +164,8 @@ impl<'a> Merge<'a> {
             return self.order.push(index);
         }
         let position = self.order.partition_point(|&other| {
-            let by_layer = source.layer_index.cmp(&self.sources[other].layer_index);
-            compare_key(other).then(by_layer).is_lt()
+            let compare_layers = || source.layer_index.cmp(&self.sources[other].layer_index);
+            compare_key(other).then_with(compare_layers).is_lt()
         });
         self.order.insert(position, index);
     }

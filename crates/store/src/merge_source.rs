@@ -1,9 +1,12 @@
 //! A cursor over the entries of one layer, whether it is a memtable or a run.
 
+use std::cmp::Ordering;
+
 use waybill_memtable::{Entry, Scan};
 use waybill_sstable::ReadError;
 use waybill_sstable::interleave::{run_alone, yield_to_others};
 
+use crate::key::get_head;
 use crate::layer::Layer;
 use crate::merge_plan::MergePlan;
 use crate::range_tombstones::Fragment;
@@ -27,6 +30,8 @@ pub(crate) struct Source<'a> {
     /// The plan of the merge, narrowed to the keys that this layer can still contribute.
     plan: MergePlan<'a>,
     cursor: LayerCursor<'a>,
+    /// The [head](get_head) of the current key.
+    head: u128,
 }
 
 impl<'a> Source<'a> {
@@ -58,12 +63,13 @@ impl<'a> Source<'a> {
             }
             Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &plan).await?),
         };
-        let source = Self {
+        let mut source = Self {
             layer_index,
             plan,
             cursor,
+            head: 0,
         };
-        Ok(source.is_valid().then_some(source))
+        Ok(source.load_head().then_some(source))
     }
 
     #[inline]
@@ -88,10 +94,21 @@ impl<'a> Source<'a> {
         matches!(&self.cursor, LayerCursor::Memory(_, Some(entry)) if entry.commit_lsn < fragment.sequence)
     }
 
+    /// Compares the current keys of two sources.
     #[inline]
-    fn is_valid(&self) -> bool {
-        self.get_entry()
-            .is_some_and(|entry| self.plan.includes(entry.key))
+    pub fn compare_key(&self, other: &Self) -> Ordering {
+        (self.head.cmp(&other.head)).then_with(|| self.get_key().cmp(other.get_key()))
+    }
+
+    /// Must follow each move of the cursor. Returns whether it is at an entry within the range.
+    #[inline]
+    fn load_head(&mut self) -> bool {
+        let Some(MergeEntry { key, .. }) = self.get_entry() else {
+            return false;
+        };
+        let is_included = self.plan.includes(key);
+        self.head = get_head(key);
+        is_included
     }
 
     /// Moves to the next entry. Returns whether there is one.
@@ -101,7 +118,7 @@ impl<'a> Source<'a> {
             LayerCursor::Memory(scan, entry) => *entry = scan.next(),
             LayerCursor::Run(cursor) => cursor.advance(&self.plan)?,
         }
-        Ok(self.is_valid())
+        Ok(self.load_head())
     }
 
     /// Moves to the first entry past `fragment`. Returns whether there is one.
