@@ -8,21 +8,25 @@ use std::cell::Cell;
 
 use crate::{CACHE_LINE_BYTES, prefetch_lines};
 
-const QUEUE_CAPACITY: usize = 128;
+/// The queue is issued once it has this many lines. The CPU drops prefetches when its miss buffers are
+/// full, which takes about 150.
+const BURST_LINE_COUNT: usize = 96;
 
 /// The first address and the line count of a range.
 type Lines = (*const u8, usize);
 
 struct Queue {
     length: Cell<usize>,
-    ranges: [Cell<Lines>; QUEUE_CAPACITY],
+    line_count: Cell<usize>,
+    ranges: [Cell<Lines>; BURST_LINE_COUNT],
 }
 
 thread_local! {
     static QUEUE: Queue = const {
         Queue {
             length: Cell::new(0),
-            ranges: [const { Cell::new((std::ptr::null(), 0)) }; QUEUE_CAPACITY],
+            line_count: Cell::new(0),
+            ranges: [const { Cell::new((std::ptr::null(), 0)) }; BURST_LINE_COUNT],
         }
     };
 }
@@ -42,7 +46,8 @@ pub fn defer_prefetch_lines<T>(start: *const T, line_count: usize) {
         let length = queue.length.get();
         queue.ranges[length].set((start.cast(), line_count));
         queue.length.set(length + 1);
-        if length + 1 == QUEUE_CAPACITY {
+        queue.line_count.update(|count| count + line_count.max(1));
+        if queue.line_count.get() >= BURST_LINE_COUNT {
             issue_deferred_prefetches();
         }
     });
@@ -52,6 +57,7 @@ pub fn defer_prefetch_lines<T>(start: *const T, line_count: usize) {
 #[inline(never)]
 pub fn issue_deferred_prefetches() {
     QUEUE.with(|queue| {
+        queue.line_count.set(0);
         let ranges = &queue.ranges[..queue.length.take()];
         // The first lines come first, because each of them may need its own page walk.
         for (start, _) in ranges.iter().map(Cell::get) {
@@ -69,11 +75,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn issues_a_full_queue_without_being_asked() {
+    fn issues_the_queue_once_it_has_a_burst() {
         let get_length = || QUEUE.with(|queue| queue.length.get());
-        (0..QUEUE_CAPACITY + 3).for_each(|length| defer_prefetch(&vec![0_u8; length][..]));
+        (0..BURST_LINE_COUNT + 3).for_each(|_| defer_prefetch(&[0_u8; 0]));
         assert_eq!(get_length(), 3);
-        issue_deferred_prefetches();
+        defer_prefetch(&[0_u8; BURST_LINE_COUNT * CACHE_LINE_BYTES]);
         assert_eq!(get_length(), 0);
     }
 }

@@ -134,11 +134,11 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Defers the prefetch of the header and a key of typical length of the entry at `index`.
+    /// Defers the prefetch of the entry at `index`, if it has a typical length.
     #[inline]
     pub fn prefetch_entry(self, index: usize) {
         let entry = &self.bytes[self.get_entry_offset(index)..];
-        defer_prefetch(&entry[..entry.len().min(CACHE_LINE_BYTES)]);
+        defer_prefetch(&entry[..entry.len().min(4 * CACHE_LINE_BYTES)]);
     }
 
     /// Returns the indexes of the keys that their heads do not order relative to `key`. All earlier

@@ -1,7 +1,7 @@
 //! Iteration over the entries of a file in either direction.
 
 use bytes::Bytes;
-use waybill_prefetch::{defer_prefetch, prefetch};
+use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
 use crate::block::{Block, EntryHeader};
 use crate::extent::{self, Extent};
@@ -68,12 +68,9 @@ impl<'a> Cursor<'a> {
         key: &[u8],
         includes_key: bool,
     ) -> Result<(), ReadError> {
-        if self.window.is_some() {
-            self.load_block(extent)?;
-        } else {
-            self.block = self.reader.fetch_data_block(extent, self.mode).await?;
-            self.block_page = extent.first_page;
-        }
+        self.reader.prefetch_cache_entry(extent);
+        yield_to_others().await;
+        self.load_block(extent)?;
         let block = Block::new(&self.block);
         let ties = block.find_ties(key);
         let boundary = if self.reverse { ties.end } else { ties.start };
@@ -94,8 +91,8 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
-    fn move_to_adjacent_block(&mut self) -> Result<(), ReadError> {
-        self.header = None;
+    /// Returns the block that follows the current one in the direction of the scan.
+    fn find_adjacent_block(&self) -> Option<Extent> {
         let extent = if self.reverse {
             let page_count = extent::get_previous_page_count(&self.block);
             Extent {
@@ -105,9 +102,15 @@ impl<'a> Cursor<'a> {
         } else {
             Extent::from_page(self.block_page + extent::get_page_count(&self.block))
         };
-        if extent.page_count == 0 || extent.first_page == self.reader.footer.data_page_count {
+        (extent.page_count > 0 && extent.first_page < self.reader.footer.data_page_count)
+            .then_some(extent)
+    }
+
+    fn move_to_adjacent_block(&mut self) -> Result<(), ReadError> {
+        self.header = None;
+        let Some(extent) = self.find_adjacent_block() else {
             return Ok(());
-        }
+        };
         self.load_block(extent)?;
         let block = Block::new(&self.block);
         let entry_count = if self.reverse {
@@ -116,7 +119,11 @@ impl<'a> Cursor<'a> {
             0
         };
         if self.window.is_none() {
-            prefetch(block.get_scan_bytes(entry_count, self.reverse));
+            defer_prefetch(block.get_scan_bytes(entry_count, self.reverse));
+            if let Some(extent) = self.find_adjacent_block() {
+                self.reader.prefetch_cache_entry(extent);
+            }
+            issue_deferred_prefetches();
         }
         self.move_past(entry_count)
     }

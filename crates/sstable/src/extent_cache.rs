@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
-use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
+use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch, prefetch};
 
 use crate::cache::FileId;
 use crate::extent::PAGE_BYTES;
@@ -119,6 +119,8 @@ impl ExtentCache {
             .flatten()
             .find(|entry| entry.has_key(key))?;
         entry.use_count = MAX_USE_COUNT.min(entry.use_count + 1);
+        // Overlaps the CPU cache misses on the header and on the reference count.
+        prefetch(&entry.bytes[..5 * CACHE_LINE_BYTES]);
         Some(entry.bytes.clone())
     }
 

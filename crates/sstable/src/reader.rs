@@ -3,20 +3,16 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use waybill_prefetch::defer_prefetch;
 use waybill_vfs::StorageError;
 
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
-use crate::interleave::yield_to_others;
 use crate::page_pool::move_to_pool;
 use crate::{IoMode, ReadError};
 
 /// Copying and verifying more would occupy a latency-critical thread, even from the page cache.
 const MAX_CACHE_ONLY_BYTES: usize = 128 << 10;
-/// The heads, the offsets and the first key of a data block with rows of 100 bytes or more.
-const DATA_SLOTS_PREFETCH_BYTES: usize = 320;
 
 #[derive(Debug)]
 pub struct ExtentReader {
@@ -42,18 +38,6 @@ impl ExtentReader {
     pub fn prefetch_cache_entry(&self, extent: Extent) {
         let Descriptor { cache, file_id, .. } = &self.descriptor;
         cache.extents.prefetch((*file_id, extent.first_page));
-    }
-
-    /// As `read_cached_extent` for a data block that is about to be searched, as an
-    /// [interleaved](crate::interleave) lookup.
-    #[inline]
-    pub async fn fetch_data_block(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
-        self.prefetch_cache_entry(extent);
-        yield_to_others().await;
-        let bytes = self.read_cached_extent(extent, mode)?;
-        defer_prefetch(&bytes[..DATA_SLOTS_PREFETCH_BYTES]);
-        yield_to_others().await;
-        Ok(bytes)
     }
 
     /// As `read_extent`, through the evicting cache.

@@ -212,7 +212,9 @@ impl Sstable {
         let Some(extent) = self.find_data_block(key, true, mode).await? else {
             return Ok(None);
         };
-        let bytes = self.reader.fetch_data_block(extent, mode).await?;
+        self.reader.prefetch_cache_entry(extent);
+        yield_to_others().await;
+        let bytes = self.reader.read_cached_extent(extent, mode)?;
         let header = find_last_entry_below(&bytes, key, true, false).await;
         let header = header.filter(|header| header.get_entry(&bytes).0 == key);
         Ok(header.map(|header| StoredValue {
