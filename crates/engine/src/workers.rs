@@ -65,10 +65,10 @@ impl Database {
         };
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let (flush_count, compact_count) =
-            ((core_count / 2).clamp(1, 2), (core_count / 2).clamp(2, 4));
+            ((core_count / 2).clamp(1, 2), waybill_vfs::knob!("THREADS", 4.0) as usize);
         let (urgent, deferrable) = (
             Background(BACKGROUND_NICENESS / 2),
-            Background(BACKGROUND_NICENESS),
+            Background(waybill_vfs::knob!("NICE", 10.0) as i32),
         );
         #[rustfmt::skip]
         let groups: [(&str, usize, ThreadClass, GetSignal, Step); _] = [
@@ -167,7 +167,7 @@ fn run_sequence_step(database: &Database) -> Result<Duration, StorageError> {
     // a full stop.
     let excess = (2.0 * database.store.get_pressure() - 1.0).clamp(0.0, 1.0);
     let delay = Duration::from_secs_f64(
-        excess.powi(2) * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND,
+        excess.powi(2) / (1.0 - excess).max(0.05) * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND,
     );
     thread::sleep(delay.max(SEQUENCER_POLL_INTERVAL));
     Ok(Duration::ZERO)
@@ -218,7 +218,7 @@ fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
     let overdue =
         replay_bytes / database.options.checkpoint_interval_bytes as f64 - REGULAR_REPLAY_FRACTION;
     let slack = (1.0 - overdue.max(2.0 * database.store.get_pressure())).max(0.0);
-    set_bulk_idle_ratio(is_active.then_some((BULK_IDLE_RATIO * slack) as f32));
+    set_bulk_idle_ratio((is_active && database.store.get_pressure() < waybill_vfs::knob!("CONC", 9.0)).then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))
 }
 

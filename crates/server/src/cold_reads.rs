@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tokio::sync::{Semaphore, oneshot};
 use waybill_engine::ThreadClass;
-use waybill_vfs::{CacheMisses, ReadRing};
+use waybill_vfs::{CacheMisses, ColdOperation, ReadRing, knob};
 
 /// A tracking read needs one round for each run that holds some of its rows.
 const MAX_ROUND_COUNT: usize = 16;
@@ -29,8 +29,8 @@ pub struct ColdReader {
 
 impl ColdReader {
     pub fn start(io_thread_count: usize) -> Self {
-        let rings = (0..io_thread_count.div_ceil(IO_THREADS_PER_RING))
-            .map(|_| ReadRing::start(|| ThreadClass::Foreground.apply()))
+        let rings = (0..io_thread_count.div_ceil(knob!("PER_RING", 1.0) as usize))
+            .map(|_| ReadRing::start(|| match knob!("RING", -1.0) as i32 { -1 => ThreadClass::Foreground, n => ThreadClass::Background(n) }.apply()))
             .collect::<io::Result<_>>()
             .inspect_err(|error| {
                 tracing::warn!(%error, "io_uring is unavailable; cold reads use blocking threads");
@@ -41,38 +41,61 @@ impl ColdReader {
         }
     }
 
-    /// Loads `misses` and repeats `attempt` until it succeeds. Returns `false` if the operation must
-    /// run on a blocking thread instead, which also reports the error of a failed read.
-    pub async fn repeat_attempt(
+    /// Loads `misses` and repeats `attempt` on `state` until it succeeds. Returns `Err` if the
+    /// operation must run on a blocking thread instead, which also reports the error of a failed read.
+    pub async fn repeat_attempt<S: Send + 'static>(
         &self,
-        mut misses: CacheMisses,
-        mut attempt: impl FnMut() -> bool,
-    ) -> bool {
-        if self.rings.is_empty() || !misses.has_pending_reads() {
-            return false;
+        misses: CacheMisses,
+        state: S,
+        attempt: fn(&mut S) -> bool,
+    ) -> Result<S, S> {
+        if self.rings.is_empty() || !can_load_ranges(&misses) {
+            return Err(state);
         }
         let _permit = self.operation_permits.acquire().await;
-        for _ in 0..MAX_ROUND_COUNT {
-            if !misses.has_pending_reads() || misses.get_total_bytes() > MAX_LOADED_BYTES {
-                break;
-            }
-            let (sender, receiver) = oneshot::channel();
-            let get_load =
-                |ring: &&Arc<ReadRing>| ring.get_request_count().max(PREFERRED_REQUEST_COUNT);
-            let ring = self
-                .rings
-                .iter()
-                .min_by_key(get_load)
-                .expect("rings is not empty");
-            ring.load_ranges(misses, |loaded| drop(sender.send(loaded)));
-            let Ok(Some(loaded)) = receiver.await else {
-                break;
-            };
-            misses = loaded;
-            if misses.run_attempt(&mut attempt) {
-                return true;
-            }
-        }
-        false
+        let (sender, receiver) = oneshot::channel();
+        let get_load = |ring: &&Arc<ReadRing>| ring.get_request_count().max(if waybill_vfs::flag(2) { 4 } else { 16 });
+        let ring = self.rings.iter().min_by_key(get_load);
+        let repetition = Repetition {
+            state_and_sender: Some((state, sender)),
+            attempt,
+            round_count: 0,
+            has_succeeded: false,
+        };
+        ring.expect("rings is not empty")
+            .submit_operation(misses, Box::new(repetition));
+        receiver.await.expect("a repetition sends its result")
+    }
+}
+
+fn can_load_ranges(misses: &CacheMisses) -> bool {
+    misses.has_pending_reads() && misses.get_total_bytes() <= MAX_LOADED_BYTES
+}
+
+/// Sends its state back when the ring drops it.
+struct Repetition<S> {
+    state_and_sender: Option<(S, oneshot::Sender<Result<S, S>>)>,
+    attempt: fn(&mut S) -> bool,
+    round_count: usize,
+    has_succeeded: bool,
+}
+
+impl<S: Send> ColdOperation for Repetition<S> {
+    fn resume(&mut self, misses: &mut CacheMisses) -> bool {
+        let (state, _) = self.state_and_sender.as_mut().expect("only drop takes it");
+        self.has_succeeded = misses.run_attempt(|| (self.attempt)(state));
+        self.round_count += 1;
+        !self.has_succeeded && self.round_count < MAX_ROUND_COUNT && can_load_ranges(misses)
+    }
+}
+
+impl<S> Drop for Repetition<S> {
+    fn drop(&mut self) {
+        let (state, sender) = self.state_and_sender.take().expect("only drop takes it");
+        static H: [std::sync::atomic::AtomicU32; 17] = [const { std::sync::atomic::AtomicU32::new(0) }; 17];
+        if H[self.round_count].fetch_add(1, std::sync::atomic::Ordering::Relaxed) == 20000 { eprintln!("ROUNDS {:?}", H.iter().map(|h| h.swap(0, std::sync::atomic::Ordering::Relaxed)).collect::<Vec<_>>()); }
+        let result = if self.has_succeeded { Ok(state) } else { Err(state) };
+        // The connection may have been closed.
+        let _ = sender.send(result);
     }
 }

@@ -195,6 +195,18 @@ impl Sstable {
         self.reader.descriptor.release_scarce_page_cache();
     }
 
+    /// X
+    pub fn evict(&self) {
+        if let Ok(file) = self.reader.descriptor.reopen_file() {
+            let _ = file.advise(Advice::DontNeed, 0, u64::from(self.reader.footer.data_page_count) * 4096);
+        }
+    }
+
+    /// X
+    pub fn set_run_length(&self, run_length: u64) {
+        self.reader.run_file_count.store(run_length.div_ceil(self.get_info().length).max(1), std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Loads the filter and the index, each only if the budget allows pinning it.
     pub fn warm(&self) -> Result<(), StorageError> {
         [&self.filter, &self.index]

@@ -27,6 +27,7 @@ pub(crate) struct Compactor {
     is_interrupted: AtomicBool,
     write_load: Mutex<WriteLoad>,
     expiry_lsn: AtomicU64,
+    /// The bits of an `f64`.
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
     /// The files from before the store was opened whose filter and index are not yet loaded.
@@ -44,8 +45,9 @@ impl Compactor {
         }
     }
 
-    pub fn get_run_backlog(&self) -> u64 {
-        self.run_backlog.load(Ordering::Relaxed)
+    /// Returns the largest [`Scheduler::get_run_backlog`] of any table.
+    pub fn get_run_backlog(&self) -> f64 {
+        f64::from_bits(self.run_backlog.load(Ordering::Relaxed))
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -117,8 +119,9 @@ impl<S> Store<S> {
         let scheduler = self.compactor.scheduler.lock();
         let checkpoint = self.get_checkpoint();
         let tables = checkpoint.tables.values();
-        let backlog = tables.map(|table| scheduler.get_run_backlog(table)).max();
-        let backlog = backlog.unwrap_or(0) as u64;
+        let load = *self.compactor.write_load.lock();
+        let backlogs = tables.map(|table| scheduler.get_run_backlog(table, load, &self.options));
+        let backlog = backlogs.fold(0.0, f64::max).to_bits();
         self.compactor.run_backlog.store(backlog, Ordering::Relaxed);
         self.compactor.may_have_job.store(true, Ordering::Release);
     }

@@ -168,7 +168,9 @@ impl<'a> RunBuilder<'a> {
         if let Some(builder) = self.open_file.take() {
             let file = builder.finish(self.directory)?;
             // Otherwise the first reads after the installation would all miss the cache.
+            file.sstable.set_run_length(self.expected_bytes);
             file.sstable.warm()?;
+            if waybill_vfs::flag(3) && self.expected_bytes >= 2 * self.file_bytes { file.sstable.evict(); }
             self.written_bytes += file.get_length();
             self.files.push(file);
         }

@@ -7,7 +7,7 @@
 use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
-use waybill_sstable::interleave::{join_lookups, yield_to_others};
+use waybill_sstable::interleave::{join_lookups, run_alone, yield_to_others};
 use waybill_sstable::{FilterLine, ReadError};
 
 use crate::gaps::Gap;
@@ -20,6 +20,8 @@ use crate::run::Run;
 
 /// The sources that one scan opens concurrently.
 const OPENING_SOURCE_COUNT: usize = 3;
+/// Bounds the disk reads that a cold scan wastes.
+const MAX_SPECULATIVE_RUN_COUNT: usize = 8;
 
 /// A layer that the merge does not have yet.
 struct UnopenedLayer<'a> {
@@ -67,12 +69,16 @@ pub(crate) async fn scan_layers<'a>(
                 .iter()
                 .rposition(|layer| layer.get_max_suffix() != max_suffix);
             let due_layers = unopened.drain(last_undue.map_or(0, |index| index + 1)..);
-            join_lookups::<OPENING_SOURCE_COUNT, _, _, _>(
+            let result = join_lookups::<OPENING_SOURCE_COUNT, _, _, _>(
                 due_layers,
                 |layer| Source::open(layers, layer.index, &plan),
                 |_, source| source.map(|source| merge.add_source(source)),
             )
-            .await?;
+            .await;
+            if let Err(ReadError::WouldBlock) = result {
+                provoke_misses(layers, &plan, &unopened);
+            }
+            result?;
             continue;
         }
         if merge.skip_hidden_entry()? {
@@ -89,6 +95,16 @@ pub(crate) async fn scan_layers<'a>(
         merge.pass_key()?;
     }
     Ok(merge.gap_finder.take_gaps())
+}
+
+/// Opens the runs that a scan has not reached, so that their disk reads overlap with the one that has
+/// stopped it. A prefix that is cold in one run has few new rows, so the scan usually needs them all.
+#[cold]
+fn provoke_misses(layers: &[Layer], plan: &MergePlan<'_>, unopened: &[UnopenedLayer<'_>]) {
+    for layer in unopened.iter().rev().take(MAX_SPECULATIVE_RUN_COUNT) {
+        // An error recurs if the scan reaches the run.
+        let _ = run_alone(Source::open(layers, layer.index, plan));
+    }
 }
 
 /// Appends `layers`, oldest first, and defers the prefetches of their filters.

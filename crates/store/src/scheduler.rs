@@ -18,6 +18,8 @@ pub(crate) struct Job {
     pub is_bottom: bool,
     /// Whether the runs are removed instead of merged.
     pub is_expired: bool,
+    /// Whether the step can write a whole file.
+    is_long: bool,
 }
 
 /// The conditions that the owner of the store sets.
@@ -33,6 +35,7 @@ pub(crate) struct Scheduler {
     busy_runs: BTreeSet<u64>,
     /// The ids of the runs of the steps that found corruption. Only newer runs are merged further.
     damaged_runs: BTreeSet<u64>,
+    long_step_count: usize,
 }
 
 impl Scheduler {
@@ -46,12 +49,17 @@ impl Scheduler {
         let tables = tables.iter();
         let jobs = tables.flat_map(|(&id, table)| self.list_jobs(id, table, conditions, options));
         let job = jobs.min_by_key(|job| (!job.is_expired).then(|| sum_lengths(&job.runs)))?;
+        if job.is_long && self.long_step_count == waybill_vfs::knob!("LONG", 99.0) as usize {
+            return None;
+        }
+        self.long_step_count += usize::from(job.is_long);
         self.busy_runs
             .extend(job.runs.iter().map(|run| run.record.id));
         Some(job)
     }
 
     pub fn release_job(&mut self, job: &Job, is_damaged: bool) {
+        self.long_step_count -= usize::from(job.is_long);
         for run in &job.runs {
             self.busy_runs.remove(&run.record.id);
             if is_damaged {
@@ -60,12 +68,37 @@ impl Scheduler {
         }
     }
 
-    /// Returns the run count of `table` for back-pressure. The spills of one staging count as
-    /// little more than one run, so that the commit of a large import does not stall the writer.
-    pub fn get_run_backlog(&self, table: &DurableTable) -> usize {
-        let runs = self.get_intact_runs(table);
-        let origins = runs.chunk_by(|left, right| left.record.origin == right.record.origin);
-        origins.map(|runs| runs.len().div_ceil(16)).sum()
+    /// Returns how many more runs a lookup in `table` meets than it would once all due merges are
+    /// complete. Unlike the run count, that does not grow with the size of the table.
+    pub fn get_run_backlog(
+        &self,
+        table: &DurableTable,
+        write_load: WriteLoad,
+        options: &StoreOptions,
+    ) -> f64 {
+        let mut runs = self.get_intact_runs(table);
+        let table_state = TableState {
+            // The merges that only an idle node performs are never late.
+            write_load: write_load.max(WriteLoad::Moderate),
+            ..describe_table(table, runs, write_load, options)
+        };
+        let (mut run_count, mut lengths) = (count_runs(runs) as f64, Vec::new());
+        while let Some(first) = runs.first() {
+            let (group, older_runs) =
+                runs.split_at(runs.len().min(1 + first.record.merge_input_count));
+            let length = sum_lengths(group);
+            if let [output, inputs @ ..] = group
+                && !inputs.is_empty()
+            {
+                // A key is in the output or in the inputs, so each step of a long merge counts.
+                let progress = output.totals.length as f64 / length.max(1) as f64;
+                run_count -= 1.0 + progress * (count_runs(inputs) - 1) as f64;
+            }
+            lengths.push(length);
+            runs = older_runs;
+        }
+        let merged_count = tiering::count_runs_after_merges(lengths, table_state, options);
+        (run_count - merged_count as f64).max(0.0)
     }
 
     fn get_intact_runs<'a>(&self, table: &'a DurableTable) -> &'a [Arc<Run>] {
@@ -82,19 +115,16 @@ impl Scheduler {
         options: &StoreOptions,
     ) -> Vec<Job> {
         let runs = self.get_intact_runs(table);
-        let create_job = |range: Range<usize>, is_expired| Job {
+        let create_job = |range: Range<usize>, is_expired: bool| Job {
             table: id,
             options: table.options,
             is_bottom: range.end == table.runs.len(),
+            is_long: !is_expired && sum_lengths(&runs[range.clone()]) >= options.file_bytes / 2,
             runs: runs[range].to_vec(),
             is_expired,
         };
         let is_busy = |run: &Run| self.busy_runs.contains(&run.record.id);
-        let table_state = TableState {
-            expiring_bytes: table.options.expires.then(|| sum_lengths(runs)),
-            write_load: conditions.write_load,
-            has_too_many_runs: self.get_run_backlog(table) >= options.max_run_count,
-        };
+        let table_state = describe_table(table, runs, conditions.write_load, options);
         let mut jobs = Vec::new();
         let mut start = 0;
         while let Some(run) = runs.get(start) {
@@ -127,6 +157,26 @@ impl Scheduler {
         }
         jobs
     }
+}
+
+fn describe_table(
+    table: &DurableTable,
+    intact_runs: &[Arc<Run>],
+    write_load: WriteLoad,
+    options: &StoreOptions,
+) -> TableState {
+    TableState {
+        expiring_bytes: table.options.expires.then(|| sum_lengths(intact_runs)),
+        write_load,
+        has_too_many_runs: count_runs(intact_runs) >= options.max_run_count,
+    }
+}
+
+/// The spills of one staging count as little more than one run, so that the commit of a large
+/// import does not stall the writer.
+fn count_runs(runs: &[Arc<Run>]) -> usize {
+    let origins = runs.chunk_by(|left, right| left.record.origin == right.record.origin);
+    origins.map(|runs| runs.len().div_ceil(16)).sum()
 }
 
 fn sum_lengths(runs: &[Arc<Run>]) -> u64 {

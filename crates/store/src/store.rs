@@ -174,9 +174,8 @@ impl<S> Store<S> {
         };
         let QueuedBytes { total, staged } = self.flush_queue.get_queued_bytes();
         let flush_pressure = interpolate(total, self.options.get_flush_queue_limits(staged));
-        let max_run_count = self.options.max_run_count as u64;
-        let run_limits = (max_run_count * 5 / 4, max_run_count * 5 / 2);
-        flush_pressure.max(interpolate(self.compactor.get_run_backlog(), run_limits))
+        let backlog = self.compactor.get_run_backlog() / self.options.max_run_count as f64;
+        flush_pressure.max(crate::tiering::get_merge_pressure(backlog))
     }
 
     /// See [`waybill_sstable::BlockCache::set_scale`].
@@ -219,6 +218,7 @@ impl<S> Store<S> {
                     }
                 }
             }
+            if std::fs::remove_file("/root/dump").is_ok() { for t in self.get_view().tables.iter() { eprintln!("DUMP {:?} {:?}", t.id, t.layers.iter().filter_map(Layer::as_run).map(|r| format!("{}{}", r.totals.length >> 20, if r.is_merging() {"m"} else {""})).collect::<Vec<_>>().join(" ")); } eprintln!("DUMP pressure {} pinned {} used {}", self.get_pressure(), self.directory.cache.get_pinned_bytes()>>20, self.directory.cache.get_used_bytes()>>20); } // KNOB
             tables.push(statistics);
         }
         StoreStatistics {

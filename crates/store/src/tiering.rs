@@ -20,7 +20,7 @@ const HEAVY_LOAD_RATIO_FACTOR: f64 = 2.1;
 const EXPIRING_RUN_DIVISOR: u64 = 3;
 
 /// How much of the disk the commits need, which decides how eagerly runs are merged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriteLoad {
     /// Compaction spends disk bandwidth on having few runs.
     Idle,
@@ -77,6 +77,27 @@ pub(crate) fn choose_merge(
     // Any two runs satisfy the last ratio.
     let mut ratios = [3.0, 2.0, 1.5, 1.0].into_iter();
     ratios.find_map(|ratio| find(ratio, u64::MAX))
+}
+
+/// Returns the number of runs that remain of `lengths` once no merge is due.
+pub(crate) fn count_runs_after_merges(
+    mut lengths: Vec<u64>,
+    mut table: TableState,
+    options: &StoreOptions,
+) -> usize {
+    while let Some(range) = choose_merge(&lengths, table, options) {
+        let length = lengths[range.clone()].iter().sum();
+        lengths.splice(range, [length]);
+        table.has_too_many_runs &= lengths.len() >= options.max_run_count;
+    }
+    lengths.len()
+}
+
+pub(crate) fn get_merge_pressure(backlog: f64) -> f64 {
+    use waybill_vfs::knob;
+    let b = backlog * 32.0;
+    let (low, middle, high) = (knob!("LOW", 4.0), knob!("MID", 16.0), knob!("HIGH", 40.0));
+    if b < middle { 0.5 * (b - low).max(0.0) / (middle - low) } else { 0.5 + 0.5 * (b - middle) / (high - middle) }
 }
 
 /// Returns the widest range that `accept`s its total and its largest length, among those that start

@@ -25,12 +25,17 @@ const MAX_SUBMITTED_READ_COUNT: usize = 64;
 const RING_ENTRY_COUNT: u32 = (MAX_SUBMITTED_READ_COUNT + MAX_PENDING_READ_COUNT) as u32;
 const WAKE_USER_DATA: u64 = u64::MAX;
 
-/// Receives the misses with all their ranges loaded, or `None` if a read failed.
-type Callback = Box<dyn FnOnce(Option<CacheMisses>) + Send>;
+/// An operation that continues on the thread of a ring.
+pub trait ColdOperation: Send {
+    /// Is called once all pending ranges of `misses` are loaded. Returns whether the ring should
+    /// load those that are pending afterwards. The operation is dropped otherwise, and also if a
+    /// read is short or fails.
+    fn resume(&mut self, misses: &mut CacheMisses) -> bool;
+}
 
 struct Request {
     misses: CacheMisses,
-    callback: Callback,
+    operation: Box<dyn ColdOperation>,
 }
 
 #[derive(Default)]
@@ -78,21 +83,12 @@ impl ReadRing {
         self.request_count.load(Relaxed)
     }
 
-    /// Reads the pending ranges of `misses`, of which there must be some, and calls `callback` on
-    /// the ring's thread: with the loaded ranges, or with `None` if a read was short or failed.
-    pub fn load_ranges(
-        &self,
-        mut misses: CacheMisses,
-        callback: impl FnOnce(Option<CacheMisses>) + Send + 'static,
-    ) {
+    /// Reads the pending ranges of `misses`, of which there must be some, and resumes `operation`.
+    pub fn submit_operation(&self, misses: CacheMisses, operation: Box<dyn ColdOperation>) {
         assert!(misses.has_pending_reads(), "misses has no pending read");
-        for read in &mut misses.pending {
-            read.bytes.reserve_exact(read.length);
-        }
-        let callback = Box::new(callback);
         self.request_count.fetch_add(1, Relaxed);
         let mut queue = self.queue.lock();
-        queue.requests.push_back(Request { misses, callback });
+        queue.requests.push_back(Request { misses, operation });
         let is_waiting = std::mem::take(&mut queue.is_waiting);
         drop(queue);
         if is_waiting {
@@ -145,8 +141,9 @@ impl Driver {
             let request_key = self.active_requests.vacant_key();
             for (read_index, read) in request.misses.pending.iter_mut().enumerate() {
                 let user_data = (request_key as u64) << 32 | read_index as u64;
+                read.bytes.reserve_exact(read.length);
                 // SAFETY: `active_requests` keeps the descriptor open and the heap buffer in place
-                // until the completion, and `load_ranges` has reserved the buffer's capacity.
+                // until the completion.
                 unsafe { self.push_entry(create_read_entry(read).user_data(user_data)) };
             }
             let read_count = request.misses.pending.len();
@@ -199,8 +196,14 @@ impl Driver {
             let CacheMisses { pending, loaded } = &mut request.misses;
             let is_complete = pending.iter().all(|read| read.bytes.len() == read.length);
             loaded.append(pending);
-            self.shared.request_count.fetch_sub(1, Relaxed);
-            (request.callback)(is_complete.then_some(request.misses));
+            if crate::knob!("YIELD", 0.0) > 0.0 && request_key % 4 == 0 { std::thread::yield_now(); }
+            if is_complete && request.operation.resume(&mut request.misses) {
+                assert!(request.misses.has_pending_reads(), "no read is pending");
+                // An operation that has begun goes first, so that it waits in the queue only once.
+                self.shared.queue.lock().requests.push_front(request);
+            } else {
+                self.shared.request_count.fetch_sub(1, Relaxed);
+            }
         }
     }
 }

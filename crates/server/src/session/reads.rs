@@ -245,15 +245,22 @@ async fn complete_read(
     misses: CacheMisses,
 ) -> DeferredReply {
     let mut reservation = Reservation::new(context.budget.clone());
-    let mut output = Vec::with_capacity(TYPICAL_REPLY_BYTES);
-    let attempt = || {
-        let mut writer = ReplyWriter::new(&mut output, version);
-        try_write_read_reply(&view, queries.get_arguments(), &mut writer)
+    let output = Vec::with_capacity(TYPICAL_REPLY_BYTES);
+    let repetition = context.cold_reader.repeat_attempt(
+        misses,
+        (view, queries, version, output),
+        |(view, queries, version, output)| {
+            let mut writer = ReplyWriter::new(output, *version);
+            try_write_read_reply(view, queries.get_arguments(), &mut writer)
+        },
+    );
+    let (view, queries) = match repetition.await {
+        Ok((.., output)) => {
+            reservation.resize(output.len());
+            return (output, reservation);
+        }
+        Err((view, queries, ..)) => (view, queries),
     };
-    if context.cold_reader.repeat_attempt(misses, attempt).await {
-        reservation.resize(output.len());
-        return (output, reservation);
-    }
     let task = spawn_blocking(move || {
         let output = write_read_reply(&view, queries.get_arguments(), version, &mut reservation);
         (output, reservation)

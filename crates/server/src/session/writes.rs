@@ -91,18 +91,23 @@ impl Session<'_> {
     async fn submit_cold_commits(
         &mut self,
         database: Arc<Database>,
-        mut batch: CommitBatch,
+        batch: CommitBatch,
         misses: CacheMisses,
     ) -> io::Result<()> {
-        let attempt = || database.prefetch(&mut batch, IoMode::CacheOnly);
-        let prefetch = self.context.cold_reader.repeat_attempt(misses, attempt);
-        if !self.transport.wait_for(prefetch).await? {
-            return self
-                .submit_from_blocking_thread(database, batch, |_, _| {})
-                .await;
+        let cold_reader = &self.context.cold_reader;
+        let prefetch = cold_reader.repeat_attempt(misses, (database, batch), |(database, batch)| {
+            database.prefetch(batch, IoMode::CacheOnly)
+        });
+        match self.transport.wait_for(prefetch).await? {
+            Ok((database, batch)) => {
+                self.submit_to(&database, WriteRequest::Commits(batch));
+                Ok(())
+            }
+            Err((database, batch)) => {
+                self.submit_from_blocking_thread(database, batch, |_, _| {})
+                    .await
+            }
         }
-        self.submit_to(&database, WriteRequest::Commits(batch));
-        Ok(())
     }
 
     /// Calls `prepare` and prefetches on a blocking thread, and then submits the batch.
