@@ -23,8 +23,6 @@ impl ThreadClass {
         let (policy, slice, niceness) = match self {
             Self::Pipeline => (libc::SCHED_OTHER, Duration::from_micros(100), 0),
             Self::Foreground => (libc::SCHED_OTHER, Duration::from_micros(500), 0),
-            Self::Background(20) => (libc::SCHED_IDLE, Duration::from_millis(5), 0),
-            Self::Background(21) => (libc::SCHED_BATCH, Duration::from_micros(700), 5),
             Self::Background(niceness) => (libc::SCHED_BATCH, Duration::from_millis(5), niceness),
         };
         let attributes = libc::sched_attr {

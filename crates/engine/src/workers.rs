@@ -23,8 +23,12 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a stop waits for appended frames to be applied.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// The rate to which a primary is slowed just before the store's pressure stops it.
+/// The rate to which a primary is slowed at a pressure of 0.8. It falls to zero as that nears 1.
 const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
+const MAX_THROTTLE_SECONDS: f64 = 0.5;
+/// From this merge pressure on, bulk requests no longer take turns. Behind a deep queue of cold
+/// reads, one request at a time is too slow even without idle time.
+const UNPACED_MERGE_PRESSURE: f64 = 0.25;
 /// A step that sequences at most this much into an empty pipeline is carried through by its thread.
 const MAX_INLINE_BYTES: u64 = 1536;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
@@ -65,10 +69,10 @@ impl Database {
         };
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let (flush_count, compact_count) =
-            ((core_count / 2).clamp(1, 2), waybill_vfs::knob!("THREADS", 4.0) as usize);
+            ((core_count / 2).clamp(1, 2), (core_count / 2).clamp(2, 4));
         let (urgent, deferrable) = (
             Background(BACKGROUND_NICENESS / 2),
-            Background(waybill_vfs::knob!("NICE", 10.0) as i32),
+            Background(BACKGROUND_NICENESS),
         );
         #[rustfmt::skip]
         let groups: [(&str, usize, ThreadClass, GetSignal, Step); _] = [
@@ -166,9 +170,9 @@ fn run_sequence_step(database: &Database) -> Result<Duration, StorageError> {
     // Once bulk I/O runs at full speed, a growing backlog slows admission, so that writes never hit
     // a full stop.
     let excess = (2.0 * database.store.get_pressure() - 1.0).clamp(0.0, 1.0);
-    let delay = Duration::from_secs_f64(
-        excess.powi(2) / (1.0 - excess).max(0.05) * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND,
-    );
+    let slowdown = excess.powi(2) / (1.0 - excess).max(f64::EPSILON);
+    let delay_seconds = slowdown * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND;
+    let delay = Duration::from_secs_f64(delay_seconds.min(MAX_THROTTLE_SECONDS));
     thread::sleep(delay.max(SEQUENCER_POLL_INTERVAL));
     Ok(Duration::ZERO)
 }
@@ -218,7 +222,8 @@ fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
     let overdue =
         replay_bytes / database.options.checkpoint_interval_bytes as f64 - REGULAR_REPLAY_FRACTION;
     let slack = (1.0 - overdue.max(2.0 * database.store.get_pressure())).max(0.0);
-    set_bulk_idle_ratio((is_active && database.store.get_pressure() < waybill_vfs::knob!("CONC", 9.0)).then_some((BULK_IDLE_RATIO * slack) as f32));
+    let is_paced = is_active && database.store.get_merge_pressure() < UNPACED_MERGE_PRESSURE;
+    set_bulk_idle_ratio(is_paced.then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))
 }
 

@@ -1,25 +1,26 @@
 //! Completes the reads and prefetches that have missed the caches.
 //!
-//! The operation stays on its I/O thread: the ring loads the blocks that an attempt has missed, and
-//! the attempt is repeated. A repetition starts from the beginning, so an operation that needs many
-//! rounds, or that has failed for another reason than a miss, belongs on a blocking thread.
+//! The operation moves to the thread of a ring, which loads the blocks that an attempt has missed and
+//! repeats the attempt. That thread has a lower priority, so cached requests get the cores first. A
+//! repetition starts from the beginning, so an operation that needs many rounds, or that has failed
+//! for another reason than a miss, belongs on a blocking thread.
 
 use std::io;
 use std::sync::Arc;
 
 use tokio::sync::{Semaphore, oneshot};
 use waybill_engine::ThreadClass;
-use waybill_vfs::{CacheMisses, ColdOperation, ReadRing, knob};
+use waybill_vfs::{CacheMisses, ColdOperation, ReadRing};
 
-/// A tracking read needs one round for each run that holds some of its rows.
+/// A lookup can miss a filter, two index blocks and a data block in turn, and a scan more blocks.
 const MAX_ROUND_COUNT: usize = 16;
 const MAX_LOADED_BYTES: usize = 128 << 10;
 /// With `MAX_LOADED_BYTES`, bounds the memory of loaded blocks.
 const MAX_OPERATION_COUNT: usize = 512;
-/// One ring's thread submits at most 70,000 reads/s, about what two I/O threads consume.
-const IO_THREADS_PER_RING: usize = 2;
 /// A ring gets this many requests before the next gets any, because larger batches cost less.
-const PREFERRED_REQUEST_COUNT: usize = 16;
+const PREFERRED_REQUEST_COUNT: usize = 4;
+/// Below the I/O threads, and above compaction and the blocking threads.
+const RING_NICENESS: i32 = 5;
 
 pub struct ColdReader {
     /// Empty where `io_uring` is unavailable.
@@ -29,8 +30,8 @@ pub struct ColdReader {
 
 impl ColdReader {
     pub fn start(io_thread_count: usize) -> Self {
-        let rings = (0..io_thread_count.div_ceil(knob!("PER_RING", 1.0) as usize))
-            .map(|_| ReadRing::start(|| match knob!("RING", -1.0) as i32 { -1 => ThreadClass::Foreground, n => ThreadClass::Background(n) }.apply()))
+        let rings = (0..io_thread_count)
+            .map(|_| ReadRing::start(|| ThreadClass::Background(RING_NICENESS).apply()))
             .collect::<io::Result<_>>()
             .inspect_err(|error| {
                 tracing::warn!(%error, "io_uring is unavailable; cold reads use blocking threads");
@@ -54,7 +55,8 @@ impl ColdReader {
         }
         let _permit = self.operation_permits.acquire().await;
         let (sender, receiver) = oneshot::channel();
-        let get_load = |ring: &&Arc<ReadRing>| ring.get_request_count().max(if waybill_vfs::flag(2) { 4 } else { 16 });
+        let get_load =
+            |ring: &&Arc<ReadRing>| ring.get_request_count().max(PREFERRED_REQUEST_COUNT);
         let ring = self.rings.iter().min_by_key(get_load);
         let repetition = Repetition {
             state_and_sender: Some((state, sender)),
@@ -92,9 +94,11 @@ impl<S: Send> ColdOperation for Repetition<S> {
 impl<S> Drop for Repetition<S> {
     fn drop(&mut self) {
         let (state, sender) = self.state_and_sender.take().expect("only drop takes it");
-        static H: [std::sync::atomic::AtomicU32; 17] = [const { std::sync::atomic::AtomicU32::new(0) }; 17];
-        if H[self.round_count].fetch_add(1, std::sync::atomic::Ordering::Relaxed) == 20000 { eprintln!("ROUNDS {:?}", H.iter().map(|h| h.swap(0, std::sync::atomic::Ordering::Relaxed)).collect::<Vec<_>>()); }
-        let result = if self.has_succeeded { Ok(state) } else { Err(state) };
+        let result = if self.has_succeeded {
+            Ok(state)
+        } else {
+            Err(state)
+        };
         // The connection may have been closed.
         let _ = sender.send(result);
     }

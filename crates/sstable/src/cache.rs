@@ -110,11 +110,10 @@ impl BlockCache {
 
     /// Takes `length` bytes from the evicting cache, which keeps at least a quarter of the
     /// capacity. A refusal takes no lock, so callers ask again on each access.
-    pub(crate) fn try_reserve(self: &Arc<Self>, length: u64, file_count: u64) -> Option<Reservation> {
-        let budget_bytes = self.capacity_bytes / 4 * 3;
-        let headroom_bytes = (length * RESERVATION_DIVISOR).max((length * file_count).min((budget_bytes as f64 * waybill_vfs::knob!("HEAD", 0.0)) as u64));
-        let headroom_bytes = if waybill_vfs::knob!("HEAD", 0.0) > 0.0 && file_count < 8 { length * 2 * file_count } else { headroom_bytes };
-        let is_available = || headroom_bytes <= budget_bytes - self.get_pinned_bytes();
+    pub(crate) fn try_reserve(self: &Arc<Self>, length: u64) -> Option<Reservation> {
+        let is_available = || {
+            length <= (self.capacity_bytes / 4 * 3 - self.get_pinned_bytes()) / RESERVATION_DIVISOR
+        };
         if !is_available() {
             return None;
         }

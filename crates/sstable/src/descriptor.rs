@@ -122,11 +122,16 @@ impl Descriptor {
 
     /// Evicts the file from the page cache if any file has missed it since this one was opened.
     pub fn release_scarce_page_cache(&self) {
-        if self.cache.page_cache_miss_count.load(Relaxed) > self.initial_miss_count
-            && let Ok(file) = self.get_file(IoMode::Blocking)
-        {
+        if self.cache.page_cache_miss_count.load(Relaxed) > self.initial_miss_count {
+            self.evict_pages(0);
+        }
+    }
+
+    /// Evicts the first `length` bytes from the page cache, or the whole file if that is 0.
+    pub fn evict_pages(&self, length: u64) {
+        if let Ok(file) = self.get_file(IoMode::Blocking) {
             // A failure leaves the eviction to the kernel.
-            let _ = file.advise(Advice::DontNeed, 0, 0);
+            let _ = file.advise(Advice::DontNeed, 0, length);
         }
     }
 

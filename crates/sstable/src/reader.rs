@@ -18,7 +18,6 @@ const MAX_CACHE_ONLY_BYTES: usize = 128 << 10;
 pub struct ExtentReader {
     pub footer: Footer,
     pub descriptor: Descriptor,
-    pub run_file_count: AtomicU64,
     /// One bit per page, set once the extent that starts there has been admitted to the cache. It
     /// tells which extents to remove from it on drop.
     admitted_pages: Box<[AtomicU64]>,
@@ -30,7 +29,6 @@ impl ExtentReader {
         Self {
             footer,
             descriptor,
-            run_file_count: AtomicU64::new(8),
             admitted_pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         }
     }

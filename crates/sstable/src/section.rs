@@ -90,7 +90,7 @@ impl Section {
             return Some(slots);
         }
         let length = self.pages.len() * (PAGE_BYTES + size_of::<Slot>());
-        let reservation = reader.descriptor.cache.try_reserve(length as u64, reader.run_file_count.load(std::sync::atomic::Ordering::Relaxed))?;
+        let reservation = reader.descriptor.cache.try_reserve(length as u64)?;
         let create_slots = || self.pages.clone().map(|_| Slot::new()).collect();
         Some(&self.pinned.get_or_init(|| (create_slots(), reservation)).0)
     }

@@ -195,16 +195,18 @@ impl Sstable {
         self.reader.descriptor.release_scarce_page_cache();
     }
 
-    /// X
-    pub fn evict(&self) {
-        if let Ok(file) = self.reader.descriptor.reopen_file() {
-            let _ = file.advise(Advice::DontNeed, 0, u64::from(self.reader.footer.data_page_count) * 4096);
-        }
+    /// Returns whether the page cache has the data page that `sample` selects, modulo their number.
+    pub fn is_sample_cached(&self, sample: u64) -> bool {
+        let page = sample % u64::from(self.reader.footer.data_page_count.max(1));
+        let (pages, descriptor) = (Extent::from_page(page as u32), &self.reader.descriptor);
+        let result = descriptor.read_pages(&mut Vec::new(), pages, IoMode::CacheOnly);
+        result.is_ok()
     }
 
-    /// X
-    pub fn set_run_length(&self, run_length: u64) {
-        self.reader.run_file_count.store(run_length.div_ceil(self.get_info().length).max(1), std::sync::atomic::Ordering::Relaxed);
+    /// Evicts the data blocks from the page cache, but not the index and the filter.
+    pub fn evict_data_pages(&self) {
+        let length = Extent::from_page(self.reader.footer.data_page_count).get_offset();
+        self.reader.descriptor.evict_pages(length);
     }
 
     /// Loads the filter and the index, each only if the budget allows pinning it.

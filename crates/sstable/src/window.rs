@@ -76,21 +76,6 @@ impl ReadWindow {
             self.pages = pages;
             return Ok(());
         }
-        if waybill_vfs::flag(1) && waybill_vfs::is_bulk_io_paced() {
-            let mut buffer = Vec::from(std::mem::take(&mut self.bytes));
-            self.pages = Extent::default();
-            match reader.descriptor.read_pages(&mut buffer, pages, IoMode::CacheOnly) {
-                Ok(()) => { self.bytes = buffer.into(); self.pages = pages; }
-                Err(ReadError::WouldBlock) => {
-                    let file = reader.descriptor.open_direct_file()?;
-                    let pages = Extent { page_count: pages.page_count.max(64).min(reader.footer.page_count - pages.first_page), ..pages };
-                    self.bytes = reader.descriptor.read_direct_pages(file.as_ref(), pages)?;
-                    self.pages = pages;
-                }
-                Err(error) => return Err(error),
-            }
-            return Ok(());
-        }
         // The descriptor is shared with point lookups, so the kernel's read-ahead is disabled.
         let ahead_page = self.read_ahead_end_page.max(pages.get_end_page());
         if ahead_page

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::directory::TableFile;
 use crate::key::KeyRange;
@@ -19,6 +20,10 @@ use crate::run_builder::RunBuilder;
 use crate::scheduler::{Conditions, Job, Scheduler};
 use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, WriteLoad, garbage};
 
+/// The backlog that causes no pressure, as a fraction of `max_run_count`: about one due merge.
+const REGULAR_BACKLOG_FRACTION: f64 = 0.125;
+const CACHE_SAMPLE_COUNT: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Compactor {
     scheduler: Mutex<Scheduler>,
@@ -27,7 +32,7 @@ pub(crate) struct Compactor {
     is_interrupted: AtomicBool,
     write_load: Mutex<WriteLoad>,
     expiry_lsn: AtomicU64,
-    /// The bits of an `f64`.
+    /// The largest [`Scheduler::get_run_backlog`] of any table, as the bits of an `f64`.
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
     /// The files from before the store was opened whose filter and index are not yet loaded.
@@ -43,11 +48,6 @@ impl Compactor {
             cold_files: Mutex::new(files.into_iter().map(Arc::downgrade).collect()),
             ..Self::default()
         }
-    }
-
-    /// Returns the largest [`Scheduler::get_run_backlog`] of any table.
-    pub fn get_run_backlog(&self) -> f64 {
-        f64::from_bits(self.run_backlog.load(Ordering::Relaxed))
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -93,6 +93,13 @@ impl<S> Store<S> {
             self.reschedule_compaction();
             result
         })
+    }
+
+    /// Returns the part of [`Self::get_pressure`] that late merges cause. At 1, a table has so many
+    /// runs that a merge is due under any write load.
+    pub fn get_merge_pressure(&self) -> f64 {
+        let backlog = f64::from_bits(self.compactor.run_backlog.load(Ordering::Relaxed));
+        (backlog / self.options.max_run_count as f64 - REGULAR_BACKLOG_FRACTION).max(0.0)
     }
 
     /// Makes running and later compactions return early, for a shutdown.
@@ -203,6 +210,11 @@ impl<S> Store<S> {
             builder.resume(&inputs[0]);
             inputs = &inputs[1..];
         }
+        // Otherwise the output would displace the pages that readers use.
+        let seed = self.directory.get_next_number();
+        if input_bytes >= 2 * file_bytes && is_mostly_uncached(inputs, seed) {
+            builder.set_cold();
+        }
         let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
         let mut movable_files =
             list_movable_files(inputs, job.is_bottom, &self.options).into_iter();
@@ -248,6 +260,19 @@ impl<S> Store<S> {
         }
         Ok(Some(replacement))
     }
+}
+
+/// Returns whether the page cache lacks most of a sample of the longest of `inputs`. A probe can
+/// load its page, so `seed` must differ between steps.
+fn is_mostly_uncached(inputs: &[Arc<Run>], seed: u64) -> bool {
+    let longest = inputs.iter().max_by_key(|run| run.totals.length);
+    let files = longest.map_or(&[][..], |run| &run.files);
+    let cached_samples = (0..CACHE_SAMPLE_COUNT).filter(|index| {
+        let sample = xxh3_64_with_seed(&index.to_le_bytes(), seed);
+        let file = files.get(index * files.len() / CACHE_SAMPLE_COUNT);
+        file.is_none_or(|file| file.sstable.is_sample_cached(sample))
+    });
+    cached_samples.count() < CACHE_SAMPLE_COUNT / 2
 }
 
 /// Returns, in key order, the files that a merge of `inputs` takes over unchanged, with their runs.

@@ -51,7 +51,7 @@ impl StoreOptions {
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
-            merge_ratio: waybill_vfs::knob!("RATIO", 3.5),
+            merge_ratio: 3.5,
             max_run_count: 32,
             min_gap_length: 48,
         }
@@ -84,7 +84,7 @@ impl StoreOptions {
         let (_, queued_bytes) = self.get_flush_queue_limits(self.staging_bytes);
         let memtable_bytes = self.checkpoint_bytes + self.staging_bytes + queued_bytes;
         self.memory_limit_bytes
-            .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes()) + ((waybill_vfs::knob!("EXTRA", 0.0) as u64) << 20)
+            .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes())
     }
 }
 

@@ -86,9 +86,7 @@ impl Run {
         let open_file = |file: &Arc<FileRecord>| {
             directory.open_file(file.clone(), directory.create_guard(file.number))
         };
-        let files: Vec<_> = record.files.iter().map(open_file).collect::<Result<_>>()?;
-        let run_length = record.files.iter().map(|file| file.info.length).sum();
-        for file in &files { file.sstable.set_run_length(run_length); }
+        let files = record.files.iter().map(open_file).collect::<Result<_>>()?;
         let tombstone_file = record.range_tombstone_file.as_ref().map(open_file);
         let tombstone_file = tombstone_file.transpose()?;
         let tombstones = match &tombstone_file {

@@ -56,6 +56,7 @@ pub(crate) struct RunBuilder<'a> {
     files: Vec<Arc<TableFile>>,
     open_file: Option<FileBuilder>,
     written_bytes: u64,
+    is_cold: bool,
 }
 
 impl<'a> RunBuilder<'a> {
@@ -79,6 +80,7 @@ impl<'a> RunBuilder<'a> {
             files: Vec::new(),
             open_file: None,
             written_bytes: 0,
+            is_cold: false,
         }
     }
 
@@ -90,6 +92,11 @@ impl<'a> RunBuilder<'a> {
 
     pub fn set_origin(&mut self, origin: u64) {
         self.record.origin = origin;
+    }
+
+    /// Makes the data of each new file leave the page cache once the file is finished.
+    pub fn set_cold(&mut self) {
+        self.is_cold = true;
     }
 
     /// Returns the total length of the files that this builder has finished.
@@ -168,9 +175,10 @@ impl<'a> RunBuilder<'a> {
         if let Some(builder) = self.open_file.take() {
             let file = builder.finish(self.directory)?;
             // Otherwise the first reads after the installation would all miss the cache.
-            file.sstable.set_run_length(self.expected_bytes);
             file.sstable.warm()?;
-            if waybill_vfs::flag(3) && self.expected_bytes >= 2 * self.file_bytes { file.sstable.evict(); }
+            if self.is_cold {
+                file.sstable.evict_data_pages();
+            }
             self.written_bytes += file.get_length();
             self.files.push(file);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables};
-use crate::tiering::{self, TableState, WriteLoad};
+use crate::tiering::{self, MAX_MERGE_INPUT_COUNT, TableState, WriteLoad};
 use crate::{StoreOptions, TableId, TableOptions, garbage};
 
 pub(crate) struct Job {
@@ -18,8 +18,6 @@ pub(crate) struct Job {
     pub is_bottom: bool,
     /// Whether the runs are removed instead of merged.
     pub is_expired: bool,
-    /// Whether the step can write a whole file.
-    is_long: bool,
 }
 
 /// The conditions that the owner of the store sets.
@@ -35,7 +33,6 @@ pub(crate) struct Scheduler {
     busy_runs: BTreeSet<u64>,
     /// The ids of the runs of the steps that found corruption. Only newer runs are merged further.
     damaged_runs: BTreeSet<u64>,
-    long_step_count: usize,
 }
 
 impl Scheduler {
@@ -49,17 +46,12 @@ impl Scheduler {
         let tables = tables.iter();
         let jobs = tables.flat_map(|(&id, table)| self.list_jobs(id, table, conditions, options));
         let job = jobs.min_by_key(|job| (!job.is_expired).then(|| sum_lengths(&job.runs)))?;
-        if job.is_long && self.long_step_count == waybill_vfs::knob!("LONG", 99.0) as usize {
-            return None;
-        }
-        self.long_step_count += usize::from(job.is_long);
         self.busy_runs
             .extend(job.runs.iter().map(|run| run.record.id));
         Some(job)
     }
 
     pub fn release_job(&mut self, job: &Job, is_damaged: bool) {
-        self.long_step_count -= usize::from(job.is_long);
         for run in &job.runs {
             self.busy_runs.remove(&run.record.id);
             if is_damaged {
@@ -115,11 +107,10 @@ impl Scheduler {
         options: &StoreOptions,
     ) -> Vec<Job> {
         let runs = self.get_intact_runs(table);
-        let create_job = |range: Range<usize>, is_expired: bool| Job {
+        let create_job = |range: Range<usize>, is_expired| Job {
             table: id,
             options: table.options,
             is_bottom: range.end == table.runs.len(),
-            is_long: !is_expired && sum_lengths(&runs[range.clone()]) >= options.file_bytes / 2,
             runs: runs[range].to_vec(),
             is_expired,
         };
@@ -172,11 +163,13 @@ fn describe_table(
     }
 }
 
-/// The spills of one staging count as little more than one run, so that the commit of a large
-/// import does not stall the writer.
+/// The spills of one staging count as one run for each merge that they need, so that the commit of a
+/// large import does not stall the writer.
 fn count_runs(runs: &[Arc<Run>]) -> usize {
     let origins = runs.chunk_by(|left, right| left.record.origin == right.record.origin);
-    origins.map(|runs| runs.len().div_ceil(16)).sum()
+    origins
+        .map(|runs| runs.len().div_ceil(MAX_MERGE_INPUT_COUNT))
+        .sum()
 }
 
 fn sum_lengths(runs: &[Arc<Run>]) -> u64 {

@@ -169,13 +169,10 @@ impl<S> Store<S> {
     /// Returns how far the background steps are behind: 0 if they keep up, and 1 or more if the
     /// writer must wait for them. In that case they have work that lowers the value.
     pub fn get_pressure(&self) -> f64 {
-        let interpolate = |value: u64, (low, high): (u64, u64)| {
-            value.saturating_sub(low) as f64 / (high - low) as f64
-        };
         let QueuedBytes { total, staged } = self.flush_queue.get_queued_bytes();
-        let flush_pressure = interpolate(total, self.options.get_flush_queue_limits(staged));
-        let backlog = self.compactor.get_run_backlog() / self.options.max_run_count as f64;
-        flush_pressure.max(crate::tiering::get_merge_pressure(backlog))
+        let (low, high) = self.options.get_flush_queue_limits(staged);
+        let flush_pressure = total.saturating_sub(low) as f64 / (high - low) as f64;
+        flush_pressure.max(self.get_merge_pressure())
     }
 
     /// See [`waybill_sstable::BlockCache::set_scale`].
@@ -218,7 +215,6 @@ impl<S> Store<S> {
                     }
                 }
             }
-            if std::fs::remove_file("/root/dump").is_ok() { for t in self.get_view().tables.iter() { eprintln!("DUMP {:?} {:?}", t.id, t.layers.iter().filter_map(Layer::as_run).map(|r| format!("{}{}", r.totals.length >> 20, if r.is_merging() {"m"} else {""})).collect::<Vec<_>>().join(" ")); } eprintln!("DUMP pressure {} pinned {} used {}", self.get_pressure(), self.directory.cache.get_pinned_bytes()>>20, self.directory.cache.get_used_bytes()>>20); } // KNOB
             tables.push(statistics);
         }
         StoreStatistics {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::StoreOptions;
 
 /// Bounds the read buffers of a merge.
-const MAX_MERGE_INPUT_COUNT: usize = 64;
+pub(crate) const MAX_MERGE_INPUT_COUNT: usize = 64;
 /// Leaves each run at least four times as large as all newer ones together.
 const IDLE_MERGE_RATIO: f64 = 1.25;
 /// Under heavy load, eight flushed runs are merged in place of four. Longer runs keep their ratio:
@@ -91,13 +91,6 @@ pub(crate) fn count_runs_after_merges(
         table.has_too_many_runs &= lengths.len() >= options.max_run_count;
     }
     lengths.len()
-}
-
-pub(crate) fn get_merge_pressure(backlog: f64) -> f64 {
-    use waybill_vfs::knob;
-    let b = backlog * 32.0;
-    let (low, middle, high) = (knob!("LOW", 4.0), knob!("MID", 16.0), knob!("HIGH", 40.0));
-    if b < middle { 0.5 * (b - low).max(0.0) / (middle - low) } else { 0.5 + 0.5 * (b - middle) / (high - middle) }
 }
 
 /// Returns the widest range that `accept`s its total and its largest length, among those that start

@@ -136,20 +136,3 @@ pub trait File: Debug + Send + Sync {
         Ok(())
     }
 }
-
-/// KNOB
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).map_or($d, |v| v.parse().unwrap())); *V }} }
-
-/// KNOB
-pub fn flag(bit: u32) -> bool {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-    static FLAGS: AtomicU64 = AtomicU64::new(0);
-    static ONCE: std::sync::Once = std::sync::Once::new();
-    ONCE.call_once(|| { std::thread::spawn(|| loop {
-        if let Some(v) = std::fs::read_to_string("/root/flags").ok().and_then(|s| s.trim().parse().ok()) { FLAGS.store(v, Relaxed); }
-        std::thread::sleep(std::time::Duration::from_millis(200));
-    }); });
-    FLAGS.load(Relaxed) >> bit & 1 == 1
-}
-pub use pacing::is_bulk_io_paced;

@@ -38,11 +38,6 @@ pub fn set_bulk_idle_ratio(ratio: Option<f32>) {
     *IDLE_RATIO.lock() = ratio;
 }
 
-/// Returns whether bulk requests currently take turns.
-pub fn is_bulk_io_paced() -> bool {
-    IDLE_RATIO.lock().is_some()
-}
-
 /// Runs `request`, which transfers or frees about [`BULK_REQUEST_BYTES`], when its turn comes.
 pub fn run_bulk_request<T>(request: impl FnOnce() -> T) -> T {
     let Some(idle_ratio) = *IDLE_RATIO.lock() else {

@@ -2,8 +2,9 @@
 //!
 //! Notifying a virtual disk can cost ten times the CPU of the rest of a read, and a blocked thread
 //! adds two context switches. So one thread submits all requests that arrived during its last
-//! system call at once. It also bears the page allocation and reclaim that a read causes, which
-//! would otherwise stall the requesting threads. See `journal/cold-reads.md`.
+//! system call at once. It also bears the page allocation and reclaim that a read causes, and the
+//! rest of the operation, which would otherwise stall the requesting threads. See
+//! `journal/cold-reads.md`.
 
 use std::collections::VecDeque;
 use std::io;
@@ -196,7 +197,6 @@ impl Driver {
             let CacheMisses { pending, loaded } = &mut request.misses;
             let is_complete = pending.iter().all(|read| read.bytes.len() == read.length);
             loaded.append(pending);
-            if crate::knob!("YIELD", 0.0) > 0.0 && request_key % 4 == 0 { std::thread::yield_now(); }
             if is_complete && request.operation.resume(&mut request.misses) {
                 assert!(request.misses.has_pending_reads(), "no read is pending");
                 // An operation that has begun goes first, so that it waits in the queue only once.
@@ -249,46 +249,70 @@ mod tests {
             .ok()
     }
 
-    fn load_ranges(ring: &ReadRing, misses: CacheMisses) -> Option<CacheMisses> {
+    /// Reads ranges from the first one on, and sends them once an attempt has found all.
+    struct RangeReader {
+        file: Arc<File>,
+        range_count: usize,
+        sender: mpsc::Sender<(Vec<Vec<u8>>, CacheMisses)>,
+    }
+
+    impl ColdOperation for RangeReader {
+        fn resume(&mut self, misses: &mut CacheMisses) -> bool {
+            let ranges = (0..self.range_count).map(|index| try_read_range(&self.file, index));
+            let ranges = misses.run_attempt(|| Vec::from_iter(ranges));
+            let Some(ranges) = ranges.into_iter().collect() else {
+                return true;
+            };
+            self.sender.send((ranges, std::mem::take(misses))).unwrap();
+            false
+        }
+    }
+
+    /// Returns `None` if the ring has dropped the operation before it was complete.
+    fn read_ranges(
+        ring: &ReadRing,
+        file: &Arc<File>,
+        range_count: usize,
+    ) -> Option<(Vec<Vec<u8>>, CacheMisses)> {
         let (sender, receiver) = mpsc::channel();
-        ring.load_ranges(misses, move |loaded| sender.send(loaded).unwrap());
-        receiver.recv().unwrap()
+        let mut reader = RangeReader {
+            file: file.clone(),
+            range_count,
+            sender,
+        };
+        let mut misses = CacheMisses::default();
+        assert!(reader.resume(&mut misses));
+        ring.submit_operation(misses, Box::new(reader));
+        receiver.recv().ok()
     }
 
     #[test]
-    fn concurrent_attempts_succeed_once_all_their_misses_are_loaded() {
+    fn concurrent_operations_are_resumed_until_all_their_misses_are_loaded() {
         let Some(ring) = start_ring() else { return };
         let file = create_file();
-        let read_ranges = |range_count: usize| {
-            let attempt = || Vec::from_iter((0..range_count).map(|i| try_read_range(&file, i)));
-            let mut misses = CacheMisses::default();
-            for _ in 0..range_count.div_ceil(MAX_PENDING_READ_COUNT) {
-                assert!(misses.run_attempt(attempt).contains(&None));
-                misses = load_ranges(&ring, misses).unwrap();
-            }
-            let expected = (0..range_count).map(|index| Some(vec![index as u8; RANGE_BYTES]));
-            assert_eq!(misses.run_attempt(attempt), Vec::from_iter(expected));
+        let check_ranges = |range_count: usize| {
+            let (ranges, misses) = read_ranges(&ring, &file, range_count).unwrap();
+            let expected = (0..range_count).map(|index| vec![index as u8; RANGE_BYTES]);
+            assert_eq!(ranges, Vec::from_iter(expected));
             assert!(!misses.has_pending_reads());
             assert_eq!(misses.get_total_bytes(), range_count * RANGE_BYTES);
         };
         std::thread::scope(|scope| {
             for _ in 0..8 {
-                scope.spawn(|| (1..=RANGE_COUNT).for_each(read_ranges));
+                scope.spawn(|| (1..=RANGE_COUNT).for_each(check_ranges));
             }
         });
-        assert_eq!(ring.get_request_count(), 0);
     }
 
     #[test]
     fn loaded_range_belongs_to_one_file_and_a_short_read_fails() {
         let Some(ring) = start_ring() else { return };
         let (file, other_file) = (create_file(), create_file());
-        let mut misses = CacheMisses::default();
-        misses.run_attempt(|| try_read_range(&file, 0));
-        let mut misses = load_ranges(&ring, misses).unwrap();
+        let (_, mut misses) = read_ranges(&ring, &file, 1).unwrap();
         assert_eq!(try_read_range(&file, 0), None);
+        assert!(misses.run_attempt(|| try_read_range(&file, 0)).is_some());
         assert_eq!(misses.run_attempt(|| try_read_range(&other_file, 0)), None);
-        misses.run_attempt(|| try_read_range(&file, RANGE_COUNT));
-        assert!(load_ranges(&ring, misses).is_none());
+        assert!(read_ranges(&ring, &file, RANGE_COUNT + 1).is_none());
+        assert_eq!(ring.get_request_count(), 0);
     }
 }

@@ -95,9 +95,10 @@ impl Session<'_> {
         misses: CacheMisses,
     ) -> io::Result<()> {
         let cold_reader = &self.context.cold_reader;
-        let prefetch = cold_reader.repeat_attempt(misses, (database, batch), |(database, batch)| {
-            database.prefetch(batch, IoMode::CacheOnly)
-        });
+        let prefetch =
+            cold_reader.repeat_attempt(misses, (database, batch), |(database, batch)| {
+                database.prefetch(batch, IoMode::CacheOnly)
+            });
         match self.transport.wait_for(prefetch).await? {
             Ok((database, batch)) => {
                 self.submit_to(&database, WriteRequest::Commits(batch));

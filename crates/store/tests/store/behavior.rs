@@ -313,3 +313,31 @@ fn reads_keys_that_differ_only_after_16_bytes() {
         assert!(rows.unwrap() == expected, "group={group} reverse={reverse}");
     }
 }
+
+#[test]
+fn merge_pressure_counts_only_late_merges_and_falls_with_each_step() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    let max_run_count = fixture.options.max_run_count as u64;
+    let mut pressures = Vec::new();
+    for run_index in 0..max_run_count + 8 {
+        // The keys of all runs interleave, so that no file is merely moved.
+        for index in 0..200 {
+            fixture.lsn += 1;
+            let key = format_key(index * 100 + run_index);
+            fixture.write_row(TABLE, &key, Some(&[7; 100]));
+        }
+        fixture.publish();
+        fixture.complete_checkpoint();
+        pressures.push(fixture.store.get_merge_pressure());
+    }
+    assert_eq!(pressures[..5], [0.0; 5]);
+    assert!(pressures.is_sorted() && fixture.store.get_pressure() >= 1.0);
+
+    pressures.clear();
+    while fixture.store.get_merge_pressure() > 0.0 {
+        pressures.push(fixture.store.get_merge_pressure());
+        assert!(fixture.store.run_compaction().unwrap());
+    }
+    assert!(pressures.len() > 8, "pressures={pressures:?}");
+    assert!(pressures.is_sorted_by(|earlier, later| earlier > later));
+}
