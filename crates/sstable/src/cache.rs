@@ -19,6 +19,10 @@ use crate::extent_cache::ExtentCache;
 
 const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
 const MIN_SHARD_DESCRIPTORS: u64 = 256;
+/// The share of the capacity that may be reserved. A pin lasts as long as its file, so old and rarely
+/// read files end up with most of it. The evicting cache must have room for the filters that are
+/// refused then, such as those of the commit ids, all of which every commit probes.
+const PINNED_EIGHTHS: u64 = 3;
 /// A reservation may take this fraction of what is left. Large old files thus always leave room
 /// for the small new ones, which every lookup probes first.
 const RESERVATION_DIVISOR: u64 = 8;
@@ -108,12 +112,12 @@ impl BlockCache {
         self.pinned_descriptor_count.fetch_sub(1, Relaxed);
     }
 
-    /// Takes `length` bytes from the evicting cache, which keeps at least a quarter of the
-    /// capacity. A refusal takes no lock, so callers ask again on each access.
+    /// Takes `length` bytes from the evicting cache. A refusal takes no lock, so callers ask again
+    /// on each access.
     pub(crate) fn try_reserve(self: &Arc<Self>, length: u64) -> Option<Reservation> {
-        let is_available = || {
-            length <= (self.capacity_bytes / 4 * 3 - self.get_pinned_bytes()) / RESERVATION_DIVISOR
-        };
+        let budget_bytes = self.capacity_bytes / 8 * PINNED_EIGHTHS;
+        let is_available =
+            || length <= (budget_bytes - self.get_pinned_bytes()) / RESERVATION_DIVISOR;
         if !is_available() {
             return None;
         }

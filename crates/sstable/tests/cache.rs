@@ -86,7 +86,7 @@ fn sequential_scan_and_verify_do_not_fill_cache() {
 
 #[test]
 fn small_file_is_pinned_after_large_files_exhaust_budget() {
-    let cache = BlockCache::new(4 << 20);
+    let cache = BlockCache::new(8 << 20);
     let open_warm_table = |fixture: &Fixture| {
         let table = fixture.open(&cache).unwrap();
         table.warm().unwrap();
