@@ -27,6 +27,7 @@ def read_counters(info, device):
     counters.update(disk_reads=disk[0], read_mb=disk[2] / 1953, written_mb=disk[6] / 1953)
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     counters["cores"] = (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
+    counters["stolen_cores"] = ticks[7] / os.sysconf("SC_CLK_TCK")
     for task in Path(f"/proc/{info['process_id']}/task").iterdir():
         try:
             name = (task / "comm").read_text().strip()
