@@ -15,6 +15,8 @@ use waybill_prefetch::issue_deferred_prefetches;
 
 /// The number of lookups that [`run_interleaved`] has in progress.
 const WINDOW_LENGTH: usize = 32;
+/// A few lookups get a smaller stack frame, because each of its pages is touched on entry.
+const SHORT_WINDOW_LENGTH: usize = 4;
 
 /// Lets the other lookups run until the deferred prefetches are issued.
 #[inline]
@@ -45,15 +47,28 @@ pub fn run_alone<T>(lookup: impl Future<Output = T>) -> T {
 pub fn run_interleaved<I, F: Future>(
     inputs: impl IntoIterator<Item = I>,
     start: impl FnMut(I) -> F,
+    finish: impl FnMut(usize, F::Output),
+) {
+    let inputs = inputs.into_iter();
+    match inputs.size_hint() {
+        (_, Some(..=SHORT_WINDOW_LENGTH)) => {
+            run_window::<SHORT_WINDOW_LENGTH, _, _>(inputs, start, finish)
+        }
+        _ => run_window::<WINDOW_LENGTH, _, _>(inputs, start, finish),
+    }
+}
+
+#[inline(never)]
+fn run_window<const N: usize, I, F: Future>(
+    inputs: impl Iterator<Item = I>,
+    start: impl FnMut(I) -> F,
     mut finish: impl FnMut(usize, F::Output),
 ) {
     let finish = |index, output| {
         finish(index, output);
         Ok::<_, Infallible>(())
     };
-    let Ok(()) = run_alone(join_lookups::<WINDOW_LENGTH, _, _, _>(
-        inputs, start, finish,
-    ));
+    let Ok(()) = run_alone(join_lookups::<N, _, _, _>(inputs, start, finish));
 }
 
 /// [`run_interleaved`] as a part of a larger lookup, with at most `N` lookups in progress and no
