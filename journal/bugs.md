@@ -343,3 +343,11 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   follower, it could therefore catch up with a stale follower. The simulation checks monotonic reads only per disk.
 - **Fix:** stepping down clears the flag with the id.
 - **Test:** `deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower`.
+
+## Commits collapsed after ten minutes on a small cache
+
+- **Symptom:** at `--memory-limit 1GiB` and 40,000 commits/s, commit p99 rose to seconds once the commit ids had
+  reached their full retention.
+- **Cause:** old files held the pinned 3/4 of the block cache for good, and the filters of the ids did not fit in the rest.
+- **Fix:** pins get 3/8 of the cache; see [cold reads](cold-reads.md#the-ledger-load-on-aged-data).
+- **Test:** none, because only speed is affected. A run of `waybill bench --mix recent` above ten minutes shows it.

@@ -126,6 +126,70 @@ without an import was 10.1, 7.1, 8.9, 10.6, 13.7 and 8.6 ms with rings, and 13.4
 | Pin each I/O thread to a core | Commit p99 from 31 to 26 ms, in one run | No |
 | Twice the memory limit in the same cgroup | About 50% more disk reads: the page cache is worth more than our cache | No |
 
+## The whole operation on the ring's thread (75c02f4)
+
+The ring only loaded blocks, and the I/O thread repeated the attempt. So most of a cold operation's CPU time was spent in
+the same queue as the cached requests, and each round crossed threads twice. Now the operation stays on the ring's
+thread, of which there is one per I/O thread, at a lower priority. The variants are switches in 553b2f7.
+
+25 million shipments. The server had three cores and the generators the other five, so that cold reads
+saturate the server alone. 20,000 cached reads/s run beside a closed loop of cold ones:
+
+| Ring's thread | Slow VM: cached p50, p99 in ms | Cold, thousands/s | Fast VM: cached p50, p99 | Cold |
+|---|---|---|---|---|
+| Only loads, as before | 1.0, 7.1; 0.67, 5.4 | 59, 74 | 0.39, 4.3; 0.41, 4.7 | 112, 117 |
+| Nice 0 | 0.80, 5.8; 0.65, 5.0 | 73, 85 | 0.45, 4.3; 0.42, 4.5 | 112, 118 |
+| **Nice 5** | 0.49, 5.5; 0.46, 5.1 | 80, 79 | 0.27, 4.3; 0.26, 3.7 | 130, 128 |
+| Nice 10 | 0.44, 5.9; 0.38, 5.1 | 68, 72 | 0.31, 5.0; 0.19, 3.1 | 99, 126 |
+
+The median improves, but the p99 stays at about 4 ms. We take that for the scheduler's tick: a woken I/O thread that has
+used its fair share does not preempt. A second series, three runs each, tried to get below it:
+
+| | Slow VM: cached p99 | Cold | Fast VM: cached p99 | Cold |
+|---|---|---|---|---|
+| **Nice 5** | 4.3, 4.5, 5.3 | 81, 81, 82 | 2.9, 3.7, 3.8 | 137, 127, 116 |
+| A time slice of 0.7 ms in place of 5 | 4.3, 6.4, 5.3 | 70, 76, 72 | 4.1, 3.4, 3.8 | 105, 124, 117 |
+| Yield after every fourth operation | 4.1, 5.2, 4.5 | 66, 57, 64 | 2.9, 3.9, 3.1 | 92, 105, 97 |
+| `SCHED_IDLE` | 0.7, 2.7, 0.8 | 51, 39, 43 | 0.5, 0.7, 0.4 | 64, 69, 80 |
+
+Only `SCHED_IDLE` isolates cached reads fully. It halves the cold rate, and would rank a waiting client below
+compaction, so we did not take it. The 24 to 30 ms of an earlier VM did not recur with either design.
+
+## The ledger load on aged data
+
+We had blamed its misses on 10 to 30 runs of events, and on followers without spare CPU. **Both were wrong.** Listing the
+runs showed 7 or 8 for the events; the highest count is that of the commit ids, which a follower never reads. Followers use 4 to 5
+of 8 cores. We found four other causes.
+
+**The host.** The p99 follows the steal time. In 72 runs of 5 s on a table without events, it was 0.6 to 1.6 ms with
+less than 0.1 cores stolen, and 4.8 to 7.2 ms with more than one. Keeping the virtual CPUs busy with idle-priority loops made it worse, in one run.
+
+**One round per run.** A cold scan met its runs one by one, up to seven disk reads in a row, and the later replies of its connection waited.
+The first miss now also opens up to eight further runs. The operations with three or more rounds fell from about 8% to
+0.3%. Switching every 6 s, the p99 of the last pair on four followers fell from 3.3, 7.8, 3.6 and 8.6 ms to 2.5, 6.0,
+3.4 and 5.0, at about the same rate of disk reads by then. We had rejected this above, on a VM that had no idle core. Using the
+next ring from 4 requests in place of 16 gave 2.2, 4.3, 3.1 and 4.9, for about 10% more CPU.
+
+**Large merges displaced the page cache.** Now a large merge of uncached runs evicts each file that it finishes. Four
+followers, the mean of the last 100 s of one run, in thousands of disk reads/s:
+
+| | Output stays | Output is evicted |
+|---|---|---|
+| Input through the page cache | 34 | **28** |
+| Input by paced direct reads | 32 | 27 |
+
+That experiment evicted after every large merge. The final rule first samples the input's pages, so that a machine with enough
+memory loses nothing. Direct reads were not worth a second read path.
+
+**The filters of the commit ids lost their place** (2426c71). After ten minutes of load, the primary's commit p99 rose to 0.5 to 2 s, and
+shorter runs had never shown it. Every commit probes all those filters, 39 MB by then. A pin lasts as long as its file, so the oldest
+files came to hold the 96 MB of pins, and the 32 MB of evicting cache thrashed. With 32 MB of pins, the same data gave 9 to 46 ms. On followers, 48 MB
+cost no more disk reads than 96, and 32 or 16 MB about 10% more, so pins now get 3/8 of the cache. Two other ideas gained nothing in
+runs that were too short to show the collapse: leaving room for smaller runs (553b2f7), and not pinning the sections of new files before their first use (never committed).
+
+What remains is the size of the working set. Ten events of each of a million shipments exceed the cgroup, so a follower's disk reads grow
+from 5,000/s to 40,000/s as events accumulate.
+
 ## A cache of hot rows and prefixes, second attempt
 
 [The first](read-path.md#a-cache-of-hot-rows-and-prefixes) cached results, and writes invalidated them.

@@ -40,6 +40,63 @@ At ten commits per read, 5.5 uses less CPU in total. We chose 3.5 because the ta
 about one read per commit on each follower, where the two are close, and because at 2 TB each extra
 run that holds a prefix is a disk read. Raise it if the disk's write bandwidth is the limit.
 
+### Why the ratio stays
+
+Write amplification is the price of few runs. Four followers took the same 300 s of the ledger load with
+`--mix recent`, each with another ratio; one run, and the figures of its second half:
+
+| Ratio | Write amplification | Runs of the largest count | Disk reads/s | Read p99, median of 15 windows | Stolen cores |
+|---|---|---|---|---|---|
+| 2.5 | 3.7 | 8 to 12 | 20,000 | 3.3 ms | 0.14 |
+| **3.5** | 3.4 | 9 to 14 | 27,000 | 4.4 ms | 0.30 |
+| 5.5 | 2.8 | 11 to 18 | 22,000 | 4.5 ms | 0.36 |
+| 7.5 | 2.4 | 14 to 24 | 26,000 | 7.3 ms | 0.12 |
+
+The amplification covers the whole run. Disk reads follow the sawtooth of the largest merges more than the ratio.
+A ratio of 7.5 saves 30% of the writes and nearly doubles the runs, whose filters every commit and cold read probes.
+
+In the stand-in for 2 TB, a bulk load of 12 GB in flushes of 1 MB, the ratio made no difference: 4.7 at 3.5 and 4.5 at
+7.5, one load each, because the backlog widens the merges anyway. The rest, up to 6.9 at 7.5 as earlier at 3.5, is written by
+the idle node, which takes that bandwidth from nobody.
+
+A better policy has little to gain. By our count of binomial schedules, at most 12 runs (10.5 on average) and 50,000
+flushes need about 6.5 writes per byte, against our simulated 7.2 at 10.0 runs. That is arithmetic, not a measurement.
+
+## Merges that fall behind (75c02f4)
+
+Closed-loop cold commits left a table at 70 to 80 runs, where the writer stalled for up to 1.7 s. Yet the
+four compaction threads used only 0.15 to 0.5 cores together. Samples of their stacks showed them waiting for their turn
+at the disk. Each bulk request queued behind hundreds of cold reads, and only one ran at a time.
+And nothing reacted before 40 runs, a limit that had to be that high because a table of 2 TB has 17 without any delay.
+
+The pressure now counts the **backlog**: the runs that would disappear if all due merges were complete. An unfinished merge
+counts by its remaining part, so that one of several hours does not hold the pressure constant. The variants are
+switches in 553b2f7. One 40 s run each, at 73,000 to 113,000 commits/s, on two VMs:
+
+| Variant | Most runs in each 10 s |
+|---|---|
+| Backlog in place of the run count | 24, 30, 33, 38; 16, 33, 39, 39 |
+| Compaction at nice 0 in place of 10 | 22, 31, 27, 31 |
+| Nice 5, and admission slows from a backlog of 10 in place of 16 | 16, 19, 24, 27 |
+| **Bulk requests stop taking turns at a backlog of 9** | 14, 21, 23, 25 |
+| That, and nice 0 | 13, 20, 23, 20 |
+| That, and at most two steps of large merges at once | 16, 20, 27, 31 |
+| That, with three such steps and six threads | 15, 20, 21, 24 |
+
+**Wrong guess:** that the low priority starved the threads, or that large merges occupied all of them. Neither change
+did much once requests could overlap. The final thresholds are 12 for the turns and 20 for admission, a little later than
+the tested ones, because five nodes on one disk [need the turns](disk-scheduling.md).
+
+The old admission delay could not slow a primary below 30 MB/s of log, so a slower disk went straight to the full stop. It now
+grows without bound as the pressure nears 1. Closed loop, one run each:
+
+| | Most runs per 10 s, after the first minute | Thousand commits/s | Slowest commit, ms |
+|---|---|---|---|
+| Cold commits for 180 s, before | 48 to 80 | 95 falling to 55 | 1,665 |
+| After | 20 to 34 | 99 falling to 70 | 261 |
+| Disk capped at 200 MiB/s for 150 s, before | 39, rising to 75 | 76 to 130 | 300 |
+| After | 25 to 35 | 81 to 124 | 203 |
+
 ## Garbage
 
 The first version (9dcb666) had only the size rule. Four tests failed on it: deletions alone freed
