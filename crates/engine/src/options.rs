@@ -73,7 +73,7 @@ impl DatabaseOptions {
 
     /// Returns the memory that is faulted in ahead of the memtables. The upper bound covers a
     /// second of the difference between an import's demand and the speed of slow page faults.
-    pub(crate) fn get_page_reserve_bytes(&self) -> usize {
+    pub fn get_page_reserve_bytes(&self) -> usize {
         (self.memory_limit_bytes / 64).min(64 << 20) as usize
     }
 

@@ -1,10 +1,11 @@
 //! Creates a database, and rebuilds its state from the checkpoint and the log.
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::Duration;
 use std::{iter, thread};
 
-use waybill_store::{Store, create_store, read_checkpoint};
+use waybill_store::{Store, create_store, prepare_spare_page, read_checkpoint};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{
     CursorError, DatabaseId, FrameBatch, LogCursor, LogPosition, Lsn, OpenedLog, create_log,
@@ -20,8 +21,11 @@ pub const LOG_DIRECTORY_NAME: &str = "wal";
 /// The subdirectory of a data directory that holds the checkpoint.
 pub const STORE_DIRECTORY_NAME: &str = "store";
 
-const REPLAY_BATCH_BYTES: usize = 1 << 20;
-const READ_AHEAD_BATCH_COUNT: usize = 16;
+const REPLAY_BATCH_BYTES: usize = 4 << 20;
+const READ_AHEAD_BATCH_COUNT: usize = 4;
+/// A shorter log is replayed without helper threads, and so deterministically.
+const MIN_PARALLEL_REPLAY_BYTES: u64 = 16 << 20;
+const MAX_PAGE_THREAD_COUNT: usize = 6;
 
 /// Creates the log and the store of an empty database in `directory`.
 pub fn create_database(
@@ -97,14 +101,35 @@ pub(crate) fn recover(
         log_bytes = log.report.frame_bytes,
         "log verified; replaying"
     );
-    store.remove_unreferenced_files()?;
 
-    let mut gate = QuorumGate::new(&metadata.state, log.witness.get_quorum_lsn());
-    let mut replayer = Replayer::new(writer, metadata, log_directory);
+    let mut recovered = Recovered {
+        gate: QuorumGate::new(&metadata.state, log.witness.get_quorum_lsn()),
+        replayer: Replayer::new(writer, metadata, log_directory),
+        log,
+        store,
+    };
+    replay_log(&mut recovered, replay_after, options)?;
+    Ok(recovered)
+}
+
+/// Replays the verified frames after `replay_after`, and removes the store's unreferenced files.
+fn replay_log(
+    recovered: &mut Recovered,
+    replay_after: LogPosition,
+    options: &DatabaseOptions,
+) -> Result<(), StorageError> {
+    let Recovered {
+        log,
+        store,
+        replayer,
+        gate,
+    } = recovered;
+    let (checkpoint_lsn, last_lsn) = (replayer.get_state().position.lsn, log.report.last.lsn);
     let cursor = log.log.open_cursor(replay_after.lsn)?;
-    let cursor = cursor.expect("open_log verified this position");
+    let batches = read_batches(cursor.expect("open_log verified this position"), last_lsn);
+    let file_removal = LazyLock::new(|| store.remove_unreferenced_files());
     let mut replayed_lsn = replay_after.lsn;
-    for batch in read_batches(cursor, last_lsn, log.report.frame_bytes) {
+    let mut replay_batch = |batch: Result<FrameBatch, StorageError>| {
         let batch = batch?;
         replayed_lsn = batch.get_last().lsn;
         gate.record_frames(&batch.split_after(checkpoint_lsn).1);
@@ -114,38 +139,63 @@ pub(crate) fn recover(
         }
         replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
         // Flushing is left to the background threads unless memory runs out first.
-        while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
+        if store.get_pressure() >= 1.0 {
+            file_removal.clone()?;
+            while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
+        }
+        Ok(())
+    };
+    if log.report.frame_bytes < MIN_PARALLEL_REPLAY_BYTES {
+        { batches }.try_for_each(replay_batch)?;
+    } else {
+        let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_BATCH_COUNT);
+        thread::scope(|scope| {
+            scope.spawn(|| LazyLock::force(&file_removal));
+            scope.spawn(move || { batches }.try_for_each(|batch| sender.send(batch)));
+            run_with_page_supply(options.get_page_reserve_bytes(), || {
+                receiver.into_iter().try_for_each(&mut replay_batch)
+            })
+        })?;
     }
+    file_removal.clone()?;
     assert_eq!(
         replayed_lsn, last_lsn,
         "the reader of the log has stopped early"
     );
-    Ok(Recovered {
-        log,
-        store,
-        replayer,
-        gate,
-    })
+    Ok(())
 }
 
-/// Returns the frames through `last_lsn`. If `frame_bytes` is large, a thread reads them ahead.
+/// Returns the frames through `last_lsn`.
 fn read_batches(
     mut cursor: LogCursor,
     last_lsn: Lsn,
-    frame_bytes: u64,
-) -> Box<dyn Iterator<Item = Result<FrameBatch, StorageError>>> {
-    let mut batches = iter::from_fn(move || {
+) -> impl Iterator<Item = Result<FrameBatch, StorageError>> {
+    iter::from_fn(move || {
         let result = (cursor.get_position().lsn < last_lsn)
             .then(|| cursor.read_batch(REPLAY_BATCH_BYTES))?;
         Some(result.map_err(|error| match error {
             CursorError::Storage(error) => error,
             CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
         }))
-    });
-    if frame_bytes < (READ_AHEAD_BATCH_COUNT * REPLAY_BATCH_BYTES) as u64 {
-        return Box::new(batches);
-    }
-    let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_BATCH_COUNT);
-    thread::spawn(move || batches.try_for_each(|batch| sender.send(batch)));
-    Box::new(receiver.into_iter())
+    })
+}
+
+/// Runs `task` while other threads fault in the memory of its memtables. In a new process on a
+/// virtual machine, those faults can take twice as long as the replay itself.
+fn run_with_page_supply<T>(reserve_bytes: usize, task: impl FnOnce() -> T) -> T {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        let task_guard = Arc::new(());
+        for _ in 0..(core_count / 2).min(MAX_PAGE_THREAD_COUNT) {
+            let task_guard = Arc::downgrade(&task_guard);
+            scope.spawn(move || {
+                while task_guard.strong_count() > 0 {
+                    if !prepare_spare_page(reserve_bytes) {
+                        thread::sleep(Duration::from_millis(1));
+                    }
+                }
+            });
+        }
+        task()
+    })
 }

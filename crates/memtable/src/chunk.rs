@@ -7,7 +7,7 @@
 
 use std::alloc::{self, Layout};
 use std::ptr::{self, NonNull};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustix::mm::{self, MapFlags, ProtFlags};
@@ -19,14 +19,12 @@ const MAX_SPARE_PAGE_COUNT: usize = 512;
 const SMALL_PAGE_BYTES: usize = 4096;
 
 static SPARE_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
-static RESERVED_PAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
 static IS_POOL_USED: AtomicBool = AtomicBool::new(false);
 
 /// Background step that keeps `reserve_bytes` of huge pages resident, so that writers take no page
 /// faults while the process grows. Returns true if it prepared one. Inserts work without it.
 pub fn prepare_spare_page(reserve_bytes: usize) -> bool {
     let page_count = reserve_bytes / HUGE_PAGE_BYTES;
-    RESERVED_PAGE_COUNT.store(page_count, Ordering::Relaxed);
     let is_needed = IS_POOL_USED.load(Ordering::Relaxed) && SPARE_PAGES.lock().len() < page_count;
     if is_needed {
         let page = HugePage::map();
@@ -39,12 +37,11 @@ pub fn prepare_spare_page(reserve_bytes: usize) -> bool {
     is_needed
 }
 
-/// Returns the recycled pages to the kernel, except for those that would be prepared again.
-pub fn release_spare_pages() {
+/// Returns the recycled pages to the kernel, except for `reserve_bytes`.
+pub fn release_spare_pages(reserve_bytes: usize) {
     let pop_surplus_page = || {
         let mut spare_pages = SPARE_PAGES.lock();
-        (spare_pages.len() > RESERVED_PAGE_COUNT.load(Ordering::Relaxed))
-            .then(|| spare_pages.pop())?
+        (spare_pages.len() > reserve_bytes / HUGE_PAGE_BYTES).then(|| spare_pages.pop())?
     };
     while let Some(page) = pop_surplus_page() {
         page.unmap();

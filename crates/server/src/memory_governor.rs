@@ -32,13 +32,18 @@ pub fn prepare_process(limit_bytes: u64) {
 }
 
 /// `release_free_heap` makes the global allocator return its free memory to the kernel.
-pub async fn govern_memory(node: &Node, limit_bytes: u64, release_free_heap: fn()) -> Infallible {
+pub async fn govern_memory(
+    node: &Node,
+    limit_bytes: u64,
+    page_reserve_bytes: usize,
+    release_free_heap: fn(),
+) -> Infallible {
     let measure_usage = || read_resident_bytes().unwrap_or(0) as f64 / limit_bytes as f64;
     let mut cache_scale = 1.0;
     loop {
         let mut usage = measure_usage();
         if usage > HIGH_USAGE {
-            release_spare_pages();
+            release_spare_pages(page_reserve_bytes);
             release_free_heap();
             usage = measure_usage();
         }

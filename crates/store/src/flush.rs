@@ -31,14 +31,12 @@ impl OpenMemtable {
 struct SealedSlot {
     /// Dangles once the table was dropped or the staging discarded.
     slot: Weak<LayerSlot>,
-    memory_bytes: u64,
-    /// `memory_bytes` if the memtable is a staging's, and otherwise 0.
-    staged_bytes: u64,
+    bytes: QueuedBytes,
     /// An estimate of the length of its files.
     expected_bytes: u64,
 }
 
-/// The memory of the sealed memtables.
+/// The memory of sealed memtables.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct QueuedBytes {
     pub total: u64,
@@ -82,16 +80,18 @@ impl FlushQueue {
     pub fn seal(&self, memtable: OpenMemtable) {
         let range_tombstones = memtable.slot.get_layer().get_range_tombstones().clone();
         let memory_bytes = memtable.get_memory_bytes() + range_tombstones.get_memory_bytes();
-        let staged_bytes = memtable.slot.origin.map_or(0, |_| memory_bytes);
+        let bytes = QueuedBytes {
+            total: memory_bytes,
+            staged: memtable.slot.origin.map_or(0, |_| memory_bytes),
+        };
         let mut queued_bytes = self.queued_bytes.lock();
-        queued_bytes.total += memory_bytes;
-        queued_bytes.staged += staged_bytes;
+        queued_bytes.total += bytes.total;
+        queued_bytes.staged += bytes.staged;
         let slot = Arc::downgrade(&memtable.slot);
         let expected_bytes = memtable.writer.get_memtable().get_distinct_bytes();
         let sealed_slot = SealedSlot {
             slot,
-            memory_bytes,
-            staged_bytes,
+            bytes,
             expected_bytes,
         };
         self.sealed_slots.lock().push_back(sealed_slot);
@@ -143,8 +143,8 @@ impl<S> Store<S> {
             return Err(error);
         }
         let mut queued_bytes = queue.queued_bytes.lock();
-        queued_bytes.total -= sealed.memory_bytes;
-        queued_bytes.staged -= sealed.staged_bytes;
+        queued_bytes.total -= sealed.bytes.total;
+        queued_bytes.staged -= sealed.bytes.staged;
         Ok(true)
     }
 

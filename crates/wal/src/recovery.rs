@@ -24,6 +24,8 @@ use crate::{
 };
 
 const REWRITE_CHUNK_BYTES: u64 = 1 << 20;
+const MIN_BYTES_PER_SCAN_THREAD: u64 = 16 << 20;
+const MAX_SCAN_THREAD_COUNT: u64 = 8;
 
 /// The handles of a recovered log.
 #[derive(Debug)]
@@ -155,7 +157,8 @@ fn scan_log(
         )));
     }
     scanner.verify_through(verify_after)?;
-    scanner.finish()
+    let thread_count = scanner.estimate_remaining_bytes() / MIN_BYTES_PER_SCAN_THREAD;
+    scanner.finish_in_parallel(thread_count.clamp(1, MAX_SCAN_THREAD_COUNT) as usize)
 }
 
 /// Erases everything after the last valid frame and makes the frames above the witness durable.

@@ -1,10 +1,9 @@
 //! A read-only pass over a log that no process is writing: the first phase of recovery, and all
 //! of `wal dump` and `wal verify`. The tools therefore reach the verdict that recovery would.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
+use std::{fmt, mem, thread};
 
 use waybill_vfs::{SharedFileSystem, StorageError};
 
@@ -157,66 +156,73 @@ impl LogScanner {
         Ok(self.finish()?.report)
     }
 
-    /// As [`Self::verify_to_end`] on a new scanner, with `thread_count` threads that each take a
-    /// range of the witnessed segments, so that reading and hashing overlap.
+    /// As [`Self::verify_to_end`], with `thread_count` threads that each take a range of the
+    /// witnessed segments, so that reading and hashing overlap.
     pub fn verify_in_parallel(self, thread_count: usize) -> Result<RecoveryReport> {
-        assert_eq!(self.report.frame_count, 0, "the scanner has been used");
-        let is_witnessed =
-            |segment: &Arc<Segment>| segment.header.previous.lsn < self.report.witnessed.lsn;
-        let witnessed_count = self
-            .segments
-            .partition_point(is_witnessed)
-            .saturating_sub(self.segment_index);
-        let step = witnessed_count.div_ceil(thread_count).max(1);
-        let starts: Vec<usize> = (self.segment_index..self.segment_index + witnessed_count.max(1))
-            .step_by(step)
-            .collect();
-        let reports = thread::scope(|scope| {
-            let verify_range =
-                |index: usize| self.verify_segments(starts[index], starts.get(index + 1).copied());
-            let threads: Vec<_> = (0..starts.len())
-                .map(|index| scope.spawn(move || verify_range(index)))
-                .collect();
-            threads
-                .into_iter()
-                .map(|thread| thread.join().expect("a scan has panicked"))
-                .collect::<Result<Vec<_>>>()
-        })?;
-        let total = reports.into_iter().reduce(|earlier, later| RecoveryReport {
-            frame_count: earlier.frame_count + later.frame_count,
-            frame_bytes: earlier.frame_bytes + later.frame_bytes,
-            ..later
-        });
-        Ok(total.expect("there is at least one range"))
+        Ok(self.finish_in_parallel(thread_count)?.report)
     }
 
-    /// Verifies the segments from `start_index` to just before `end_index`, or to the log's end.
-    fn verify_segments(
-        &self,
-        start_index: usize,
-        end_index: Option<usize>,
-    ) -> Result<RecoveryReport> {
-        let segment = &self.segments[start_index];
-        let mut scanner = Self {
+    /// Returns the length of the segments that the scan has not left, without the last one.
+    pub(crate) fn estimate_remaining_bytes(&self) -> u64 {
+        let last = self.segments.last().expect("the scanner has a segment");
+        last.base_offset - self.segments[self.segment_index].base_offset
+    }
+
+    pub(crate) fn finish_in_parallel(self, thread_count: usize) -> Result<ScannedLog> {
+        let is_witnessed =
+            |segment: &Arc<Segment>| segment.header.previous.lsn < self.report.witnessed.lsn;
+        let witnessed = self.segment_index..self.segments.partition_point(is_witnessed);
+        let step = witnessed.len().div_ceil(thread_count).max(1);
+        let later_scanners = (witnessed.step_by(step).skip(1))
+            .map(|index| self.fork_at(index))
+            .collect::<Result<Vec<_>>>()?;
+        thread::scope(|scope| {
+            let (mut last_scanner, mut threads) = (self, Vec::new());
+            for next_scanner in later_scanners {
+                let end_index = next_scanner.segment_index;
+                let scanner = mem::replace(&mut last_scanner, next_scanner);
+                threads.push(scope.spawn(move || scanner.verify_until_segment(end_index)));
+            }
+            let last_result = last_scanner.finish();
+            // The first damage in the log is the one to report.
+            let reports = (threads.into_iter())
+                .map(|thread| thread.join().expect("a scan has panicked"))
+                .collect::<Result<Vec<_>>>()?;
+            let mut scanned = last_result?;
+            for report in reports {
+                scanned.report.frame_count += report.frame_count;
+                scanned.report.frame_bytes += report.frame_bytes;
+            }
+            Ok(scanned)
+        })
+    }
+
+    /// Returns a scanner at the start of a later segment, which must precede the witnessed position.
+    fn fork_at(&self, segment_index: usize) -> Result<Self> {
+        let segment = &self.segments[segment_index];
+        Ok(Self {
             file_system: self.file_system.clone(),
             witness_path: self.witness_path.clone(),
             segments: self.segments.clone(),
-            segment_index: start_index,
+            segment_index,
             reader: SegmentReader::open(&self.file_system, segment, 0)?,
             report: RecoveryReport {
                 last: segment.header.previous,
+                frame_count: 0,
+                frame_bytes: 0,
                 ..self.report.clone()
             },
             ..*self
-        };
-        let Some(end_index) = end_index else {
-            return scanner.verify_to_end();
-        };
-        // The scan enters the segment at `end_index`, which checks that it continues the range.
-        let mut report = scanner.report.clone();
-        while scanner.advance()? && scanner.segment_index < end_index {
-            report.frame_count = scanner.report.frame_count;
-            report.frame_bytes = scanner.report.frame_bytes;
+        })
+    }
+
+    /// Verifies and counts the frames before the segment at `end_index`.
+    fn verify_until_segment(mut self, end_index: usize) -> Result<RecoveryReport> {
+        // The scan enters that segment, which checks that it continues the range.
+        let mut report = self.report.clone();
+        while self.advance()? && self.segment_index < end_index {
+            report.frame_count = self.report.frame_count;
+            report.frame_bytes = self.report.frame_bytes;
         }
         Ok(report)
     }
@@ -238,7 +244,7 @@ impl LogScanner {
         ))
     }
 
-    pub(crate) fn finish(mut self) -> Result<ScannedLog> {
+    fn finish(mut self) -> Result<ScannedLog> {
         while self.advance()? {}
         Ok(ScannedLog {
             witnessed_at: self.witnessed_at.expect("the verdict requires the witness"),
