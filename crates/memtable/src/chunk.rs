@@ -16,9 +16,13 @@ use waybill_prefetch::CACHE_LINE_BYTES;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Limits the pool to 1 GiB. Recycled pages are used first, but only by other memtables.
 const MAX_SPARE_PAGE_COUNT: usize = 512;
+/// Changing a mapping waits for every page fault in it, so address space is mapped in bulk.
+const PAGES_PER_MAPPING: usize = 64;
 const SMALL_PAGE_BYTES: usize = 4096;
 
 static SPARE_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
+/// Mapped, but not resident.
+static UNTOUCHED_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
 static IS_POOL_USED: AtomicBool = AtomicBool::new(false);
 
 /// Background step that keeps `reserve_bytes` of huge pages resident, so that writers take no page
@@ -27,7 +31,7 @@ pub fn prepare_spare_page(reserve_bytes: usize) -> bool {
     let page_count = reserve_bytes / HUGE_PAGE_BYTES;
     let is_needed = IS_POOL_USED.load(Ordering::Relaxed) && SPARE_PAGES.lock().len() < page_count;
     if is_needed {
-        let page = HugePage::map();
+        let page = HugePage::take_untouched();
         for offset in (0..HUGE_PAGE_BYTES).step_by(SMALL_PAGE_BYTES) {
             // SAFETY: the offset is within the page, which nothing else refers to.
             unsafe { page.0.add(offset).write_volatile(0) };
@@ -65,7 +69,7 @@ impl Chunk {
         let start = if size_bytes == HUGE_PAGE_BYTES {
             IS_POOL_USED.store(true, Ordering::Relaxed);
             let spare_page = SPARE_PAGES.lock().pop();
-            spare_page.unwrap_or_else(HugePage::map).0
+            spare_page.unwrap_or_else(HugePage::take_untouched).0
         } else {
             // SAFETY: the size is not zero.
             NonNull::new(unsafe { alloc::alloc(layout) })
@@ -98,13 +102,22 @@ struct HugePage(NonNull<u8>);
 unsafe impl Send for HugePage {}
 
 impl HugePage {
-    fn map() -> Self {
+    fn take_untouched() -> Self {
+        let mut pages = UNTOUCHED_PAGES.lock();
+        if pages.is_empty() {
+            pages.extend(Self::map_pages());
+        }
+        pages.pop().expect("a mapping has pages")
+    }
+
+    fn map_pages() -> impl Iterator<Item = Self> {
+        const LENGTH: usize = PAGES_PER_MAPPING * HUGE_PAGE_BYTES;
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel chooses an unused address range.
         let result = unsafe {
             mm::mmap_anonymous(
                 ptr::null_mut(),
-                2 * HUGE_PAGE_BYTES,
+                LENGTH + HUGE_PAGE_BYTES,
                 protection,
                 MapFlags::PRIVATE,
             )
@@ -113,22 +126,18 @@ impl HugePage {
             .ok()
             .and_then(|mapping| NonNull::new(mapping.cast::<u8>()))
         else {
-            alloc::handle_alloc_error(Layout::new::<[u8; HUGE_PAGE_BYTES]>());
+            alloc::handle_alloc_error(Layout::new::<[u8; LENGTH]>());
         };
         let offset = mapping.addr().get().wrapping_neg() % HUGE_PAGE_BYTES;
-        // SAFETY: `offset < HUGE_PAGE_BYTES`, so all three ranges are in the new, unused mapping.
+        // SAFETY: `offset < HUGE_PAGE_BYTES`, so all ranges are in the new, unused mapping.
         unsafe {
             let start = mapping.add(offset);
             unmap_range(mapping, offset);
-            unmap_range(start.add(HUGE_PAGE_BYTES), HUGE_PAGE_BYTES - offset);
+            unmap_range(start.add(LENGTH), HUGE_PAGE_BYTES - offset);
             // A kernel without transparent huge pages returns an error, which costs only speed.
             #[cfg(target_os = "linux")]
-            let _ = mm::madvise(
-                start.as_ptr().cast(),
-                HUGE_PAGE_BYTES,
-                mm::Advice::LinuxHugepage,
-            );
-            Self(start)
+            let _ = mm::madvise(start.as_ptr().cast(), LENGTH, mm::Advice::LinuxHugepage);
+            (0..PAGES_PER_MAPPING).map(move |index| Self(start.add(index * HUGE_PAGE_BYTES)))
         }
     }
 
