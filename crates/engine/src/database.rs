@@ -111,7 +111,7 @@ impl Database {
         self.background.has_log_readers.store(true, SeqCst);
     }
 
-    /// Returns the LSN of the last replayed frame. The current view reflects the last commit at or
+    /// Returns the LSN of the last published frame. The current view reflects the last commit at or
     /// below it.
     pub fn get_applied_lsn(&self) -> Lsn {
         *self.applied_lsn.borrow()
@@ -206,7 +206,7 @@ impl Database {
                 state.commit_lsn
             )));
         }
-        if state.position.lsn >= lsn {
+        if self.get_applied_lsn() >= lsn {
             let _ = sender.send(self.get_view());
         } else {
             applier

@@ -136,11 +136,11 @@ impl Database {
     pub fn accept_writes(&self) {
         let mut sequencer = self.pipeline.sequencer.lock();
         let state = self.pipeline.applier.lock().replayer.get_state().clone();
+        let applied_lsn = self.get_applied_lsn();
         let epoch = *self.get_epochs().last().expect("an epoch is appended");
         assert!(
-            state.position.lsn >= epoch.previous_lsn,
-            "replay is at {}, before {epoch:?}",
-            state.position
+            applied_lsn >= epoch.previous_lsn,
+            "replay is at LSN {applied_lsn}, before {epoch:?}"
         );
         self.pipeline.is_paused.store(false, SeqCst);
         self.pipeline.is_primary.store(true, SeqCst);

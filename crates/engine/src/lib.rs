@@ -11,6 +11,7 @@
 //! with frames that the durable witness covers. Each [`Stage`] is a step function:
 //! [`Database::start_threads`] runs them on threads, and a simulator runs them in any order.
 
+mod apply;
 mod background;
 mod catalog;
 mod clock;

@@ -1,8 +1,8 @@
 //! The stages that a frame passes: sequence, write, witness and apply.
 //!
 //! Each stage owns its state behind a mutex and hands over through a queue, so group `n + 1` is
-//! written while group `n` is witnessed and group `n - 1` is applied. There is no batching timer:
-//! a step takes whatever has arrived since the last one.
+//! written while group `n` is witnessed and replayed. There is no batching timer: a step takes
+//! whatever has arrived since the last one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,24 +11,15 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;
-use waybill_wal::{
-    FRAME_HEADER_BYTES, FrameBatch, Log, LogPosition, LogWriter, Lsn, MAX_PAYLOAD_BYTES, OpenedLog,
-    SyncedGroup, WitnessWriter,
-};
+use waybill_wal::{FrameBatch, Log, LogPosition, LogWriter, OpenedLog, SyncedGroup, WitnessWriter};
 
+use crate::Database;
+use crate::apply::Applier;
 use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submission};
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{Replayer, StagedImports};
-use crate::{Database, View};
-
-/// An apply step replays about half of the pipeline's frames, within these bounds. Small steps
-/// release replies early; large ones are applied in parallel.
-const MIN_APPLY_STEP_BYTES: usize = 128 << 10;
-const MAX_APPLY_STEP_BYTES: usize = 1 << 20;
-const _: () = assert!(MIN_APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
 
 /// The quorum LSN is stored with each group. Without groups, it is stored after this delay, or
 /// at once if it covers a new membership: elections need the earlier one until then.
@@ -39,13 +30,6 @@ pub(crate) struct AppendQueue {
     batches: Vec<FrameBatch>,
     /// The last frame ever appended.
     pub position: LogPosition,
-}
-
-/// The state of the apply stage.
-pub(crate) struct Applier {
-    pub replayer: Replayer,
-    /// Callers that wait for the view at the last commit at or below an LSN, by ascending LSN.
-    pub view_requests: VecDeque<(Lsn, oneshot::Sender<Arc<View>>)>,
 }
 
 /// The stages' states and the queues between them, in the order in which they may be locked.
@@ -61,21 +45,23 @@ pub(crate) struct Pipeline {
     pub appended: Mutex<AppendQueue>,
     synced: Mutex<Vec<SyncedGroup>>,
     pub gate: Mutex<QuorumGate>,
-    /// Witnessed and committed.
-    witnessed: Mutex<VecDeque<FrameBatch>>,
+    /// Synced, and committed once they are witnessed.
+    pub committed: Mutex<VecDeque<FrameBatch>>,
     /// By ascending LSN.
     pub completions: Mutex<VecDeque<Completion>>,
 
     pub prefetch_pins: PrefetchPins,
     pub staged_imports: ArcSwap<StagedImports>,
-    commit_id_expiry_lsn: AtomicU64,
+    pub commit_id_expiry_lsn: AtomicU64,
+    /// The LSN of the last witness whose write has begun.
+    pub next_witness_lsn: AtomicU64,
     /// The length of all frames appended since the start, and of those that are not yet applied.
     appended_bytes: AtomicU64,
-    unapplied_bytes: AtomicU64,
+    pub unapplied_bytes: AtomicU64,
     /// Whether `sequencer` is set, for threads that must not wait for its lock.
     pub is_primary: AtomicBool,
     /// Whether the sequencer has work that the next apply step may unblock.
-    is_sequencer_waiting: AtomicBool,
+    pub is_sequencer_waiting: AtomicBool,
     /// Whether submissions are left in their queue. Changes only under the lock of `sequencer`.
     pub is_paused: AtomicBool,
     /// Whether commits of the primary wait for this follower's syncs.
@@ -97,14 +83,12 @@ impl Pipeline {
             sequencer: Mutex::default(),
             writer: Mutex::new(log.writer),
             witness: Mutex::new((log.witness, Duration::ZERO)),
-            applier: Mutex::new(Applier {
-                replayer,
-                view_requests: VecDeque::new(),
-            }),
+            applier: Mutex::new(Applier::new(replayer)),
             submissions: Mutex::default(),
             appended: Mutex::new(appended),
             synced: Mutex::default(),
-            witnessed: Mutex::default(),
+            committed: Mutex::default(),
+            next_witness_lsn: AtomicU64::new(0),
             completions: Mutex::default(),
             prefetch_pins: PrefetchPins::default(),
             staged_imports: ArcSwap::default(),
@@ -146,10 +130,10 @@ impl Pipeline {
 
     /// Hands the frames that `gate` releases to the apply stage. Returns whether there were any.
     pub fn release_frames(&self, gate: &mut QuorumGate) -> bool {
-        let mut witnessed = self.witnessed.lock();
-        let initial_count = witnessed.len();
-        witnessed.extend(std::iter::from_fn(|| gate.release()));
-        witnessed.len() > initial_count
+        let mut committed = self.committed.lock();
+        let initial_count = committed.len();
+        committed.extend(std::iter::from_fn(|| gate.release()));
+        committed.len() > initial_count
     }
 
     /// Makes `position` the end of `log` and of all queues. See [`Database::discard_frames`].
@@ -158,8 +142,9 @@ impl Pipeline {
         log.cut(position, &mut writer, &mut witness.0)?;
         let applier = self.applier.lock();
         self.appended.lock().position = position;
+        self.next_witness_lsn.store(position.lsn, SeqCst);
         let mut gate = self.gate.lock();
-        let released = std::mem::take(&mut *self.witnessed.lock());
+        let released = std::mem::take(&mut *self.committed.lock());
         *gate = gate.rewind(applier.replayer.get_state(), &released, position.lsn);
         self.unapplied_bytes.store(gate.get_held_bytes(), SeqCst);
         self.release_frames(&mut gate);
@@ -247,6 +232,10 @@ impl Database {
         }
         writer.set_deferrable(!self.is_sync_awaited());
         let group = writer.write_group(&batches)?;
+        let mut gate = self.pipeline.gate.lock();
+        gate.hold(group.get_batches().iter().cloned());
+        self.pipeline.release_frames(&mut gate);
+        drop(gate);
         self.pipeline.synced.lock().push(group);
         Ok(true)
     }
@@ -272,94 +261,17 @@ impl Database {
             return Ok(false);
         }
         *recorded_at = now;
+        if let Some(batch) = groups.iter().flat_map(SyncedGroup::get_batches).last() {
+            self.pipeline
+                .next_witness_lsn
+                .store(batch.get_last().lsn, SeqCst);
+        }
         let position = witness.record_with_quorum(&groups, quorum_lsn)?;
-        let mut gate = self.pipeline.gate.lock();
-        gate.hold(groups.iter().flat_map(SyncedGroup::get_batches).cloned());
-        self.pipeline.release_frames(&mut gate);
-        drop(gate);
         self.durable_lsn.send_replace(position.lsn);
         Ok(true)
     }
 
-    pub(crate) fn run_apply(&self) -> Result<bool, StorageError> {
-        let pipeline = &self.pipeline;
-        let Applier {
-            replayer,
-            view_requests,
-        } = &mut *pipeline.applier.lock();
-        let batches = self.take_witnessed_frames(view_requests.front().map(|request| request.0));
-        if let Some(batch) = batches.last() {
-            replayer.apply_batches(&batches)?;
-            if let Some(imports) = replayer.take_changed_imports() {
-                pipeline.staged_imports.store(Arc::new(imports));
-            }
-            let expiry_lsn = replayer.get_state().commit_ids.expiry_lsn;
-            if pipeline.commit_id_expiry_lsn.swap(expiry_lsn, SeqCst) != expiry_lsn {
-                self.store.set_expiry_lsn(expiry_lsn);
-            }
-            let applied_lsn = batch.get_last().lsn;
-            let applied_bytes: usize = batches.iter().map(FrameBatch::get_length).sum();
-            pipeline
-                .unapplied_bytes
-                .fetch_sub(applied_bytes as u64, SeqCst);
-            self.applied_lsn.send_replace(applied_lsn);
-            self.send_completions();
-            let is_reached = |request: &mut (Lsn, _)| request.0 <= applied_lsn;
-            let skipped_request = batch
-                .is_empty()
-                .then(|| view_requests.pop_front())
-                .flatten();
-            for (_, sender) in skipped_request.into_iter().chain(std::iter::from_fn(|| {
-                view_requests.pop_front_if(is_reached)
-            })) {
-                // An error means that the client has disconnected.
-                let _ = sender.send(self.store.get_view());
-            }
-            if pipeline.is_sequencer_waiting.load(SeqCst) {
-                self.signals.sequence.notify();
-            }
-        }
-        let has_worked = replayer.cover_gaps() || !batches.is_empty();
-        if has_worked {
-            replayer.begin_checkpoint_if_due(self.options.checkpoint_interval_bytes);
-        }
-        if pipeline.is_checkpoint_requested.swap(false, SeqCst) {
-            replayer.begin_checkpoint();
-        }
-        if replayer.take_background_work_flag() {
-            self.signals.flush.notify();
-        }
-        Ok(has_worked)
-    }
-
-    /// Returns the frames for one apply step. They end at `stop_lsn` at the latest. The last batch
-    /// is empty if the LSNs jump past it.
-    fn take_witnessed_frames(&self, stop_lsn: Option<Lsn>) -> Vec<FrameBatch> {
-        let (mut batches, mut length) = (Vec::new(), 0);
-        if self.store.get_pressure() >= 1.0 {
-            return batches;
-        }
-        let mut queue = self.pipeline.witnessed.lock();
-        let unapplied_bytes = self.pipeline.get_unapplied_bytes() as usize;
-        let step_bytes = (unapplied_bytes / 2).clamp(MIN_APPLY_STEP_BYTES, MAX_APPLY_STEP_BYTES);
-        while length < step_bytes
-            && let Some(batch) = queue.pop_front()
-        {
-            let (mut step, mut rest) = batch.split_at_length(step_bytes);
-            length += step.get_length();
-            if let Some(stop_lsn) = stop_lsn.filter(|&lsn| lsn <= step.get_last().lsn) {
-                (step, rest) = batch.split_after(stop_lsn);
-                length = step_bytes;
-            }
-            if !rest.is_empty() {
-                queue.push_front(rest);
-            }
-            batches.push(step);
-        }
-        batches
-    }
-
-    fn send_completions(&self) {
+    pub(crate) fn send_completions(&self) {
         let mut queue = self.pipeline.completions.lock();
         let applied_lsn = self.get_applied_lsn();
         let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);

@@ -1,6 +1,6 @@
-//! Holds witnessed frames back from replay until they are committed.
+//! Holds synced frames back from replay until they are committed.
 //!
-//! Replay is what exposes a frame to readers, releases its reply and lets a checkpoint cover it, so
+//! Only a replayed frame can reach readers, release its reply or be covered by a checkpoint, so
 //! this one gate withholds all three. It is open while replication is asynchronous.
 
 use std::collections::VecDeque;
@@ -91,7 +91,7 @@ impl QuorumGate {
         }
     }
 
-    /// Takes the next witnessed frames.
+    /// Takes the next synced frames.
     pub fn hold(&mut self, batches: impl IntoIterator<Item = FrameBatch>) {
         self.held.extend(batches);
     }

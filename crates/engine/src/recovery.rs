@@ -137,6 +137,7 @@ fn replay_log(
         while let Some(batch) = gate.release() {
             replayer.apply_batches(&[batch])?;
         }
+        replayer.publish();
         replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
         // Flushing is left to the background threads unless memory runs out first.
         if store.get_pressure() >= 1.0 {

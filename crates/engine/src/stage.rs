@@ -13,7 +13,7 @@ pub enum Stage {
     Write,
     /// Records the synced groups in the witness.
     Witness,
-    /// Replays witnessed frames and releases their replies.
+    /// Replays synced frames; once they are witnessed, publishes them and releases their replies.
     Apply,
     /// Writes checkpoints and spills imports.
     Flush,

@@ -183,6 +183,7 @@ fn run_write_step(database: &Database) -> Result<Duration, StorageError> {
         return Ok(IDLE_INTERVAL);
     }
     database.signals.witness.notify();
+    database.signals.apply.notify();
     if !database.is_sync_awaited() && database.has_pipeline_capacity() {
         let write_time = start_time.elapsed();
         let interval = (FOLLOWER_GROUP_INTERVAL_RATIO * write_time)

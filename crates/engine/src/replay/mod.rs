@@ -4,7 +4,7 @@
 //! - Frames are accepted only at the next position: never after a gap and never twice.
 //! - A transaction takes effect once, at the LSN of its commit frame.
 //! - An open import never delays another transaction.
-//! - Readers see the effects of a batch only after all of it is applied.
+//! - Readers see the effects of a batch only after all of it is applied and published.
 
 mod chain;
 mod state;
@@ -97,17 +97,20 @@ impl Replayer {
         &self.state
     }
 
-    /// Applies `batches` and publishes the state at their last commit. After an error, the replayer
-    /// must not be used.
+    /// Applies `batches` invisibly. After an error, the replayer must not be used.
     pub fn apply_batches(&mut self, batches: &[FrameBatch]) -> Result<(), StorageError> {
         let mut pending = PendingRows::default();
         batches
             .iter()
             .try_for_each(|batch| self.apply_batch(batch, &mut pending))?;
         pending.write_to(&mut self.writer);
+        Ok(())
+    }
+
+    /// Makes the state at the last applied commit visible.
+    pub fn publish(&mut self) {
         self.writer
             .publish(self.state.commit_lsn, &self.state.catalog);
-        Ok(())
     }
 
     fn apply_batch<'a>(
