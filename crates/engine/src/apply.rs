@@ -56,7 +56,7 @@ impl Database {
         let replayer = &mut applier.replayer;
         let has_worked = replayer.cover_gaps() || has_published;
         if has_worked {
-            replayer.begin_checkpoint_if_due(self.options.checkpoint_interval_bytes);
+            replayer.begin_checkpoint_if_due(self.get_checkpoint_interval_bytes());
         }
         if self.pipeline.is_checkpoint_requested.swap(false, SeqCst) {
             replayer.begin_checkpoint();

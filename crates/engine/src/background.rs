@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::write_load::WriteLoadMeter;
 use crate::{Database, Stage};
@@ -15,6 +16,8 @@ use crate::{Database, Stage};
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
+/// Each follower lowers its checkpoint scale by up to this fraction.
+const CHECKPOINT_SCALE_SPREAD: f64 = 0.25;
 
 /// The newest durable checkpoint.
 #[derive(Clone, Debug, Default)]
@@ -132,6 +135,7 @@ impl Database {
             // Wakes a follower's receiver, which waits for capacity.
             self.applied_lsn.send_modify(|_| {});
         }
+        self.store.set_checkpoint_scale(self.get_checkpoint_scale());
         let mut retention_bytes = self.options.log_retention_bytes;
         if self.background.is_following.load(Relaxed)
             && !self.background.has_log_readers.load(Relaxed)
@@ -151,6 +155,22 @@ impl Database {
             SpareSpace::Allocated
         };
         Ok(!is_disk_low && self.log.prepare_segment(space)?)
+    }
+
+    /// Returns the log after which a checkpoint is due.
+    pub(crate) fn get_checkpoint_interval_bytes(&self) -> u64 {
+        (self.options.checkpoint_interval_bytes as f64 * self.get_checkpoint_scale()) as u64
+    }
+
+    /// A member of a synchronous cluster can become the primary at any moment, so it gets no scale.
+    fn get_checkpoint_scale(&self) -> f64 {
+        if !self.background.is_following.load(Relaxed) || self.is_synchronous() {
+            return 1.0;
+        }
+        // Followers apply the same log, and would otherwise all flush at the same moment.
+        let hash = xxh3_64(self.directory.as_os_str().as_encoded_bytes());
+        let fraction = 1.0 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64);
+        (self.options.follower_checkpoint_scale * fraction).max(1.0)
     }
 
     pub(crate) fn run_scrub(&self) -> Result<bool, StorageError> {

@@ -285,7 +285,7 @@ impl Database {
 
     /// Returns whether memory and disk space allow another [`Self::append_frames`].
     pub fn has_append_capacity(&self) -> bool {
-        // The news of a quorum arrives behind frames, so frames that wait for one must not stop
+        // The quorum LSN arrives behind frames, so frames that wait for one must not stop
         // the stream. The primary's own budget bounds them.
         let is_waiting_for_quorum =
             || self.get_applied_lsn() >= self.pipeline.gate.lock().get_limit();

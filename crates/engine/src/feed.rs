@@ -164,7 +164,8 @@ impl<'a> PageReader<'a> {
         if (header.id).is_some_and(|(_, fingerprint)| *fingerprint == FENCED_FINGERPRINT) {
             return Ok(Continue(()));
         }
-        let first_lsn = (header.import.or(header.chunks)).map_or(commit.lsn, |it| it.first_lsn);
+        let first_lsn =
+            (header.import.or(header.chunks)).map_or(commit.lsn, |chain| chain.first_lsn);
         let start = resume_at.unwrap_or((first_lsn, 0));
         if !(first_lsn..=commit.lsn).contains(&start.0) {
             return Err(self.reject_cursor());

@@ -20,6 +20,9 @@ pub struct DatabaseOptions {
     pub leaf_log_retention_bytes: u64,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
+    /// The most by which an asynchronous follower multiplies that interval and its memtables. No
+    /// commit waits for its restart, and larger checkpoints write less.
+    pub follower_checkpoint_scale: f64,
     /// Writes are refused while the disk has less free space than this.
     pub disk_reserve_bytes: u64,
     /// The primary uptime for which a commit id is remembered.
@@ -41,6 +44,7 @@ impl Default for DatabaseOptions {
             log_retention_bytes: 4 << 30,
             leaf_log_retention_bytes: 256 << 20,
             checkpoint_interval_bytes: 256 << 20,
+            follower_checkpoint_scale: 3.0,
             disk_reserve_bytes: 512 << 20,
             commit_id_retention: Duration::from_secs(600),
             import_timeout: Duration::from_secs(60),
@@ -51,7 +55,8 @@ impl Default for DatabaseOptions {
     }
 }
 
-/// The shares add up to about 80% of the limit. The rest is slack for the allocator and stacks.
+/// The shares add up to about 80% of the limit. The rest is slack for the allocator and stacks, and
+/// for the larger memtables of a follower.
 impl DatabaseOptions {
     /// Returns the share of the memory limit for the buffers of client connections.
     pub fn get_connection_budget_bytes(&self) -> u64 {

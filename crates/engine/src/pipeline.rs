@@ -67,7 +67,7 @@ pub(crate) struct Pipeline {
     /// Whether commits of the primary wait for this follower's syncs.
     pub is_awaited_by_primary: AtomicBool,
     pub is_checkpoint_requested: AtomicBool,
-    /// Whether the stages have stopped for good.
+    /// Whether the stages have stopped permanently.
     pub is_abandoned: AtomicBool,
 }
 

@@ -40,7 +40,7 @@ const FOLLOWER_GROUP_INTERVAL_RATIO: u32 = 10;
 const MIN_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// The idle time after each bulk request, as a multiple of its duration, while the log is active.
-const BULK_IDLE_RATIO: f64 = 3.0;
+const BULK_IDLE_RATIO: f64 = 1.0;
 /// The idle time shrinks once a restart would replay more than this fraction of the checkpoint
 /// interval, and is zero one interval later.
 const REGULAR_REPLAY_FRACTION: f64 = 0.75;
@@ -221,9 +221,11 @@ fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
     let is_active = observe_log_activity(database);
     let replay_bytes = database.log.get_bytes_after(database.get_checkpoint_lsn()) as f64;
     let overdue =
-        replay_bytes / database.options.checkpoint_interval_bytes as f64 - REGULAR_REPLAY_FRACTION;
+        replay_bytes / database.get_checkpoint_interval_bytes() as f64 - REGULAR_REPLAY_FRACTION;
     let slack = (1.0 - overdue.max(2.0 * database.store.get_pressure())).max(0.0);
-    let is_paced = is_active && database.store.get_merge_pressure() < UNPACED_MERGE_PRESSURE;
+    // An idle follower is paced too: its log also stops while a primary on the same disk recovers.
+    let is_paced = (is_active || database.background.is_following.load(SeqCst))
+        && database.store.get_merge_pressure() < UNPACED_MERGE_PRESSURE;
     set_bulk_idle_ratio(is_paced.then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))
 }

@@ -59,9 +59,10 @@ pub struct ServeOptions {
     /// whose log nobody reads]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub log_retention: Option<u64>,
-    /// Maximum log between two checkpoints
-    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
-    pub checkpoint_interval: u64,
+    /// Maximum log between two checkpoints [default: 256MiB, but up to 768MiB on an asynchronous
+    /// follower]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub checkpoint_interval: Option<u64>,
     /// Refuse writes while the disk has less free space than this
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
     pub disk_reserve: u64,
@@ -119,7 +120,12 @@ impl ServeOptions {
                 leaf_log_retention_bytes: self
                     .log_retention
                     .unwrap_or(defaults.leaf_log_retention_bytes),
-                checkpoint_interval_bytes: self.checkpoint_interval,
+                checkpoint_interval_bytes: self
+                    .checkpoint_interval
+                    .unwrap_or(defaults.checkpoint_interval_bytes),
+                follower_checkpoint_scale: self
+                    .checkpoint_interval
+                    .map_or(defaults.follower_checkpoint_scale, |_| 1.0),
                 disk_reserve_bytes: self.disk_reserve,
                 commit_id_retention: self.commit_id_retention,
                 import_timeout: self.import_timeout,

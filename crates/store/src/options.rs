@@ -22,6 +22,7 @@ pub struct StoreOptions {
     /// cache gets what the others leave.
     pub memory_limit_bytes: u64,
     /// The memtable size, over all tables, at which a checkpoint is due. It bounds the replay time.
+    /// See also [`Store::set_checkpoint_scale`](crate::Store::set_checkpoint_scale).
     pub checkpoint_bytes: u64,
     /// The memtable size, over all open stagings, at which the largest one is spilled.
     pub staging_bytes: u64,
@@ -57,14 +58,19 @@ impl StoreOptions {
         }
     }
 
-    /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1. The part
-    /// of `staged_bytes` that one spill can have is free, so that an import slows no commit.
-    pub(crate) fn get_flush_queue_limits(&self, staged_bytes: u64) -> (u64, u64) {
-        let regular_bytes = self.checkpoint_bytes + staged_bytes.min(self.staging_bytes);
-        (
-            regular_bytes,
-            regular_bytes + 2 * self.checkpoint_bytes.max(1),
-        )
+    /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1, if
+    /// memtables are sealed at `memtable_bytes`. Larger memtables take memory from that range. The
+    /// part of `staged_bytes` that one spill can have is free, so that an import slows no commit.
+    pub(crate) fn get_flush_queue_limits(
+        &self,
+        memtable_bytes: u64,
+        staged_bytes: u64,
+    ) -> (u64, u64) {
+        let regular_bytes = memtable_bytes + staged_bytes.min(self.staging_bytes);
+        let range_bytes = (3 * self.checkpoint_bytes)
+            .saturating_sub(memtable_bytes)
+            .max(self.checkpoint_bytes);
+        (regular_bytes, regular_bytes + range_bytes.max(1))
     }
 
     /// Returns the memory of one table's range tombstones at which all of its runs are merged.
@@ -81,7 +87,8 @@ impl StoreOptions {
     }
 
     pub(crate) fn get_cache_bytes(&self) -> u64 {
-        let (_, queued_bytes) = self.get_flush_queue_limits(self.staging_bytes);
+        let (_, queued_bytes) =
+            self.get_flush_queue_limits(self.checkpoint_bytes, self.staging_bytes);
         let memtable_bytes = self.checkpoint_bytes + self.staging_bytes + queued_bytes;
         self.memory_limit_bytes
             .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes())

@@ -74,6 +74,8 @@ pub struct Store<S> {
     pub(crate) flush_queue: FlushQueue,
     pub(crate) compactor: Compactor,
     pub(crate) gap_queue: Arc<GapQueue>,
+    /// `options.checkpoint_bytes`, scaled.
+    checkpoint_bytes: AtomicU64,
     /// The number of the last file that the current pass of the scrub has visited.
     scrubbed_number: AtomicU64,
 }
@@ -111,6 +113,7 @@ impl<S> Store<S> {
         let compactor = Compactor::new(&state.durable);
         let gap_queue = Arc::new(GapQueue::new(options.min_gap_length));
         let store = Arc::new(Self {
+            checkpoint_bytes: options.checkpoint_bytes.into(),
             options,
             directory,
             view: ArcSwap::from_pointee(View {
@@ -170,9 +173,23 @@ impl<S> Store<S> {
     /// writer must wait for them. In that case they have work that lowers the value.
     pub fn get_pressure(&self) -> f64 {
         let QueuedBytes { total, staged } = self.flush_queue.get_queued_bytes();
-        let (low, high) = self.options.get_flush_queue_limits(staged);
+        let (low, high) = self
+            .options
+            .get_flush_queue_limits(self.get_checkpoint_bytes(), staged);
         let flush_pressure = total.saturating_sub(low) as f64 / (high - low) as f64;
         flush_pressure.max(self.get_merge_pressure())
+    }
+
+    /// Lets memtables grow to `scale` times [`StoreOptions::checkpoint_bytes`]. The store then
+    /// writes less and has fewer runs, but a restart replays more. At a `scale` of 3, memtables can
+    /// exceed their share of the memory limit by three times that option.
+    pub fn set_checkpoint_scale(&self, scale: f64) {
+        let bytes = self.options.checkpoint_bytes as f64 * scale;
+        self.checkpoint_bytes.store(bytes as u64, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_checkpoint_bytes(&self) -> u64 {
+        self.checkpoint_bytes.load(Ordering::Relaxed)
     }
 
     /// See [`waybill_sstable::BlockCache::set_scale`].

@@ -251,7 +251,7 @@ impl<S> StoreWriter<S> {
                 self.seal_memtable(memtable);
             } else {
                 // Replaying a staging that had to spill would take long.
-                self.backlog.memory_bytes += self.store.options.checkpoint_bytes;
+                self.backlog.memory_bytes += self.store.get_checkpoint_bytes();
             }
             self.retire_active_layer(slot.table);
             self.unpublished_edits.push(Edit::AddLayer(slot.clone()));
@@ -280,7 +280,7 @@ impl<S> StoreWriter<S> {
 
     /// Returns whether the writes since the last checkpoint began call for another one.
     pub fn is_checkpoint_due(&self) -> bool {
-        self.backlog.memory_bytes >= self.store.options.checkpoint_bytes.max(1)
+        self.backlog.memory_bytes >= self.store.get_checkpoint_bytes().max(1)
             || self.backlog.staged_layer_count >= MAX_STAGED_LAYER_COUNT
             || self.backlog.has_dropped_table
     }

@@ -151,7 +151,7 @@ impl File for OsFile {
     }
 
     fn shrink(&self, length: u64) -> io::Result<()> {
-        let step_bytes = 4 * BULK_REQUEST_BYTES;
+        let step_bytes = 8 * BULK_REQUEST_BYTES;
         let lengths = (0..self.get_length()?.saturating_sub(length) as usize).step_by(step_bytes);
         lengths
             .rev()

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-/// The size of one bulk request: about 150 µs of a fast device's time.
-pub const BULK_REQUEST_BYTES: usize = 512 << 10;
+/// The size of one bulk request: about 100 µs of a fast device's time.
+pub const BULK_REQUEST_BYTES: usize = 256 << 10;
 
 /// Keeps one slow request from stopping the bulk I/O for long.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(10);

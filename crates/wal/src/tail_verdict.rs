@@ -100,7 +100,8 @@ mod tests {
             (Contradicted, [Halt, Halt, Halt]),
             (Confirmed, [Clean, Trim, Halt]),
         ] {
-            let verdicts = [Unwritten, Invalid, UnknownKind].map(|it| classify_tail(coverage, it));
+            let verdicts = [Unwritten, Invalid, UnknownKind]
+                .map(|remainder| classify_tail(coverage, remainder));
             assert_eq!(verdicts, expected, "{coverage:?}");
         }
     }
