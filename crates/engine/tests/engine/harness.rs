@@ -70,23 +70,13 @@ impl Primary {
     }
 
     pub fn create_with_options(options: DatabaseOptions) -> Self {
-        let disk = FaultFileSystem::with_seed(1);
-        create_database(&disk.to_shared(), Path::new(DIRECTORY), DATABASE_ID).unwrap();
-        disk.sync_all();
-        let primary = Self::open(disk, Arc::default(), options);
+        let primary = Self::open(create_disk(), Arc::default(), options);
         primary.commit("TABLE.CREATE t n INT s TEXT");
         primary
     }
 
     fn open(disk: FaultFileSystem, clock: Arc<ManualClock>, options: DatabaseOptions) -> Self {
-        let database = Database::open(
-            &disk.to_shared(),
-            Path::new(DIRECTORY),
-            DATABASE_ID,
-            options.clone(),
-            clock.clone(),
-        )
-        .unwrap();
+        let database = open_database(&disk, &clock, &options);
         database.begin_epoch(database.get_applied_lsn(), 1);
         let primary = Self {
             database,
@@ -96,6 +86,10 @@ impl Primary {
         };
         primary.run_until_idle();
         primary
+    }
+
+    pub fn open_empty_follower(&self) -> Arc<Database> {
+        open_database(&create_disk(), &self.clock, &self.options)
     }
 
     pub fn restart_after_power_loss(self) -> Self {
@@ -233,4 +227,27 @@ pub fn generate_puts(prefix: &str, row_count: usize) -> String {
     let puts =
         (0..row_count).map(|index| format!("PUT t {prefix}{index:05} 1 s {}", "x".repeat(1000)));
     puts.collect::<Vec<_>>().join(" ")
+}
+
+/// Returns a disk with an empty database.
+fn create_disk() -> FaultFileSystem {
+    let disk = FaultFileSystem::with_seed(1);
+    create_database(&disk.to_shared(), Path::new(DIRECTORY), DATABASE_ID).unwrap();
+    disk.sync_all();
+    disk
+}
+
+fn open_database(
+    disk: &FaultFileSystem,
+    clock: &Arc<ManualClock>,
+    options: &DatabaseOptions,
+) -> Arc<Database> {
+    Database::open(
+        &disk.to_shared(),
+        Path::new(DIRECTORY),
+        DATABASE_ID,
+        options.clone(),
+        clock.clone(),
+    )
+    .unwrap()
 }

@@ -1,5 +1,6 @@
 //! Tests of one database on the fault-injecting file system, with its stages run by hand.
 
+mod checkpoints;
 mod commit_ids;
 mod harness;
 mod imports;

@@ -92,3 +92,21 @@ fn checkpoint_request_does_not_repeat_the_error_of_an_earlier_flush() {
         Poll::Ready(lsn)
     );
 }
+
+#[test]
+fn long_log_is_verified_and_replayed_with_helper_threads() {
+    let primary = Primary::create();
+    let value = "x".repeat(1_000_000);
+    for index in 0..48 {
+        primary.commit(&format!(
+            "COMMIT - PUT t k{index} 1 s {value} INCR t count n 1"
+        ));
+    }
+    assert_eq!(primary.database.get_checkpoint_lsn(), 0);
+    let digest = compute_digest(&primary.database.get_view()).unwrap();
+    let primary = primary.restart_after_power_loss();
+    assert_eq!(
+        compute_digest(&primary.database.get_view()).unwrap(),
+        digest
+    );
+}

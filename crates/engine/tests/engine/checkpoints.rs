@@ -1,0 +1,52 @@
+//! When checkpoints begin, and what they may cover.
+
+use waybill_engine::{DatabaseOptions, Stage};
+
+use crate::harness::Primary;
+
+#[test]
+fn replayed_commit_reaches_no_reader_reply_or_checkpoint_before_its_witness() {
+    let primary = Primary::create();
+    let database = &primary.database;
+    let lsn = database.get_applied_lsn() + 1;
+    let mut commit = primary.submit("COMMIT - PUT t a 0");
+    primary.run_stages(&[Stage::Sequence, Stage::Write]);
+    assert!(primary.run_stages(&[Stage::Apply]), "replay has not begun");
+    let mut view = database.request_view(lsn).unwrap();
+    drop(database.request_checkpoint());
+    while primary.run_stages(&[Stage::Apply, Stage::Flush]) {}
+    assert!(commit.poll_reply().is_none() && view.try_recv().is_err());
+    assert!(primary.list_rows().is_empty());
+    assert!(database.get_applied_lsn() < lsn && database.get_checkpoint_lsn() < lsn);
+
+    primary.run_until_idle();
+    assert_eq!(commit.poll_reply(), Some(lsn.to_string()));
+    assert_eq!(view.try_recv().unwrap().get_lsn(), lsn);
+    assert_eq!(primary.list_rows(), ["a="]);
+    assert_eq!(database.get_checkpoint_lsn(), lsn);
+}
+
+#[test]
+fn follower_takes_checkpoints_less_often_than_primary() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        checkpoint_interval_bytes: 100_000,
+        ..DatabaseOptions::default()
+    });
+    let follower = primary.open_empty_follower();
+    let mut cursor = primary.database.get_log().open_cursor(0).unwrap().unwrap();
+    let mut checkpoint_lsns = [Vec::new(), Vec::new()];
+    for _ in 0..95 {
+        primary.commit(&format!("COMMIT - PUT t a 1 s {}", "x".repeat(10_000)));
+        follower.append_frames(cursor.read_batch(1 << 20).unwrap());
+        while Stage::ALL
+            .map(|stage| follower.run_stage(stage).unwrap())
+            .contains(&true)
+        {}
+        checkpoint_lsns[0].push(primary.database.get_checkpoint_lsn());
+        checkpoint_lsns[1].push(follower.get_checkpoint_lsn());
+    }
+    let [primary_count, follower_count] =
+        checkpoint_lsns.map(|lsns| lsns.windows(2).filter(|pair| pair[0] != pair[1]).count());
+    assert_eq!(primary_count, 9);
+    assert!((3..=4).contains(&follower_count), "{follower_count}");
+}
