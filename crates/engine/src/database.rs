@@ -320,7 +320,7 @@ impl Database {
         if self.pipeline.is_abandoned.load(SeqCst) {
             return outcomes;
         }
-        submissions.push(submission);
+        submissions.push_back(submission);
         let is_first = submissions.len() == 1;
         drop(submissions);
         if is_first {

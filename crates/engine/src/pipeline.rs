@@ -21,6 +21,10 @@ use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submiss
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{Replayer, StagedImports};
 
+/// The requests of one sequencer step take about this much memory. A whole backlog in one step
+/// would pass the later stages as one group, and leave all but one of them idle.
+const SEQUENCE_STEP_BYTES: usize = 256 << 10;
+
 /// The quorum LSN is stored with each group. Without groups, it is stored after this delay, or
 /// at once if it covers a new membership: elections need the earlier one until then.
 const QUORUM_RECORD_DELAY: Duration = Duration::from_millis(100);
@@ -41,7 +45,7 @@ pub(crate) struct Pipeline {
     witness: Mutex<(WitnessWriter, Duration)>,
     pub applier: Mutex<Applier>,
 
-    pub submissions: Mutex<Vec<Submission>>,
+    pub submissions: Mutex<VecDeque<Submission>>,
     pub appended: Mutex<AppendQueue>,
     synced: Mutex<Vec<SyncedGroup>>,
     pub gate: Mutex<QuorumGate>,
@@ -62,6 +66,8 @@ pub(crate) struct Pipeline {
     pub is_primary: AtomicBool,
     /// Whether the sequencer has work that the next apply step may unblock.
     pub is_sequencer_waiting: AtomicBool,
+    /// Whether the last step of the sequencer was too small for the submissions.
+    pub has_submission_backlog: AtomicBool,
     /// Whether submissions are left in their queue. Changes only under the lock of `sequencer`.
     pub is_paused: AtomicBool,
     /// Whether commits of the primary wait for this follower's syncs.
@@ -97,6 +103,7 @@ impl Pipeline {
             unapplied_bytes: gate.get_held_bytes().into(),
             gate: Mutex::new(gate),
             is_paused: AtomicBool::new(false),
+            has_submission_backlog: AtomicBool::new(false),
             is_awaited_by_primary: AtomicBool::new(false),
             is_sequencer_waiting: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
@@ -126,6 +133,21 @@ impl Pipeline {
 
     pub fn get_unapplied_bytes(&self) -> u64 {
         self.unapplied_bytes.load(SeqCst)
+    }
+
+    /// Returns the submissions for one step of the sequencer.
+    fn take_submissions(&self) -> Vec<Submission> {
+        let mut queue = self.submissions.lock();
+        let mut total_bytes = 0;
+        let is_within_step = |submission: &&Submission| {
+            let has_room = total_bytes < SEQUENCE_STEP_BYTES;
+            total_bytes += submission.request.get_size_bytes();
+            has_room
+        };
+        let count = queue.iter().take_while(is_within_step).count();
+        self.has_submission_backlog
+            .store(count < queue.len(), SeqCst);
+        queue.drain(..count).collect()
     }
 
     /// Hands the frames that `gate` releases to the apply stage. Returns whether there were any.
@@ -190,7 +212,7 @@ impl Database {
         if !self.has_pipeline_capacity() || pipeline.is_paused.load(SeqCst) {
             return false;
         }
-        let submissions = std::mem::take(&mut *pipeline.submissions.lock());
+        let submissions = pipeline.take_submissions();
         let has_submissions = !submissions.is_empty();
         let input = SequencerInput {
             now: self.clock.get_monotonic_time(),

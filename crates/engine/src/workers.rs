@@ -173,7 +173,12 @@ fn run_sequence_step(database: &Database) -> Result<Duration, StorageError> {
     let slowdown = excess.powi(2) / (1.0 - excess).max(f64::EPSILON);
     let delay_seconds = slowdown * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND;
     let delay = Duration::from_secs_f64(delay_seconds.min(MAX_THROTTLE_SECONDS));
-    thread::sleep(delay.max(SEQUENCER_POLL_INTERVAL));
+    let has_backlog = pipeline.has_submission_backlog.load(SeqCst);
+    thread::sleep(if has_backlog {
+        delay
+    } else {
+        delay.max(SEQUENCER_POLL_INTERVAL)
+    });
     Ok(Duration::ZERO)
 }
 

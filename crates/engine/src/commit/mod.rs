@@ -55,7 +55,7 @@ type Outcomes = Vec<Result<Outcome, Error>>;
 
 /// A request that waits for the sequencer.
 pub(crate) struct Submission {
-    request: WriteRequest,
+    pub request: WriteRequest,
     sender: oneshot::Sender<Outcomes>,
 }
 

@@ -17,6 +17,9 @@ use super::Span;
 use super::batch::RowSlot;
 use crate::convert_storage_error;
 
+/// Bounds the time that clearing a generation takes, and the cache footprint of its index.
+const MAX_RETAINED_ROW_COUNT: usize = 50_000;
+
 /// The pin that prefetches hold. The sequencer replaces it and waits for the old one's release.
 pub(crate) type PrefetchPins = ArcSwap<()>;
 
@@ -34,7 +37,9 @@ struct RecentRow {
 /// The writes of consecutive commits.
 #[derive(Default)]
 struct Generation {
-    rows: HashTable<RecentRow>,
+    rows: Vec<RecentRow>,
+    /// Finds a row in `rows` by its hash.
+    row_indexes: HashTable<u32>,
     arena: Vec<u8>,
     /// The LSN of the last range delete that covers each key.
     deleted_ranges: RangeMap<(TableId, Vec<u8>), Lsn>,
@@ -58,10 +63,9 @@ impl Generation {
         }
         // Within one commit, the import is below the range deletes, which are below the rows.
         let (mut newest_lsn, mut newest) = (prefetch_lsn, None);
-        let is_same = |row: &RecentRow| row.is_same(slot, key, &self.arena);
         if let Some(row) = self
-            .rows
-            .find(slot.hash, is_same)
+            .find_row_index(slot, key)
+            .map(|index| &self.rows[index])
             .filter(|row| row.commit_lsn > newest_lsn)
         {
             let image = row
@@ -88,16 +92,29 @@ impl Generation {
         Ok(newest)
     }
 
+    #[inline]
+    fn find_row_index(&self, slot: &RowSlot, key: &[u8]) -> Option<usize> {
+        let is_same = |&index: &u32| self.rows[index as usize].is_same(slot, key, &self.arena);
+        self.row_indexes
+            .find(slot.hash, is_same)
+            .map(|&index| index as usize)
+    }
+
     fn get_size_bytes(&self) -> usize {
         self.arena.len() + self.rows.len() * size_of::<RecentRow>() + self.deleted_range_bytes
     }
 
-    /// Keeps enough capacity for steady load, and releases what a large commit left behind.
-    fn clear(&mut self) {
+    /// Keeps the memory that a burst needs, because page faults would slow the sequencer just when
+    /// it is behind. Releases what a large commit left beyond `retained_bytes`.
+    fn clear(&mut self, retained_bytes: usize) {
+        let row_count = (retained_bytes / 2 / size_of::<RecentRow>()).min(MAX_RETAINED_ROW_COUNT);
         self.rows.clear();
-        self.rows.shrink_to(8 << 10, |row| row.hash);
+        self.rows.shrink_to(2 * row_count);
+        self.row_indexes.clear();
+        self.row_indexes
+            .shrink_to(row_count, |_| unreachable!("the table is empty"));
         self.arena.clear();
-        self.arena.shrink_to(2 << 20);
+        self.arena.shrink_to(retained_bytes);
         self.deleted_ranges.clear();
         self.deleted_range_bytes = 0;
         self.imports.clear();
@@ -184,16 +201,18 @@ impl RecentWrites {
         image: Option<(Lsn, &[u8])>,
         commit_lsn: Lsn,
     ) {
+        let existing_index = self.current.find_row_index(slot, key);
         let Generation {
             rows,
+            row_indexes,
             arena,
             last_lsn,
             ..
         } = &mut self.current;
         *last_lsn = commit_lsn;
         let image = image.map(|(version, value)| (version, Span::append(arena, value)));
-        match rows.find_mut(slot.hash, |row| row.is_same(slot, key, arena)) {
-            Some(row) => (row.image, row.commit_lsn) = (image, commit_lsn),
+        match existing_index {
+            Some(index) => (rows[index].image, rows[index].commit_lsn) = (image, commit_lsn),
             None => {
                 let key = Span::append(arena, key);
                 let row = RecentRow {
@@ -203,7 +222,10 @@ impl RecentWrites {
                     image,
                     commit_lsn,
                 };
-                rows.insert_unique(slot.hash, row, |row| row.hash);
+                let index =
+                    u32::try_from(rows.len()).expect("the pipeline's budget bounds the rows");
+                rows.push(row);
+                row_indexes.insert_unique(slot.hash, index, |&index| rows[index as usize].hash);
             }
         }
     }
@@ -244,7 +266,7 @@ impl RecentWrites {
         self.retired_pin = None;
         self.floor_lsn = self.previous.last_lsn;
         std::mem::swap(&mut self.current, &mut self.previous);
-        self.current.clear();
+        self.current.clear(self.budget_bytes / 8);
         self.current.last_lsn = self.previous.last_lsn;
     }
 }
