@@ -89,8 +89,8 @@ impl ServerError {
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
 ///
-/// Near the memory limit it calls `release_free_heap`, which should make the global allocator return
-/// its free memory to the kernel.
+/// Once a minute, and near the memory limit, it calls `release_free_heap`, which should make the
+/// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
     let memory_limit = options.get_memory_limit_bytes();
     memory_governor::prepare_process(memory_limit);

@@ -6,7 +6,7 @@
 //! not enough it shrinks the block cache, whose blocks the page cache still has.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::task::spawn_blocking;
 use waybill_replication::Node;
@@ -20,6 +20,8 @@ const HIGH_USAGE: f64 = 0.8;
 const MIN_CACHE_SCALE: f64 = 0.125;
 /// The rest of the limit must last for one interval at the highest allocation rate.
 const BUSY_INTERVAL: Duration = Duration::from_millis(20);
+/// Below `HIGH_USAGE`, the free heap is kept for this long, so that bursts take no page faults.
+const HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Must be called before the node allocates.
@@ -40,11 +42,15 @@ pub async fn govern_memory(
 ) -> Infallible {
     let measure_usage = || read_resident_bytes().unwrap_or(0) as f64 / limit_bytes as f64;
     let mut cache_scale = 1.0;
+    let mut heap_release_time = Instant::now();
     loop {
         let mut usage = measure_usage();
         if usage > HIGH_USAGE {
             release_spare_pages(page_reserve_bytes);
+        }
+        if usage > HIGH_USAGE || heap_release_time.elapsed() >= HEAP_RELEASE_INTERVAL {
             release_free_heap();
+            heap_release_time = Instant::now();
             usage = measure_usage();
         }
         cache_scale = get_next_cache_scale(cache_scale, usage);
