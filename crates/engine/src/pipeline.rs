@@ -15,13 +15,13 @@ use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;
 use waybill_wal::{FrameBatch, Log, LogPosition, LogWriter, OpenedLog, SyncedGroup, WitnessWriter};
 
-use crate::Database;
 use crate::apply::Applier;
 use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submission};
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{Replayer, StagedImports};
+use crate::{Database, WriteRequest};
 
-/// The requests of one sequencer step take about this much memory. A whole backlog in one step
+/// The commits of one sequencer step take about this much memory. A whole backlog in one step
 /// would pass the later stages as one group, and leave all but one of them idle.
 const SEQUENCE_STEP_BYTES: usize = 256 << 10;
 
@@ -141,7 +141,10 @@ impl Pipeline {
         let mut total_bytes = 0;
         let is_within_step = |submission: &&Submission| {
             let has_room = total_bytes < SEQUENCE_STEP_BYTES;
-            total_bytes += submission.request.get_size_bytes();
+            // The part of an import is only queued, which takes no time.
+            if matches!(submission.request, WriteRequest::Commits(_)) {
+                total_bytes += submission.request.get_size_bytes();
+            }
             has_room
         };
         let count = queue.iter().take_while(is_within_step).count();
