@@ -114,3 +114,92 @@ The heap lost its huge pages to keep their faults off the commit path, which cos
 wins back about half of that, and in the first window, while the cache fills, 11.4 to 13.8 µs against 14.1 to 15.4.
 What is left on small pages is the cache's table, the reference counts and the memtables' filters. Fewer
 runs, or one block per shipment for all its events, would touch fewer pages; neither was built.
+
+## The regression after a write peak
+
+Reads that follow a write peak had become slower than at the tag `baseline`. The test below is a primary
+and two followers of 4 cores each, with 2 million shipments: 5 s of commits at peak, then 6 s of closed-loop
+tracking reads. The binaries alternated on an otherwise idle VM. CPU is the followers', in µs per read.
+
+| Build | Runs of events | All threads | I/O threads | Thousand reads/s on two followers |
+|---|---|---|---|---|
+| `baseline` | 4 to 5 | 8.3, 9.3, 10.7 | 7.7, 8.8, 10.0 | 784, 763, 561 |
+| Regressed | 15 to 17 | 11.5, 12.2, 11.6, 11.5, 11.3 | 9.1, 9.8, 9.6, 9.3, 9.2 | 671, 635, 648, 616, 650 |
+| At 4753d1a | 16 to 17 | 10.8, 10.5 | 8.6, 8.2 | 684, 702 |
+| **At e9dea19** | 15 to 17 | 8.6, 8.4, 10.6 | 6.8, 6.8, 8.4 | 725, 832, 608 |
+
+**The regression is undone, but the aim of 5 to 6 µs is missed.** The host's speed changes by a third from
+minute to minute: the last figures of the first and the last row are adjacent runs. The step between the
+last two rows is mostly that, too. The causes were:
+
+- **Three times as many runs,** because the peak is higher and defers merges. Each run cost a lookup
+  about 45 ns of pointer chasing and `memcmp`, and a scan sorted all runs by insertion before it probed any filter.
+- **Background threads, 2 µs per read in place of 0.5.** The deferred merges take 0.7. Faulting in the block
+  cache's pool takes 0.9, once per process. Both remain, and the I/O threads wait for a core for 20% of the time.
+
+### Roofline
+
+The VM has no hardware counters, so these are timings of loops over 1 GiB, in ns per access.
+
+| Access | Small pages | Huge pages |
+|---|---|---|
+| Dependent loads | 414 | 249 |
+| Prefetched 16 accesses ahead, with 300 instructions between accesses | 202 | 46 |
+| The same work, with the 16 prefetches issued together | 23 | 7 |
+
+A prefetch seems to hold up retirement until its page walk ends, so only adjacent prefetches overlap. A burst has a
+limit too: ranges of 20 lines cost 93 ns each in bursts of 8, and 222 ns in bursts of 32.
+
+Reads of 20 shipments, which stay in the CPU cache, take 2.6 µs through the whole server in the host's fast
+minutes. A read of the ledger touches an estimated 50 to 60 scattered lines in filters, indexes, blocks and
+memtables, or 1 to 2 µs in bursts. That makes a limit of 4 to 5 µs, against 5.7 to 6.2 measured in the same minutes.
+
+### What each change gained
+
+Alternating whole runs, or even seconds, could not resolve 10%. Switching a temporary flag in one process every
+20 to 30 ms resolves 1 to 2%, and switching the load between two processes about 5%. The store had 17 runs and
+its compaction was stopped. Pipelines were 16 deep. The rejected variants were such flags, and were not committed.
+
+| Change | CPU per tracking read | Kept |
+|---|---|---|
+| Interleaving, first attempt: nested joins of boxed futures, with the thread's record of misses swapped at each poll | +6% with skewed keys, −13% with uniform ones | No |
+| One flat join on the stack; runs hold the heads of their bounds; one pass over the filters; sort after filtering (ae32e28) | −14 to −17% skewed, −23 to −29% uniform | Yes |
+| Of that: batches of 16 pipelined reads, against 1 | −20% | Yes |
+| Of that: prefetches in bursts, against each at once | −3 to −12% | Yes |
+| Bursts of at most 96 lines (4753d1a) | 0 to −2%; −8% for scans that open all runs | Yes |
+| Prefetch a block's header before taking its reference count, and four lines of an entry (4753d1a) | −2 to −4%, and −2 to −3% | Yes |
+| Cheaper encoding, heads in the merge, the next block's cache entry (4ea36af, d17771d, 4753d1a), not measured apart | Within the noise; −12% for long scans | Yes |
+| A frame of 16 KiB in place of 128 for up to four lookups (e9dea19) | −1 to −3% without pipelining, −4 to −10% with it (two processes) | Yes |
+| Batches of 8, 32 or 64 reads | +6%, +1%, +9% | No |
+| 12 or 16 lookups in progress, in place of 32 | +1 to +6% | No |
+| Open the next one or three deferred runs together with the due one | +1%, +12% | No |
+| Prefetch the reference count in a step of its own, which needs the layout of `Bytes` | −2 to −4%, about what the header prefetch above gains | No |
+| Prefetch the previous memtable leaf; yield at one level more or less; prefetch half as much for a scan | Within 2% | No |
+| One code generation unit | 0 to +7% | No |
+
+**Wrong guess:** the roofline loops promised a factor of several from bursts. But the profile is flat. A resumed
+lookup passes one unpredictable jump per nested future, and the longest scans of a batch end alone.
+
+### Other loads
+
+CPU per request at e9dea19, in µs and relative to the regressed build, for two pairs of processes in opposite order.
+
+| Request | In flight per connection | CPU | Relative |
+|---|---|---|---|
+| Tracking read, skewed | 16 | 9.7, 7.5 | 0.84, 0.87 |
+| Tracking read, uniform | 16 | 8.6, 7.3 | 0.78, 0.75 |
+| `GET`, skewed | 16 | 2.9, 2.6 | 0.80, 0.83 |
+| `GET`, uniform | 16 | 4.1, 3.4 | 0.79, 0.75 |
+| The 10 oldest rows of a prefix | 16 | 12.0, 11.5 | 0.91, 0.92 |
+| 20 rows in reverse, without a prefix | 16 | 20.3, 20.5 | 0.93, 0.90 |
+| 1,000 rows | 1 | 253, 253 | 0.88, 0.87 |
+| Tracking read, skewed | 1 | 33.8, 24.5 | 1.03, 1.01 |
+| `GET`, skewed | 1 | 22.7, 20.7 | 0.98, 1.00 |
+
+**A client without pipelining gains nothing,** since its cost is mostly the kernel's. Beside 20,000 commits/s on the same
+node, the I/O threads took 10.3 to 12.3 µs per read, against 11.9 to 14.3. At peak commits, flushing took 1.9 to 2.1 ns per byte against
+2.1 to 2.4, and applying 0.80 to 0.88 µs per commit against 0.89 to 1.01 (three runs each; three earlier pairs were equal in applying, and had 10% more
+flush time per commit).
+
+Not built: a prefix filter for memtables, which would cost the apply thread; a decoded index; and lending the memtables'
+spare huge pages to the block cache, which would move their faults to the next write peak.
