@@ -162,12 +162,12 @@ its compaction was stopped. Pipelines were 16 deep. The rejected variants were s
 
 | Change | CPU per tracking read | Kept |
 |---|---|---|
-| Interleaving, first attempt: nested joins of boxed futures, with the thread's record of misses swapped at each poll | +6% with skewed keys, −13% with uniform ones | No |
-| One flat join on the stack; runs hold the heads of their bounds; one pass over the filters; sort after filtering (ae32e28) | −14 to −17% skewed, −23 to −29% uniform | Yes |
+| Interleaving, first attempt: nested joins of boxed futures, with the thread's record of misses swapped at each poll | +2 to +12% with skewed keys, −5 to −13% with uniform ones | No |
+| One flat join on the stack; runs hold the heads of their bounds; one pass over the filters; sort after filtering (ae32e28) | −10 to −27% skewed, −23 to −32% uniform | Yes |
 | Of that: batches of 16 pipelined reads, against 1 | −20% | Yes |
-| Of that: prefetches in bursts, against each at once | −3 to −12% | Yes |
+| Of that: prefetches in bursts, against each at once | −3 to −13% | Yes |
 | Bursts of at most 96 lines (4753d1a) | 0 to −2%; −8% for scans that open all runs | Yes |
-| Prefetch a block's header before taking its reference count, and four lines of an entry (4753d1a) | −2 to −4%, and −2 to −3% | Yes |
+| Prefetch a block's header before taking its reference count, and four lines of an entry (4753d1a) | −2 to −5%, and −2 to −3% | Yes |
 | Cheaper encoding, heads in the merge, the next block's cache entry (4ea36af, d17771d, 4753d1a), not measured apart | Within the noise; −12% for long scans | Yes |
 | A frame of 16 KiB in place of 128 for up to four lookups (e9dea19) | −1 to −3% without pipelining, −4 to −10% with it (two processes) | Yes |
 | Batches of 8, 32 or 64 reads | +6%, +1%, +9% | No |
