@@ -164,7 +164,10 @@ impl Database {
 
     /// A member of a synchronous cluster can become the primary at any moment, so it gets no scale.
     fn get_checkpoint_scale(&self) -> f64 {
-        if !self.background.is_following.load(Relaxed) || self.is_synchronous() {
+        if !self.background.is_following.load(Relaxed)
+            || self.is_synchronous()
+            || !self.options.has_large_memory_limit()
+        {
             return 1.0;
         }
         // Followers apply the same log, and would otherwise all flush at the same moment.

@@ -9,6 +9,9 @@ use waybill_wal::LogOptions;
 /// buffers of the log, flushes and merges.
 const FIXED_OVERHEAD_BYTES: u64 = 128 << 20;
 
+/// Below this limit, the page cache needs the memory more than larger memtables or a free heap do.
+const MIN_LARGE_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
+
 /// Settings of a [`crate::Database`].
 #[derive(Clone, Debug)]
 pub struct DatabaseOptions {
@@ -21,7 +24,7 @@ pub struct DatabaseOptions {
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
     /// The most by which an asynchronous follower multiplies that interval and its memtables. No
-    /// commit waits for its restart, and larger checkpoints write less.
+    /// commit waits for its restart, and larger checkpoints write less. It needs a large memory limit.
     pub follower_checkpoint_scale: f64,
     /// Writes are refused while the disk has less free space than this.
     pub disk_reserve_bytes: u64,
@@ -44,7 +47,7 @@ impl Default for DatabaseOptions {
             log_retention_bytes: 4 << 30,
             leaf_log_retention_bytes: 256 << 20,
             checkpoint_interval_bytes: 256 << 20,
-            follower_checkpoint_scale: 3.0,
+            follower_checkpoint_scale: 2.5,
             disk_reserve_bytes: 512 << 20,
             commit_id_retention: Duration::from_secs(600),
             import_timeout: Duration::from_secs(60),
@@ -61,6 +64,11 @@ impl DatabaseOptions {
     /// Returns the share of the memory limit for the buffers of client connections.
     pub fn get_connection_budget_bytes(&self) -> u64 {
         self.memory_limit_bytes / 8
+    }
+
+    /// Returns whether the limit is large enough to trade memory for speed.
+    pub fn has_large_memory_limit(&self) -> bool {
+        self.memory_limit_bytes >= MIN_LARGE_MEMORY_LIMIT_BYTES
     }
 
     pub(crate) fn get_store_options(&self) -> StoreOptions {

@@ -89,7 +89,7 @@ impl ServerError {
 
 /// Runs a node until SIGINT or SIGTERM, or until it fails.
 ///
-/// Once a minute, and near the memory limit, it calls `release_free_heap`, which should make the
+/// Periodically, and near the memory limit, it calls `release_free_heap`, which should make the
 /// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
     let memory_limit = options.get_memory_limit_bytes();
@@ -116,7 +116,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     let node_options = options.get_node_options(address, connector);
     options.advertise = Some(node_options.advertise_address.clone());
     let budget_bytes = node_options.database.get_connection_budget_bytes();
-    let page_reserve_bytes = node_options.database.get_page_reserve_bytes();
+    let database_options = node_options.database.clone();
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
     let scheme = if options.security.tls_cert.is_some() {
         "https"
@@ -141,7 +141,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             error = listener::accept_connections(listener, &context) => Err(error.into()),
             never = http::serve_http(http_listener, &context) => match never {},
             never = context.expire_snapshots() => match never {},
-            never = govern_memory(&node, memory_limit, page_reserve_bytes, release_free_heap) => match never {},
+            never = govern_memory(&node, &database_options, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),

@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use tokio::task::spawn_blocking;
+use waybill_engine::DatabaseOptions;
 use waybill_replication::Node;
 use waybill_store::{lacks_cache_pages, prepare_cache_pages, release_spare_pages};
 
@@ -22,6 +23,7 @@ const MIN_CACHE_SCALE: f64 = 0.125;
 const BUSY_INTERVAL: Duration = Duration::from_millis(20);
 /// Below `HIGH_USAGE`, the free heap is kept for this long, so that bursts take no page faults.
 const HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
+const SMALL_LIMIT_HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Must be called before the node allocates.
@@ -36,19 +38,24 @@ pub fn prepare_process(limit_bytes: u64) {
 /// `release_free_heap` makes the global allocator return its free memory to the kernel.
 pub async fn govern_memory(
     node: &Node,
-    limit_bytes: u64,
-    page_reserve_bytes: usize,
+    options: &DatabaseOptions,
     release_free_heap: fn(),
 ) -> Infallible {
+    let limit_bytes = options.memory_limit_bytes;
+    let release_interval = if options.has_large_memory_limit() {
+        HEAP_RELEASE_INTERVAL
+    } else {
+        SMALL_LIMIT_HEAP_RELEASE_INTERVAL
+    };
     let measure_usage = || read_resident_bytes().unwrap_or(0) as f64 / limit_bytes as f64;
     let mut cache_scale = 1.0;
     let mut heap_release_time = Instant::now();
     loop {
         let mut usage = measure_usage();
         if usage > HIGH_USAGE {
-            release_spare_pages(page_reserve_bytes);
+            release_spare_pages(options.get_page_reserve_bytes());
         }
-        if usage > HIGH_USAGE || heap_release_time.elapsed() >= HEAP_RELEASE_INTERVAL {
+        if usage > HIGH_USAGE || heap_release_time.elapsed() >= release_interval {
             release_free_heap();
             heap_release_time = Instant::now();
             usage = measure_usage();

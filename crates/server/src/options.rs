@@ -59,7 +59,7 @@ pub struct ServeOptions {
     /// whose log nobody reads]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub log_retention: Option<u64>,
-    /// Maximum log between two checkpoints [default: 256MiB, but up to 768MiB on an asynchronous
+    /// Maximum log between two checkpoints [default: 256MiB, but up to 640MiB on an asynchronous
     /// follower]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub checkpoint_interval: Option<u64>,

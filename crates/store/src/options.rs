@@ -59,18 +59,18 @@ impl StoreOptions {
     }
 
     /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1, if
-    /// memtables are sealed at `memtable_bytes`. Larger memtables take memory from that range. The
-    /// part of `staged_bytes` that one spill can have is free, so that an import slows no commit.
+    /// memtables are sealed at `memtable_bytes`. The part of `staged_bytes` that one spill can have
+    /// is free, so that an import slows no commit.
     pub(crate) fn get_flush_queue_limits(
         &self,
         memtable_bytes: u64,
         staged_bytes: u64,
     ) -> (u64, u64) {
         let regular_bytes = memtable_bytes + staged_bytes.min(self.staging_bytes);
-        let range_bytes = (3 * self.checkpoint_bytes)
-            .saturating_sub(memtable_bytes)
-            .max(self.checkpoint_bytes);
-        (regular_bytes, regular_bytes + range_bytes.max(1))
+        (
+            regular_bytes,
+            regular_bytes + 2 * self.checkpoint_bytes.max(1),
+        )
     }
 
     /// Returns the memory of one table's range tombstones at which all of its runs are merged.

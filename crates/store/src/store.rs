@@ -76,6 +76,8 @@ pub struct Store<S> {
     pub(crate) gap_queue: Arc<GapQueue>,
     /// `options.checkpoint_bytes`, scaled.
     checkpoint_bytes: AtomicU64,
+    /// The memory of the published writes that no checkpoint has sealed.
+    pub(crate) unsealed_bytes: AtomicU64,
     /// The number of the last file that the current pass of the scrub has visited.
     scrubbed_number: AtomicU64,
 }
@@ -129,6 +131,7 @@ impl<S> Store<S> {
             flush_queue: FlushQueue::default(),
             compactor,
             gap_queue,
+            unsealed_bytes: AtomicU64::new(0),
             scrubbed_number: AtomicU64::new(0),
         });
         store.reschedule_compaction();
@@ -173,16 +176,22 @@ impl<S> Store<S> {
     /// writer must wait for them. In that case they have work that lowers the value.
     pub fn get_pressure(&self) -> f64 {
         let QueuedBytes { total, staged } = self.flush_queue.get_queued_bytes();
+        let checkpoint_bytes = self.get_checkpoint_bytes();
         let (low, high) = self
             .options
-            .get_flush_queue_limits(self.get_checkpoint_bytes(), staged);
-        let flush_pressure = total.saturating_sub(low) as f64 / (high - low) as f64;
+            .get_flush_queue_limits(checkpoint_bytes, staged);
+        // The queue may use the part of a scaled memtable that is still empty. Otherwise each seal
+        // would raise the pressure from 0 to 1.
+        let unused_bytes = checkpoint_bytes.saturating_sub(
+            self.options.checkpoint_bytes + self.unsealed_bytes.load(Ordering::Relaxed),
+        );
+        let flush_pressure = total.saturating_sub(low + unused_bytes) as f64 / (high - low) as f64;
         flush_pressure.max(self.get_merge_pressure())
     }
 
     /// Lets memtables grow to `scale` times [`StoreOptions::checkpoint_bytes`]. The store then
-    /// writes less and has fewer runs, but a restart replays more. At a `scale` of 3, memtables can
-    /// exceed their share of the memory limit by three times that option.
+    /// writes less and has fewer runs, but a restart replays more. Memtables can then exceed
+    /// their share of the memory limit by twice the growth.
     pub fn set_checkpoint_scale(&self, scale: f64) {
         let bytes = self.options.checkpoint_bytes as f64 * scale;
         self.checkpoint_bytes.store(bytes as u64, Ordering::Relaxed);

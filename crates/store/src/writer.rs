@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Weak};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -273,6 +274,9 @@ impl<S> StoreWriter<S> {
                 }
             });
         self.sequence_lsn = None;
+        self.store
+            .unsealed_bytes
+            .store(self.backlog.memory_bytes, Relaxed);
         for memtable in mem::take(&mut self.retired_memtables) {
             self.seal_memtable(memtable);
         }
@@ -299,6 +303,7 @@ impl<S> StoreWriter<S> {
             }
         }
         self.backlog = CheckpointBacklog::default();
+        self.store.unsealed_bytes.store(0, Relaxed);
         self.has_background_work = true;
     }
 

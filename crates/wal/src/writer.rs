@@ -19,6 +19,8 @@ use crate::{FrameBatch, Log, LogPosition, Result};
 
 /// The largest single write. A larger group takes several writes and one sync.
 const BUFFER_BYTES: usize = 2 << 20;
+/// A larger deferrable group takes larger writes, or a busy disk would let the backlog grow.
+const MAX_DEFERRABLE_WRITE_COUNT: usize = 8;
 
 /// Frames that are synced but not yet witnessed, and so must not be acknowledged or shipped.
 #[derive(Clone, Debug)]
@@ -51,6 +53,7 @@ pub struct LogWriter {
     buffer_length: usize,
     /// The length at which `buffer` is written.
     max_write_bytes: usize,
+    is_deferrable: bool,
     /// The file offset up to which the segment is synced.
     synced_offset: u64,
     failure: Option<StorageError>,
@@ -78,6 +81,7 @@ impl LogWriter {
             buffer_offset: offset,
             buffer_length: 0,
             max_write_bytes: BUFFER_BYTES,
+            is_deferrable: false,
             synced_offset: offset,
             failure: None,
         })
@@ -86,11 +90,7 @@ impl LogWriter {
     /// Sets whether nothing waits for the next groups. They are then written in smaller requests,
     /// which lets another process's sync pass between them.
     pub fn set_deferrable(&mut self, is_deferrable: bool) {
-        self.max_write_bytes = if is_deferrable {
-            BULK_REQUEST_BYTES
-        } else {
-            BUFFER_BYTES
-        };
+        self.is_deferrable = is_deferrable;
     }
 
     /// Writes and syncs `batches`. After an error, every later call returns the same error,
@@ -105,6 +105,7 @@ impl LogWriter {
         }
         let mut batches = batches.to_vec();
         batches.retain(|batch| !batch.is_empty());
+        self.max_write_bytes = self.choose_write_bytes(&batches);
         batches
             .iter()
             .try_for_each(|batch| self.append_batch(batch.clone()))
@@ -114,6 +115,16 @@ impl LogWriter {
             batches,
             end_offset: self.segment.base_offset + self.synced_offset,
         })
+    }
+
+    fn choose_write_bytes(&self, group: &[FrameBatch]) -> usize {
+        if !self.is_deferrable {
+            return BUFFER_BYTES;
+        }
+        let group_bytes: usize = group.iter().map(FrameBatch::get_length).sum();
+        (group_bytes / MAX_DEFERRABLE_WRITE_COUNT)
+            .next_multiple_of(BULK_REQUEST_BYTES)
+            .clamp(BULK_REQUEST_BYTES, BUFFER_BYTES)
     }
 
     fn append_batch(&mut self, mut batch: FrameBatch) -> Result<()> {

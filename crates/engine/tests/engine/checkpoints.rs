@@ -48,5 +48,5 @@ fn follower_takes_checkpoints_less_often_than_primary() {
     let [primary_count, follower_count] =
         checkpoint_lsns.map(|lsns| lsns.windows(2).filter(|pair| pair[0] != pair[1]).count());
     assert_eq!(primary_count, 9);
-    assert!((3..=4).contains(&follower_count), "{follower_count}");
+    assert!((3..=5).contains(&follower_count), "{follower_count}");
 }
