@@ -164,6 +164,10 @@ fn run_sequence_step(database: &Database) -> Result<Duration, StorageError> {
         for stage in [Stage::Write, Stage::Witness, Stage::Apply] {
             database.run_stage(stage)?;
         }
+        // The apply step may have published an earlier group, which had waited for its witness.
+        if database.get_applied_lsn() < database.get_quorum_lsn() {
+            database.signals.apply.notify();
+        }
         return Ok(Duration::ZERO);
     }
     database.signals.write.notify();
