@@ -115,7 +115,7 @@ With commits, reads and the generator on one 8-core VM, commit p99 stayed at 15 
 variant. We traced three suspects. Reclaim took at most 4 ms, and disk reads 1.6 ms at p99. But the I/O
 threads spent 23 s runnable for 29 s running, and reached 85% of a core in bursts. Their profile is flat:
 1.8 reads from the page cache per operation, and TLB misses. So that VM is too small for both roles.
-`docs/scaling.md` has the five-node figures. There, alternating, the primary's p99 in the windows
+With five nodes, alternating, the primary's p99 in the windows
 without an import was 10.1, 7.1, 8.9, 10.6, 13.7 and 8.6 ms with rings, and 13.4, 16.9, 14.8 and 16.4 without.
 
 | Change | Effect alone | Kept |
@@ -210,5 +210,5 @@ moves the row to another file before its excerpt is used. The primary never read
 ## The scrub
 
 It read each 128 MiB file at full speed through the page cache, which displaced live pages. It now
-uses direct reads, paced like other bulk I/O, and so also checks the device instead of the cached copy. The effect
-was not measured, and the figures above predate it.
+uses direct reads, paced like other bulk I/O, and so also checks the device instead of the cached copy. `docs/scaling.md`
+has its effect on commits.

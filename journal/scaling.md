@@ -105,9 +105,43 @@ commit p99 went from 16-20 to 150-180 ms. Read scaling, with warm caches this ti
 A re-seed over a link of 10 to 18 MB/s copied no byte in 150 s, because frames go first and the log grew
 by 20 MB/s. That is by design, but `progress` does not name the cause.
 
+### 64 followers against 4, with a fair control
+
+Freezing 60 followers also takes their load off the shared hosts, so that comparison measured the hosts. Now the 60 always run,
+and follow either of two primaries. The means of six runs each are 9.5 ms with 64 and 9.3 with 4. Single runs range from 5.3 to 13.0,
+and follow the primary's steal time: 5.3 to 6.6 ms below 0.2 stolen cores, and 11.3 to 13.0 above 0.7, on both sides. The product needed no change.
+Five followers share each VM, so only 16 of the 64 streams cross the network. The primary's own histogram was no help: its buckets go from 10 to 20 ms.
+
+## Nine minutes on ten times the memory
+
+[Cold reads](cold-reads.md#the-ledger-load-on-aged-data) has the changes. Three consecutive runs of 180 s on dba89ff, with an import per minute:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Commit p99 of the three windows with an import, ms | 21 to 22 | 18 to 25 | 17 to 31 |
+| Other windows above 10 ms, of 15 | 6 | 5 | 2 |
+| Read windows above 10 ms on three followers, of 54 | 5 | 4 | 2 |
+| Read p99 of the fourth follower | 12 ms to 3.6 s | 0.3 to 14 s | 5.7 to 33 s |
+| Disk reads/s of a follower, thousands | 17 to 21 | 32 to 41 | 37 to 49 |
+| Maximum lag, ms | 1,071 | 962 | 1,016 |
+
+The fourth follower lost 0.6 to 1.3 cores to its host on average and never caught up with its reads. The lag peaked during imports; with
+that VM replaced and on 4af9af9 it stayed under 160 ms. In dba89ff, followers had larger memtables and 800 MiB resident, which the page cache lost.
+Limits below 2 GiB no longer get those. The figures in the documentation are from 4af9af9, and the long series was not repeated.
+
+**Commit p99 was not improved.** It held in 9 of 18 windows, against 15 of 18 on an earlier build and another VM, and the two builds were not alternated.
+We tested two suspects, and neither explains it:
+
+- The low priority of the rings. Switching it every 10 s gave a median p99 of 3.1 ms on both sides, on a quiet VM. On a busy one, the medians were 6.2 ms at normal
+  priority and 8.7 at the low one, with both ranging from about 4 to 14.
+- Reclaim in the full cgroup during an import. One node without followers, three imports each: windows of 2.1 to 9.4 ms in the cgroup and 1.6 to 2.7 outside it
+  with 25 million shipments, but 1.7 to 2.7 and 1.8 to 8.6 with half a million.
+
+Two further re-seeds are not in the documentation, because our script started them before the primary had its data.
+
 ## Write amplification
 
-Not lowered. A load of 12 GB in flushes of about 1 MB, as many as 2 TB takes with full memtables, gave
+Not lowered; [compaction](compaction.md#why-the-ratio-stays) has the measured trade-off. A load of 12 GB in flushes of about 1 MB, as many as 2 TB takes with full memtables, gave
 4.2 with 60 runs left, and 5.5 with 7. That is below the simulated 7.2 because the load outran compaction,
 which then merged many runs at once, so the sizing uses 7.2. Cold reads pay for each further run, which
 argues against a higher merge ratio. A later build gave 4.3 and 6.9, against 1.9 and 3.8 for a tenth of the
