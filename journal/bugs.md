@@ -351,3 +351,13 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Cause:** old files held the pinned 3/4 of the block cache for good, and the filters of the ids did not fit in the rest.
 - **Fix:** pins get 3/8 of the cache; see [cold reads](cold-reads.md#the-ledger-load-on-aged-data).
 - **Test:** none, because only speed is affected. A run of `waybill bench --mix recent` above ten minutes shows it.
+
+## A restarted follower ignored an acceptance that had just arrived
+
+- **Symptom:** `Freshness` in `waybill-simulation --seed 13106809` at 4af9af9, one of about 40,000 seeds. A restarted follower
+  that was connected to the primary began to serve at LSN 79, although 93 was acknowledged before its start.
+- **Cause:** the supervisor polls the failure detector before the follower. After an election timeout without a primary,
+  the detector let the node serve at the LSN of a stale follower, while the primary's acceptance was in the input buffer.
+  No read was wrong at its LSN or went back, and an acceptance one poll later would have allowed the same state.
+- **Fix:** the detector does not decide while the follower has unread input.
+- **Test:** `restarted_follower_with_an_unread_acceptance_catches_up_with_the_primary`.

@@ -159,7 +159,8 @@ impl FailureDetector {
         answers: &[MemberState],
         follower: &mut Follower,
     ) {
-        if follower.is_seeding() {
+        // Unread input may be the primary's acceptance, and then the node catches up with it.
+        if follower.is_seeding() || follower.has_unread_input() {
             return;
         }
         let is_catching_up = {

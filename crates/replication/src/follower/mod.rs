@@ -115,6 +115,11 @@ impl Follower {
         }
     }
 
+    /// Returns whether the upstream has sent bytes that only the next poll handles.
+    pub fn has_unread_input(&self) -> bool {
+        matches!(&self.link, Link::Connected(receiver) if receiver.has_unread_input())
+    }
+
     fn get_upstream(&self) -> Option<(NodeId, Role)> {
         match &self.link {
             Link::Connected(receiver) => receiver.upstream,

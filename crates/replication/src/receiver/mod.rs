@@ -119,6 +119,11 @@ impl Receiver {
         self.last_received_at
     }
 
+    /// Returns whether bytes have arrived since the last poll.
+    pub fn has_unread_input(&self) -> bool {
+        self.channel.input.get_received_bytes() != self.received_bytes
+    }
+
     /// Returns whether the destination of the next message has room for it.
     pub fn can_receive(&self, seed: Option<&Seed>) -> bool {
         match (self.stage, seed) {

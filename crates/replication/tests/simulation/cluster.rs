@@ -23,7 +23,7 @@ use crate::support::{
 };
 
 pub const PRIMARY: usize = 0;
-const TICK: Duration = Duration::from_millis(5);
+pub const TICK: Duration = Duration::from_millis(5);
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
 pub struct Cluster {

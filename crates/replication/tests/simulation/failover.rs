@@ -6,7 +6,7 @@ use std::time::Duration;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
-use crate::cluster::{Cluster, PRIMARY};
+use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::support::{get_digest, submit_command};
 
 pub const PROMOTE: AdminCommand = AdminCommand::Promote(PromoteOptions {
@@ -135,6 +135,39 @@ fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
     cluster.restart_node(2, None);
     cluster.wait_until(|cluster| has_same_data(cluster, 2, 3));
     assert_eq!(cluster.get_status(2).term, 1);
+}
+
+#[test]
+fn restarted_follower_with_an_unread_acceptance_catches_up_with_the_primary() {
+    // Returns whether the follower serves from the stale one if the primary's bytes are held that long.
+    let serves_stale_state = |hold_time: Duration| {
+        let mut cluster = create_cluster(2, 0);
+        let (restarted, stale) = (1, 2);
+        cluster.machines[stale].link.is_silent = true;
+        cluster.crash_node(restarted);
+        cluster.commit_rows("missed", 5, 10);
+        cluster.machines[restarted].link.bytes_per_tick = Some(0);
+        cluster.start_node(restarted).unwrap();
+        // The stream is connected, but no survey reaches the primary.
+        cluster.run_tick();
+        cluster.machines[PRIMARY].is_listening = false;
+        cluster.run_for(hold_time);
+        if cluster.get_status(restarted).state == State::Serving {
+            return true;
+        }
+        cluster.machines[restarted].link.bytes_per_tick = None;
+        cluster.wait_for_state(restarted, State::Serving);
+        assert_eq!(
+            cluster.get_database(restarted).get_applied_lsn(),
+            cluster.get_database(PRIMARY).get_applied_lsn(),
+            "hold_time={hold_time:?}"
+        );
+        false
+    };
+    // The last hold time before that delivers the acceptance together with the deciding survey.
+    let mut hold_times = (100..390).map(|tick_count| tick_count * TICK);
+    assert!(!serves_stale_state(hold_times.next().unwrap()));
+    assert!(hold_times.any(serves_stale_state));
 }
 
 #[test]
