@@ -38,7 +38,7 @@ fn failovers_violate_no_check() {
     let run_case =
         |seed| run_seed(Settings::from_seed_with_failover(seed)).map(|report| report.counters);
     let counters =
-        run_cases(0..60, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
+        run_cases(0..200, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
     for name in [
         "address changes",
         "barrier frames",
