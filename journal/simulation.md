@@ -81,7 +81,7 @@ keys, large values and wide commits. Coverage was not measured again.
 ## Planted bugs
 
 `scripts/plant-bugs.sh` applies each patch to a temporary copy and runs only the simulation's quick tests.
-The table is from `e2ec3fe`, except for `cut-at-quorum-lsn` (`verification.md`). The last three must also fail a directed test, because which seeds reach a rule
+The table is from `e2ec3fe`, except for `cut-at-quorum-lsn` and `publish-before-witness` (`verification.md`). The last three must also fail a directed test, because which seeds reach a rule
 changes with the code.
 
 | Patch | Caught by |
@@ -97,6 +97,7 @@ changes with the code.
 | `skip-table-file-sync` | `NoFalseError`, `DamageDetected` |
 | `skip-tail-rewrite` | `NoFalseError`; it takes a failed sync, a restart and then a power loss |
 | `cut-at-quorum-lsn` | `Durability` |
+| `publish-before-witness` | `WitnessedBeforeExposure` |
 | `commit-with-too-few-syncs` | `NoFalseError`, and `commit_waits_for_the_last_of_its_followers` |
 | `replay-uncommitted-frames` | `FollowerPrefix`, and `recovery_replays_no_frame_that_lacks_its_quorum` |
 | `vote-for-shorter-log` | `Durability`, and `vote_goes_only_to_a_log_that_is_at_least_as_advanced` |

@@ -300,3 +300,82 @@ On a 32-core VM. `large-log` ran only at 27dbdcb; the later fixes change only wh
 | `chain-crash` | At 44,000 to 47,000 commits/s. The import was absent after a power loss at its first part, its middle and its unsynced commit frame, and whole after the two later ones. 1.2 million commits |
 | `large-log` | 20.32 GB. Damage in the first, a middle and the last synced frames halted recovery within 16.2 s, and stopped the stream at the frame before. An unsynced tail was trimmed; replay took 85 s and 251 MiB |
 | `lagging-follower` | At 41,000 commits/s, three followers fell 2.4 million commits behind in 56 s and caught up in 10.6 s. One re-seeded in 16.7 s. 4.7 million commits. An earlier run re-seeded in 60.7 s, and its check was stopped by a time limit |
+
+## Check of early replay and interleaved reads
+
+By a fourth model, which had written none of the code. It wrote the fix d12b586, so that had no independent review when this was written.
+
+### Review of 39fe104 to 687c270
+
+It read replay before the witness, parallel verification, the recent writes, pressure and admission, interleaved lookups and
+scans, cold operations and 09e92f5. It found nothing that loses data or gives a wrong answer, and no weakened fault test or
+check. The tests of closed connections became stricter.
+
+- **A lost wake-up,** found by reading and not reproduced. The inline path of a lone commit could publish only an earlier group,
+  and leave its own for up to 250 ms. 4af9af9 fixes it.
+- **A gap in coverage.** `faults`, `failover` and the simulation use memory limits below 2 GiB, so they never reach the larger
+  checkpoints of followers or the huge pages of the block cache. Six rounds of `faults` below ran with `-- --test-memory-limit=4GiB`.
+- **Promises.** `docs/promises.md` lacked the memory limit, and the limit of `MAXLAG` on a deposed asynchronous primary. Every test that
+  it names exists. The history checker still asserts neither lag nor pauses.
+
+### A planted bug that the quick test missed
+
+At 4af9af9, `scripts/plant-bugs.sh` failed: none of the 60 failover seeds found `vote-for-shorter-log`. Its directed test did, and so did 20
+of the seeds 0 to 399, the first being 87. At that rate, 60 seeds miss it after one change of the code in 22. c1f8faf runs the seeds 0 to 199.
+This model proposed that change, did not write it, and checked it: the old seeds and all assertions remain. All 15 bugs are then caught.
+
+### Two passes
+
+Both used the same seeds, on 8-core VMs. The first, at 4af9af9, violated `Freshness` in simulation seed 13106809 (`bugs.md`). Its 2,033 real faults,
+140 destroyed primaries and other runs passed. The second, at d12b586, had no violation:
+
+| Command | Seeds | Result |
+|---|---|---|
+| `waybill-simulation random` | 7,000 each from 13000000, 13100000, 13200000 and 13300000 | 1,054,983 crashes |
+| `waybill-simulation failover` | 4,000 each from 17000000, 17100000, 17200000 and 17300000 | 374,856 crashes |
+| `waybill-simulation disk-faults`; `bit-flips` | 14000 to 14002; 23 | 12,021 cases and 28,894 crashes; 919,632 flips |
+| `faults --scale 0.5`, on FUSE | 12 rounds from 13300, 13400, 13500 and 13600 | 1,500 faults, 310 of them power losses; 10.7 million commits, 3.9 million reads |
+| The same at 4 GiB | 5 rounds from 13700 and 13800 | 625 faults, 135 of them power losses; 5.6 million commits, 1.8 million reads |
+| `failover --peak-load --no-fuse` | 4 rounds each from 11060, 11070, ... 11120 | 140 destroyed primaries; 31.3 million commits, 651,174 with a lost reply; 3,070 imports |
+| `failover --scale 0.25`, all 18 kinds, on FUSE | 13000 to 13002 | 54 faults, 1.5 million commits |
+
+| The primary and its disk are destroyed at peak load | Count | Pause in ms: least | Median | Most | Most at 4af9af9 |
+|---|---|---|---|---|---|
+| Alone | 28 | 797 | 825 | 877 | 959 |
+| During an import | 28 | 786 | 822 | 895 | 900 |
+| With two lagging followers | 20 | 783 | 862 | 988 | 1,049 |
+| With an isolated follower | 8 | 948 | 994 | 1,042 | 1,055 |
+| After it was cut off with one follower | 20 | 955 | 995 | 1,171 | 1,139 |
+| As its paused predecessor resumes | 28 | 960 | 1,010 | 1,378 | 1,980 |
+| With three concurrent promotions | 8 | 215 | 381 | 744 | 507 |
+
+The peak was 36,000 to 124,000 commits/s, with a median of 77,000. At 1d34e71 the median was 85,000, on other VMs, whose processors differ by up to a factor of 2.
+
+**Pauses above 2 s,** all on FUSE: a frozen primary cost 2,247 ms, and 2,301 ms at 4af9af9, where a destruction after a pause also cost 2,152 ms. Their
+causes were not examined. A hung disk takes 4.6 to 4.9 s, and the two faults that remove the quorum for 3 s take 3.3 to 3.5 s, both by design.
+
+### Separate machines
+
+Five servers at the default memory limit and one client, which offered 40,000 commits/s and 10,000 reads/s. A power loss drops the unsynced
+writes of a real file system. No history had a violation, and no node logged an error.
+
+| Code and mode | Faults | Commits | Longest pause |
+|---|---|---|---|
+| d12b586, asynchronous | In 87 s: 6 power losses of the primary, 8 of a follower and 4 of all five; 19 partitions | 3.7 million | 1.8 s |
+| 4af9af9, asynchronous | The same counts | 3.6 million | 3.1 s, over two power losses of all five |
+| 4af9af9, k = 2 | In 67 s: 2 power losses of one node and 1 of all five; 11 partitions into two and three nodes; 5 elections | 2.8 million | 1.5 s |
+
+At d12b586, one follower refused reads for 20 s. It lost power twice in that time, and needed 12 s after the second start to catch up under load.
+
+### Full size
+
+On a 32-core VM. `large-log` ran beside the first two, and builds and tests ran beside all of them, so the times are not benchmarks.
+
+| Scenario | 4af9af9 | d12b586 |
+|---|---|---|
+| `chain-crash`: the import was absent after the three early power losses, and whole after the two later ones | 43,000 to 47,000 commits/s | 41,000 to 45,000 |
+| `lagging-follower`: catch-up from 2.4 million commits behind; re-seed | 10.0 s; 10.5 s | 35.4 s; 45.0 s |
+| Its highest resident memory, of 4 GiB | 2,233 MiB | 3,042 MiB |
+| `large-log`, 20.32 GB: longest time to halt; replay | 13.5 s; 102 s in 266 MiB | 17.5 s; 200 s in 254 MiB |
+| `faults --seed 16000` at 512 MiB: peak MiB of the primary; of a follower | 432; 391 | 436; 383 |
+| `faults --seed 16001` at 4 GiB | 1,034; 768 | 1,001; 766 |
