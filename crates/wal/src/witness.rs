@@ -193,15 +193,6 @@ impl WitnessWriter {
             position,
             quorum_lsn,
         };
-        if ({
-            static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-                std::env::var("X_N").map_or((0) as f64, |v| v.parse().unwrap())
-            });
-            *V
-        }) > 0.0
-        {
-            return Ok(());
-        }
         let slot = self.buffer.get_slice(BLOCK_SIZE_BYTES);
         witness.encode_slots(slot);
         self.file

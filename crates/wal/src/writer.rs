@@ -19,6 +19,8 @@ use crate::{FrameBatch, Log, LogPosition, Result};
 
 /// The largest single write. A larger group takes several writes and one sync.
 const BUFFER_BYTES: usize = 2 << 20;
+/// A larger deferrable group takes larger writes, or a busy disk would let the backlog grow.
+const MAX_DEFERRABLE_WRITE_COUNT: usize = 8;
 
 /// Frames that are synced but not yet witnessed, and so must not be acknowledged or shipped.
 #[derive(Clone, Debug)]
@@ -35,17 +37,6 @@ impl SyncedGroup {
     }
 }
 
-#[allow(non_snake_case)]
-fn Z() -> bool {
-    static F: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::args().any(|a| a == "--follow"));
-    ({
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var("X_Z").map_or((0) as f64, |v| v.parse().unwrap())
-        });
-        *V
-    }) > if *F { 0.0 } else { 1.0 }
-}
 /// The only writer of a log's segments.
 #[derive(Debug)]
 pub struct LogWriter {
@@ -62,6 +53,7 @@ pub struct LogWriter {
     buffer_length: usize,
     /// The length at which `buffer` is written.
     max_write_bytes: usize,
+    is_deferrable: bool,
     /// The file offset up to which the segment is synced.
     synced_offset: u64,
     failure: Option<StorageError>,
@@ -89,6 +81,7 @@ impl LogWriter {
             buffer_offset: offset,
             buffer_length: 0,
             max_write_bytes: BUFFER_BYTES,
+            is_deferrable: false,
             synced_offset: offset,
             failure: None,
         })
@@ -97,21 +90,7 @@ impl LogWriter {
     /// Sets whether nothing waits for the next groups. They are then written in smaller requests,
     /// which lets another process's sync pass between them.
     pub fn set_deferrable(&mut self, is_deferrable: bool) {
-        self.max_write_bytes = if is_deferrable {
-            if Z() {
-                BUFFER_BYTES
-            } else {
-                (({
-                    static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-                        std::env::var("X_B").map_or((256) as f64, |v| v.parse().unwrap())
-                    });
-                    *V
-                }) as usize
-                    * 1024)
-            }
-        } else {
-            BUFFER_BYTES
-        };
+        self.is_deferrable = is_deferrable;
     }
 
     /// Writes and syncs `batches`. After an error, every later call returns the same error,
@@ -126,6 +105,7 @@ impl LogWriter {
         }
         let mut batches = batches.to_vec();
         batches.retain(|batch| !batch.is_empty());
+        self.max_write_bytes = self.choose_write_bytes(&batches);
         batches
             .iter()
             .try_for_each(|batch| self.append_batch(batch.clone()))
@@ -135,6 +115,16 @@ impl LogWriter {
             batches,
             end_offset: self.segment.base_offset + self.synced_offset,
         })
+    }
+
+    fn choose_write_bytes(&self, group: &[FrameBatch]) -> usize {
+        if !self.is_deferrable {
+            return BUFFER_BYTES;
+        }
+        let group_bytes: usize = group.iter().map(FrameBatch::get_length).sum();
+        (group_bytes / MAX_DEFERRABLE_WRITE_COUNT)
+            .next_multiple_of(BULK_REQUEST_BYTES)
+            .clamp(BULK_REQUEST_BYTES, BUFFER_BYTES)
     }
 
     fn append_batch(&mut self, mut batch: FrameBatch) -> Result<()> {
@@ -184,36 +174,14 @@ impl LogWriter {
 
     /// Pads the buffered bytes to a block boundary and writes them.
     fn flush_buffer(&mut self) -> Result<()> {
-        if self.buffer_length > 0 && Z() {
-            thread_local! { static C: std::cell::RefCell<(zstd::bulk::Compressor<'static>, Vec<u8>)> = std::cell::RefCell::new((zstd::bulk::Compressor::new(1).unwrap(), Vec::with_capacity(3<<20))); }
-            C.with_borrow_mut(|(c, o)| {
-                let b = self.buffer.get_slice(self.buffer_length);
-                o.clear();
-                c.compress_to_buffer(b, o).unwrap();
-                if o.len() < b.len() {
-                    b[..o.len()].copy_from_slice(o);
-                    self.buffer_length = o.len();
-                }
-            });
-        }
         let padded_length = self.buffer_length.next_multiple_of(BLOCK_SIZE_BYTES);
         if padded_length == 0 {
             return Ok(());
         }
         let blocks = self.buffer.get_slice(padded_length);
         blocks[self.buffer_length..].fill(0);
-        let step = if Z() && std::env::args().any(|a| a == "--follow") {
-            256 << 10
-        } else {
-            1 << 30
-        };
-        blocks
-            .chunks(step)
-            .enumerate()
-            .try_for_each(|(i, b)| {
-                self.file
-                    .write_all_at(b, self.buffer_offset + (i * step) as u64)
-            })
+        self.file
+            .write_all_at(blocks, self.buffer_offset)
             .context("write", &self.segment.path)?;
         self.log.count_written_bytes(padded_length as u64);
         self.buffer_offset += padded_length as u64;
