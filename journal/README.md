@@ -10,6 +10,7 @@ current ones.
 | | [Log I/O](log-io.md) | How are segments written and read? |
 | | [Disk scheduling](disk-scheduling.md) | How does bulk I/O stay out of the way of a sync? |
 | | [Page faults](page-faults.md) | Why did one step take 8 ms of CPU time? |
+| | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |

@@ -86,3 +86,30 @@ average near 80. That is no proof of a gain; it needs a quiet machine. In the sa
 On a machine without other jobs, the peak was 286, 256 and 258 thousand commits/s with parallel apply and 248, 270
 and 258 without: the disk limits it. Apply steps above 4 ms fell from 493 to 71 in the first pair.
 It does pay in recovery: six restarts of one node took 3.7 to 4.5 ms per MB of log in parallel, and 5.1 to 7.6 serially.
+
+## Replaying a group while its witness is written
+
+With one commit in flight per connection, latency is the rate, and 0.3 ms of it was the apply step. Since e92512d that step
+inserts a synced group at once, and only its publication waits for the witness. Nothing new had to be hidden: readers already ignored
+unpublished sequence numbers. A step never mixes frames of two witnesses, or the earlier ones would wait for the later witness.
+
+| Alternating, one host | Thousand commits/s | Commit p50, ms |
+|---|---|---|
+| After the witness | 96, 93, 97 | 2.60, 2.64, 2.48 |
+| Beside it | 94, 101, 98 | 2.47, 2.38, 2.42 |
+
+We had expected a tenth, and got about 6% of the median; the gain in rate is within the noise. Letting the stages spin for 1 ms before they
+sleep gained nothing (91 against 93 thousand, one run each), because most waits are inside the kernel.
+
+## A lone commit
+
+The target is 1.5 times two durable writes. Medians in ms of a Python client and a primary without followers, two runs, beside other jobs:
+
+| | `PING` | Two durable writes | Commit |
+|---|---|---|---|
+| 100 per second | 0.44, 0.45 | 0.76, 0.79 | 1.88, 1.69 |
+| Back to back | 0.12, 0.09 | 0.32, 0.31 | 0.79, 0.73 |
+
+At 100 per second, the round trip and the writes alone are 1.57 times the writes, because every wake-up finds a halted virtual CPU.
+A trace shows no extra sync. It shows two more wake-ups, to the sequencer and back. Syncing on the I/O thread would remove them, but a slow disk would then block
+that thread's reads, so we did not build it.

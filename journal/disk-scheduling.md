@@ -136,13 +136,49 @@ Tried without a gain, one run each at 150,000 commits/s: 256 KiB bulk requests (
 fixed bulk rate of 170 MB/s, and memtables of 400 MiB. `log-io.md` had rejected smaller follower writes;
 that was at three times this log rate, where the extra requests cost more than the shorter queue gains.
 
+## Larger checkpoints on followers
+
+Four of the five nodes need no quick restart. Since 5631606 their memtables are up to 2.5 times as large, so they
+flush fewer versions of a row and merge less. Runs of 20 s at 125,000 commits/s, on one host:
+
+| Variant | Commit p99 of the whole run, ms | GB written |
+|---|---|---|
+| 512 KiB bulk requests, idle ratio 3 | 17.1 (35 s of steal time), 11.3, 11.8 | 23.0-23.9 |
+| 256 KiB, ratio 1 | 18.6, 661, 13.6 | 22.4-24.2 |
+| **The same, with follower memtables of 600 MiB** | 9.9, 8.6, 9.0 | 21.8-22.2 |
+| The same, at ratio 2 | 9.6, 9.3, 16.6 (70 s of steal time) | 20.2-20.8 |
+
+On the next host, whose disk stalled far earlier, p99 was 34 ms to 4.4 s with small memtables and 38 ms to 1.8 s with large
+ones. Giving each follower a slightly different size, so that they do not flush together, has **no proven gain**:
+38, 126 and 1,770 ms with it, and 20, 734 and 839 without.
+
+With one commit in flight, ratio 1 gave 105, 121 and 117 thousand commits/s against 99 and 107 at ratio 3. Part of that may only be
+the preload's merges ending sooner. Requests of 256 KiB gave 121, 117 and 107, and of 128 KiB at ratio 0.5 gave 119, 130 and 117.
+
+**What broke.** At peak load, followers then lagged by 1.2 to 4 s. Sealing one large memtable took the pressure from 0 to 1 at once,
+which stopped replay until a whole table was flushed. We first blamed the small log writes, but lag was 659 and 726 ms with larger ones and
+761 without. Letting the flush queue use the empty part of the memtable gave 67 and 91 ms (687c270).
+
+## Compressing the log
+
+14b7e59 is a prototype that compresses each group with Zstandard 1; 00f856b removes it. It only writes, so it shows the best case.
+The host's disk was stalling during this series.
+
+| | Plain | Compressed |
+|---|---|---|
+| All nodes, 1 in flight: thousand commits/s | 94, 101, 98 | 114, 110, 124 |
+| Their commit p99, ms | 11.3, 8.0, 10.6 | 4.7, 5.3, 4.7 |
+| CPU of the machine, s | 93, 91, 86 | 125, 122, 116 |
+| Followers only, 150,000 commits/s: commit p99, ms | 1,308, 3,383, 2,781 | 1,740, 1,177, 30 |
+
+It helps when the disk is the limit, and is the most promising step left. We did not adopt it: it made no further rate pass, and
+3 µs per commit on the one writer thread would cap the peak near 330,000 commits/s unless it adapts. It also needs a block format
+under the frames, through recovery, salvage and every reported offset.
+
 ## Not built
 
-- **Compression** of the log. [Stream compression](stream-compression.md) has the ratios and the CPU cost.
 - **Leaving values in the log** and flushing only keys would remove most of the 370 bytes per commit.
   It is the one remaining step that moves the roofline much, and it would make truncation depend on
   garbage collection.
-- **Applying a group while its witness is written**, and publishing it afterwards. It would hide about a
-  tenth of the latency, but replay would then run ahead of the witness.
 - **The kernel's idle I/O class.** From our reading of `mq-deadline`, it dispatches idle requests only while no other
   is in flight, and a loaded primary always has one.

@@ -46,3 +46,27 @@ followers, 0.45 s passed before the new process started, 0.7 s went to verifying
 replaying it, with synchronous reads from a disk that the followers kept busy. A thread that reads
 ahead (7fa2f52) brought the replay from 4.5 ms per MB to 3.0 and 3.2 (one run before, two after). The
 verification is still serial, and two other restarts of that build took 3.7 and 4.0 s.
+`restart.md` continues from here.
+
+## The allocator's purge
+
+With the followers' data in memory, the disk no longer hid what remained: 8 to 14 sequencer steps above 8 ms in
+a run of 20 s. Matching each slow step with the profile's samples showed two causes.
+
+1. **A backlog fed itself.** After any pause, the sequencer took all 4,800 commits in flight in one step. Its
+   buffers had shrunk meanwhile, so page faults stretched that step from 6 ms to as much as 36, while the other
+   stages had nothing to do. 7849db9 bounds a step to about 250 commits and keeps the buffers.
+2. **One step per second took 8 to 19 ms** in TLB shootdowns. The allocator returns free memory on whichever
+   thread happens to call it. Since 020580f the memory governor does it, once a minute or near the limit.
+
+| Change alone | Without | With |
+|---|---|---|
+| 7849db9: sequencer steps above 8 ms at 200,000 commits/s, one run each | 125 | 9 |
+| Its step bound: peak, thousand commits/s (steal time, s) | 375 (0.2), 292 (11), 233 (42) | 397 (0.1), 381 (1.9), 359 (1.0) |
+| 020580f: sequencer steps above 8 ms at 125,000 commits/s | 8, 9, 3 | 1, 0, 0 |
+
+The peak figures follow the steal time, so only their first pair says anything. So did commit p99 in this series.
+
+Wrong guess: the table above had dismissed a longer delay, from one noisy pair of p99 figures. Counting slow
+steps is a far better test. The price is memory: at a limit of 1 GiB, a primary grew from 520 to 740 MiB and took
+that from the page cache. So below 2 GiB the governor releases the heap each second (687c270).

@@ -55,5 +55,5 @@ import, because the commits' share of the link shrinks too. So each sender decid
 
 The frames keep their own checksums, which the follower verifies after decompression.
 
-Not built: compressing a batch once for all followers, whose sends start at different frames; and
-compressing the log itself, which would put 3 µs per commit on the path to every sync.
+Not built: compressing a batch once for all followers, whose sends start at different frames.
+`disk-scheduling.md` has a prototype that compresses the log itself.

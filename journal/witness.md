@@ -15,7 +15,7 @@ A torn unsynced tail must be trimmed, and a bad checksum in synced history must 
 | A trailing witness, synced after the acknowledgement | 1 | Everything that the first row misreads, for the groups acknowledged since the last witness. Those are the groups that a crash exposes |
 | **A witness before the acknowledgement** | 2 | Damage to both the last group and a whole witness block; a rollback of the whole disk |
 
-The last row is the only one that keeps the promise against every single fault, so the question was its price. The one-sync options were not built. Their best case is the row "no witness" below, which ignores their own extra work.
+The last row is the only one that keeps the promise against every single fault, so the question was its price. Of the one-sync options, only the trailing witness was built. The best case of the others is "no witness", which ignores their own extra work.
 
 ## Cost
 
@@ -30,6 +30,20 @@ The last row is the only one that keeps the promise against every single fault, 
 The witness costs 1 to 2 ms here. With a single node at 250 MB/s it cost less: 0.9, 0.9, 0.9 ms without it, 1.2, 1.1, 1.6 ms overlapped, and 1.6, 1.9, 1.3 ms serial (measured before the huge page change).
 
 Wrong guess: overlapping was expected to hide most of the second sync. It helps one node. With five nodes it gains nothing measurable, apparently because this virtual disk serves one request at a time and overlapping only adds requests. `WitnessWriter::record` takes any number of groups and can run on either thread, so a caller can choose. Having followers sync less often gains more (`log-io.md`).
+
+### In the server
+
+Five nodes, 300 connections with one commit in flight each, alternating, on a host whose disk seemed to stall in all but the last two runs
+(140 and 135). The trailing witness is `scripts/plant-bugs/publish-before-witness.patch`, and the fault suite fails with it. "No witness" is 14b7e59, removed in 00f856b.
+
+| | Thousand commits/s | Commit p50, ms |
+|---|---|---|
+| **A witness before the acknowledgement** | 94, 101, 98 | 2.47, 2.38, 2.42 |
+| A trailing witness | 99, 99, 140 | 2.34, 2.28, 1.95 |
+| No witness | 109, 108, 135 | 2.14, 2.10, 1.97 |
+
+So the promise costs about a tenth of this rate. Writing the witness on the writer's thread was slower than overlapping it: 117 against
+132 thousand commits/s without the followers' disk traffic (one run each). A request's time is mostly wake-ups, which do overlap.
 
 ## Faults of the witness itself
 

@@ -18,7 +18,7 @@ from measurements import COLUMNS, FIGURES, Session, add_steal_time
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent.parent
 DEFAULT_RATES = {
-    "waybill": [40_000, 100_000, 125_000, 150_000],
+    "waybill": [40_000, 80_000, 100_000, 125_000, 150_000],
     "postgres": [10_000, 15_000],
     "valkey": [20_000, 30_000],
 }
