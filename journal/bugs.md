@@ -361,3 +361,10 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   No read was wrong at its LSN or went back, and an acceptance one poll later would have allowed the same state.
 - **Fix:** the detector does not decide while the follower has unread input.
 - **Test:** `restarted_follower_with_an_unread_acceptance_catches_up_with_the_primary`.
+
+## A resumed primary delayed the next election by a second
+
+- **Symptom:** commits paused for up to 2.3 s when a primary froze or was cut off, against about 1 s at the first such fault.
+- **Cause:** the late answers of a primary that had resumed raised the time for which every later survey waited for any node.
+- **Fix:** each node has its own estimate; see [failover](failover.md#how-long-a-survey-waits).
+- **Test:** `late_answers_of_a_resumed_primary_do_not_delay_the_next_election`.

@@ -66,6 +66,24 @@ starts at once and each other waits its turn, so elections need no random timeou
 Votes are handled on the thread that receives frames. Handling them on the sender's thread would have needed
 the term and the log position under one lock, and the simulation would not have exercised that race.
 
+### How long a survey waits
+
+A frozen node never completes a round, so a round ends after 150 ms, or later on a slow network. The first rule
+waited twice a decaying maximum of all answer times. A primary that resumed from a pause answered its old
+requests up to 1 s late, and that estimate survived until the next outage, because nothing is surveyed in
+between. Two rounds then each waited for their 1 s call timeout. Only a second fault shows it, so it looked like
+noise of FUSE in three series of fault runs.
+
+| Rule | Pause in commits, 16 consecutive freezes (`waybill-checker failover --scale 0.25 --faults pause,pause,...`) |
+|---|---|
+| One decaying maximum | 997 ms at the first, then 1,349 to 2,342; six above 2 s |
+| **Each node's last answer time; only nodes that have not answered count** | 943 to 1,190 ms |
+| Forget the maximum when a primary is found | Not built: the late answers can arrive during the next outage |
+| End the round when enough voters have answered | Not built: a follower would never see the answer of a distant primary |
+
+Votes wait for a sync, so their times are kept apart. Otherwise the survey before each attempt would reset the estimate,
+and voters with slow disks could never elect anyone.
+
 ## Rejoin cuts the open log
 
 The first version closed the database, cut the log and recovered. That seemed cheap, as only the minority side pays.

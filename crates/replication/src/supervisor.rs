@@ -140,11 +140,11 @@ impl Supervisor {
                 );
                 self.follower.finish_probe(now, can_resume);
             }
-            CallId::Survey { round, started_at } => {
+            CallId::Survey(call_number) => {
                 if let Some(Message::Response(state)) = &answer {
                     self.handle_answer(now, state);
                 }
-                self.survey.record_answer(now, round, started_at, answer);
+                self.survey.record_answer(now, call_number, answer);
             }
         }
     }

@@ -68,6 +68,7 @@ impl FailureDetector {
             }
             return None;
         }
+        self.next_poll_at = survey.get_due_time();
         let own = self.node.describe_member(now);
         let answers = survey.get_answers();
         let primary = (answers.iter())

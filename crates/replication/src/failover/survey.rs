@@ -1,6 +1,6 @@
 //! Sends one request to several nodes and collects their answers.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,13 +22,8 @@ pub struct Call {
 pub enum CallId {
     /// Asks the preferred upstream whether the follower could resume there.
     Probe,
-    /// Belongs to a round of requests to the voters.
-    Survey {
-        /// Counts the rounds of one process.
-        round: u64,
-        /// When the round started.
-        started_at: Duration,
-    },
+    /// Belongs to a round of requests to the voters. The value counts such calls in one process.
+    Survey(u64),
 }
 
 impl Call {
@@ -54,78 +49,96 @@ impl Call {
 /// The current round of requests. Starting a round discards the answers of the previous one.
 pub(crate) struct Survey {
     node: Arc<NodeState>,
-    round: u64,
     started_at: Duration,
+    /// The calls of the current round have the numbers from this one on.
+    first_call_number: u64,
+    next_call_number: u64,
     unstarted: VecDeque<Call>,
-    unfinished_count: usize,
+    /// By call number. Includes earlier rounds, whose late answers still show a node's latency.
+    unfinished: BTreeMap<u64, UnfinishedCall>,
     answers: Vec<MemberState>,
-    /// A decaying maximum of the time that answers take, including those that came too late.
-    latency: Duration,
+    /// By address, so that one node's late answer never prolongs the wait for another node.
+    latencies: BTreeMap<String, Latency>,
+}
+
+struct UnfinishedCall {
+    address: String,
+    started_at: Duration,
+    is_description: bool,
+}
+
+/// The time that a node took for its last answers.
+#[derive(Default)]
+struct Latency {
+    description: Duration,
+    /// Of a vote or a pause, which also wait for the disk.
+    action: Duration,
 }
 
 impl Survey {
     pub fn new(node: Arc<NodeState>) -> Self {
         Self {
             node,
-            round: 0,
             started_at: Duration::ZERO,
+            first_call_number: 0,
+            next_call_number: 0,
             unstarted: VecDeque::new(),
-            unfinished_count: 0,
+            unfinished: BTreeMap::new(),
             answers: Vec::new(),
-            latency: Duration::ZERO,
+            latencies: BTreeMap::new(),
         }
     }
 
     /// Sends `action` to each of `addresses` but the node's own.
     pub fn ask_nodes(&mut self, now: Duration, action: Action, mut addresses: BTreeSet<String>) {
         addresses.remove(&self.node.options.advertise_address);
-        self.round += 1;
-        (self.started_at, self.unfinished_count) = (now, 0);
+        (self.started_at, self.first_call_number) = (now, self.next_call_number);
         self.answers.clear();
         let record = self.node.get_record();
         let Some(database_id) = record.get_database_id() else {
             return;
         };
-        let id = CallId::Survey {
-            round: self.round,
-            started_at: now,
-        };
+        let is_description = matches!(action, Action::Describe);
         let request = Message::Request {
             database_id,
             sender: self.node.get_peer(),
             primary_term: (record.role == Role::Primary).then_some(record.term),
             action,
         };
-        self.unfinished_count = addresses.len();
-        (self.unstarted).extend(
-            addresses
-                .into_iter()
-                .map(|address| Call::new(id, address, &request)),
-        );
+        for address in addresses {
+            let id = CallId::Survey(self.next_call_number);
+            (self.unstarted).push_back(Call::new(id, address.clone(), &request));
+            let call = UnfinishedCall {
+                address,
+                started_at: now,
+                is_description,
+            };
+            self.unfinished.insert(self.next_call_number, call);
+            self.next_call_number += 1;
+        }
     }
 
     pub fn take_call(&mut self) -> Option<Call> {
         self.unstarted.pop_front()
     }
 
-    pub fn record_answer(
-        &mut self,
-        now: Duration,
-        round: u64,
-        started_at: Duration,
-        answer: Option<Message>,
-    ) {
-        let is_current = round == self.round;
-        self.unfinished_count -= usize::from(is_current);
-        if let Some(Message::Response(state)) = answer {
-            self.latency = (self.latency * 15 / 16).max(now.saturating_sub(started_at));
-            // Several addresses can lead to one node, and an old one to this node.
-            let node_id = state.peer.node_id;
-            let is_new = node_id != self.node.get_record().node_id
-                && (self.answers.iter()).all(|other| other.peer.node_id != node_id);
-            if is_current && is_new {
-                self.answers.push(state);
-            }
+    pub fn record_answer(&mut self, now: Duration, call_number: u64, answer: Option<Message>) {
+        let call = (self.unfinished.remove(&call_number)).expect("a call finishes once");
+        let Some(Message::Response(state)) = answer else {
+            self.latencies.remove(&call.address);
+            return;
+        };
+        let latency = self.latencies.entry(call.address).or_default();
+        match call.is_description {
+            true => latency.description = now.saturating_sub(call.started_at),
+            false => latency.action = now.saturating_sub(call.started_at),
+        }
+        // Several addresses can lead to one node, and an old one to this node.
+        let node_id = state.peer.node_id;
+        let is_new = node_id != self.node.get_record().node_id
+            && (self.answers.iter()).all(|other| other.peer.node_id != node_id);
+        if call_number >= self.first_call_number && is_new {
+            self.answers.push(state);
         }
     }
 
@@ -135,11 +148,23 @@ impl Survey {
 
     /// Returns whether each call has been answered or has failed.
     pub fn is_complete(&self) -> bool {
-        self.unfinished_count == 0
+        self.list_unfinished_calls().next().is_none()
     }
 
-    /// Returns the time after which a missing answer is unlikely to arrive.
+    /// Returns the time after which no missing answer is likely to arrive. It changes as calls finish.
     pub fn get_due_time(&self) -> Duration {
-        self.started_at + (self.node.options.timings.election_timeout / 5).max(2 * self.latency)
+        let wait_times = self.list_unfinished_calls().filter_map(|call| {
+            let latency = self.latencies.get(&call.address)?;
+            Some(match call.is_description {
+                true => 2 * latency.description,
+                false => 2 * latency.description.max(latency.action),
+            })
+        });
+        let min_wait_time = self.node.options.timings.election_timeout / 5;
+        self.started_at + wait_times.fold(min_wait_time, Duration::max)
+    }
+
+    fn list_unfinished_calls(&self) -> impl Iterator<Item = &UnfinishedCall> {
+        (self.unfinished.range(self.first_call_number..)).map(|(_, call)| call)
     }
 }

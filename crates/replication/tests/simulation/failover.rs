@@ -54,6 +54,32 @@ fn followers_serve_reads_until_one_accepts_writes_within_a_second() {
 }
 
 #[test]
+fn late_answers_of_a_resumed_primary_do_not_delay_the_next_election() {
+    // Without a delay, the late answers arrive while the successor is frozen already.
+    for delay in [Duration::from_millis(500), Duration::ZERO] {
+        let mut cluster = create_cluster(4, 2);
+        let mut primary = PRIMARY;
+        for _ in 0..2 {
+            for machine in &mut cluster.machines {
+                machine.is_frozen = false;
+            }
+            cluster.run_for(delay);
+            cluster.machines[primary].is_frozen = true;
+            let term = cluster.get_status(primary).term;
+            let find_successor = |cluster: &Cluster| {
+                (0..5).find(|&index| {
+                    cluster.get_status(index).term > term
+                        && cluster.get_node(index).get_writable().is_ok()
+                })
+            };
+            let elapsed = cluster.wait_until(|cluster| find_successor(cluster).is_some());
+            assert!(elapsed < Duration::from_millis(1200), "{elapsed:?}");
+            primary = find_successor(&cluster).unwrap();
+        }
+    }
+}
+
+#[test]
 fn isolated_or_flapping_followers_raise_no_term() {
     let mut cluster = create_cluster(4, 2);
     for period_ms in [300, 800, 1600, 5000] {

@@ -26,6 +26,8 @@ pub struct Machine {
     pub failure: Option<NodeError>,
     /// Whether other machines can open connections to this one.
     pub is_listening: bool,
+    /// Whether the process is stopped. Connections to it open, but get no answer.
+    pub is_frozen: bool,
     pub state: Option<Arc<NodeState>>,
     clock: Arc<VirtualClock>,
     supervisor: Option<Supervisor>,
@@ -74,6 +76,7 @@ pub struct Listener {
     address: String,
     /// `None` if connections are refused.
     node: Option<Arc<NodeState>>,
+    is_frozen: bool,
     now: Duration,
 }
 
@@ -94,6 +97,7 @@ impl Machine {
             holds_jobs: false,
             failure: None,
             is_listening: true,
+            is_frozen: false,
             state: None,
             clock: Arc::new(VirtualClock { elapsed_us, origin }),
             supervisor: None,
@@ -141,12 +145,13 @@ impl Machine {
         Listener {
             address: self.options.advertise_address.clone(),
             node: self.state.clone().filter(|_| self.is_listening),
+            is_frozen: self.is_frozen,
             now: self.get_time(),
         }
     }
 
     pub fn run_tick(&mut self, upstreams: &Upstreams) -> Result<(), NodeError> {
-        let Some(state) = self.state.clone() else {
+        let Some(state) = self.state.clone().filter(|_| !self.is_frozen) else {
             return Ok(());
         };
         let now = self.get_time();
@@ -268,6 +273,9 @@ impl Connection {
         let Some(sender) = &mut self.sender else {
             return link.is_silent;
         };
+        if upstreams[self.upstream_index].is_frozen {
+            return true;
+        }
         if !link.is_silent {
             transfer_output(follower, &mut sender.channel);
         }
