@@ -9,7 +9,7 @@ use std::task::{Context, Waker};
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
 use waybill_engine::{CommitBatch, Database, ImportPart, WriteRequest, compute_digest};
-use waybill_fuzz::{create_disk, open_database, run_stages};
+use waybill_fuzz::{append_first_epoch, create_disk, open_database, run_stages};
 use waybill_protocol::{Command, Parsed, RequestParser, encode_request};
 use waybill_store::IoMode;
 
@@ -78,7 +78,8 @@ fn split_phrase(phrase: &str) -> Vec<&[u8]> {
 fuzz_target!(|commands: Vec<Vec<Argument>>| {
     let disk = create_disk();
     let database = open_database(&disk).unwrap();
-    database.begin_epoch(1, 1);
+    append_first_epoch(&database);
+    database.accept_writes();
     // The import gets the id 3.
     for command in ["TABLE.CREATE t n INT s TEXT", "IMPORT.BEGIN"] {
         run_command(&database, &split_phrase(command));

@@ -5,15 +5,14 @@
 
 use libfuzzer_sys::fuzz_target;
 use waybill_engine::compute_digest;
-use waybill_fuzz::{FrameInput, create_disk, open_database, run_stages};
+use waybill_fuzz::{FrameInput, append_first_epoch, create_disk, open_database, run_stages};
 use waybill_wal::BatchBuilder;
 
 fuzz_target!(|input: (u8, Vec<FrameInput>)| {
     let (checkpoint_index, frames) = input;
     let disk = create_disk();
     let database = open_database(&disk).unwrap();
-    database.begin_epoch(1, 1);
-    database.end_epoch();
+    append_first_epoch(&database);
     let mut builder = BatchBuilder::new(database.get_appended_position());
     for (index, frame) in frames.iter().enumerate() {
         frame.append_to(&mut builder);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use waybill_engine::{Clock, Database, DatabaseOptions, Stage, create_database};
+use waybill_engine::{Clock, Database, DatabaseOptions, EpochStart, Stage, create_database};
 use waybill_faultfs::FaultFileSystem;
 use waybill_vfs::{StorageError, replace_file};
 use waybill_wal::{BatchBuilder, DatabaseId, FrameKind, LogOptions, MAX_PAYLOAD_BYTES};
@@ -159,4 +159,12 @@ pub fn damage_file(disk: &FaultFileSystem, path: &Path, damage: &Damage) {
     let mut bytes = disk.read_file(path).unwrap();
     damage.apply(&mut bytes);
     replace_file(disk, path, &bytes).unwrap();
+}
+
+pub fn append_first_epoch(database: &Database) {
+    database.append_epoch(&EpochStart {
+        id: 1,
+        term: 1,
+        ..EpochStart::default()
+    });
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use waybill_backup::{RepairOptions, RepairReport, Sources, repair_node};
-use waybill_engine::{Database, DatabaseOptions, Stage, SystemClock};
+use waybill_engine::{Database, DatabaseOptions, EpochStart, Stage, SystemClock};
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{initialize_node, read_database_id};
 use waybill_vfs::FileSystem;
@@ -31,7 +31,11 @@ fn create_damaged_disk(seed: u64) -> FaultFileSystem {
     initialize_node(&disk.to_shared(), Path::new(DIRECTORY)).unwrap();
     for epoch_id in 0..3 {
         let database = open_database(&disk);
-        database.begin_epoch(epoch_id, 1);
+        database.append_epoch(&EpochStart {
+            id: epoch_id,
+            term: 1,
+            ..EpochStart::default()
+        });
         for stage in [Stage::Write, Stage::Witness] {
             assert!(database.run_stage(stage).unwrap());
         }

@@ -76,18 +76,6 @@ impl Database {
 
 /// The primary's life cycle.
 impl Database {
-    /// Logs the frame of an asynchronous epoch without members, whose LSN it returns, and starts
-    /// accepting writes. All appended frames must be applied.
-    pub fn begin_epoch(&self, epoch_id: u64, term: u64) -> Lsn {
-        let lsn = self.append_epoch(&EpochStart {
-            id: epoch_id,
-            term,
-            ..EpochStart::default()
-        });
-        self.accept_writes();
-        lsn
-    }
-
     /// Logs an epoch frame and returns its LSN. The database must not be accepting writes.
     pub fn append_epoch(&self, start: &EpochStart) -> Lsn {
         let payload = EpochPayload {

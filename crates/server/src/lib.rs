@@ -92,8 +92,8 @@ impl ServerError {
 /// Periodically, and near the memory limit, it calls `release_free_heap`, which should make the
 /// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
-    let memory_limit = options.get_memory_limit_bytes();
-    memory_governor::prepare_process(memory_limit);
+    let database_options = options.get_database_options();
+    memory_governor::prepare_process(&database_options);
     let security = Security::load(&options.security)?;
     let connector = options.security.load_connector()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -115,8 +115,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     }
     let node_options = options.get_node_options(address, connector);
     options.advertise = Some(node_options.advertise_address.clone());
-    let budget_bytes = node_options.database.get_connection_budget_bytes();
-    let database_options = node_options.database.clone();
+    let budget_bytes = database_options.get_connection_budget_bytes();
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
     let scheme = if options.security.tls_cert.is_some() {
         "https"

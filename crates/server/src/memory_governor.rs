@@ -13,8 +13,6 @@ use waybill_engine::DatabaseOptions;
 use waybill_replication::Node;
 use waybill_store::{lacks_cache_pages, prepare_cache_pages, release_spare_pages};
 
-/// Below this limit, the partly used huge pages of the threads' heaps waste too much of it.
-const MIN_LIMIT_FOR_HUGE_PAGES_BYTES: u64 = 2 << 30;
 /// Fractions of the limit. Above the second, memory is released; below the first, the cache grows.
 const LOW_USAGE: f64 = 0.7;
 const HIGH_USAGE: f64 = 0.8;
@@ -27,8 +25,9 @@ const SMALL_LIMIT_HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Must be called before the node allocates.
-pub fn prepare_process(limit_bytes: u64) {
-    if limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES_BYTES
+pub fn prepare_process(options: &DatabaseOptions) {
+    // The partly used huge pages of the threads' heaps would waste too much of a small limit.
+    if !options.has_large_memory_limit()
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {
         tracing::warn!(%error, "cannot disable transparent huge pages");
@@ -65,7 +64,7 @@ pub async fn govern_memory(
             database.set_cache_scale(cache_scale);
         }
         let mut is_busy = usage > LOW_USAGE;
-        if !is_busy && limit_bytes >= MIN_LIMIT_FOR_HUGE_PAGES_BYTES && lacks_cache_pages() {
+        if !is_busy && options.has_large_memory_limit() && lacks_cache_pages() {
             is_busy = true;
             if let Ok(Err(error)) = spawn_blocking(prepare_cache_pages).await {
                 tracing::warn!(%error, "cannot map pages for the block cache");

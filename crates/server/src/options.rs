@@ -101,7 +101,6 @@ impl ServeOptions {
         bound_address: SocketAddr,
         connector: Connector,
     ) -> NodeOptions {
-        let defaults = DatabaseOptions::default();
         NodeOptions {
             data_directory: self.data_dir.clone(),
             advertise_address: self
@@ -114,29 +113,34 @@ impl ServeOptions {
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
             connector,
-            database: DatabaseOptions {
-                memory_limit_bytes: self.get_memory_limit_bytes(),
-                log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
-                leaf_log_retention_bytes: self
-                    .log_retention
-                    .unwrap_or(defaults.leaf_log_retention_bytes),
-                checkpoint_interval_bytes: self
-                    .checkpoint_interval
-                    .unwrap_or(defaults.checkpoint_interval_bytes),
-                follower_checkpoint_scale: self
-                    .checkpoint_interval
-                    .map_or(defaults.follower_checkpoint_scale, |_| 1.0),
-                disk_reserve_bytes: self.disk_reserve,
-                commit_id_retention: self.commit_id_retention,
-                import_timeout: self.import_timeout,
-                import_log_limit_bytes: self.import_log_limit,
-                scrub_interval: self.scrub_interval,
-                ..defaults
-            },
+            database: self.get_database_options(),
             timings: ReplicationTimings {
                 election_timeout: self.election_timeout,
                 ..ReplicationTimings::default()
             },
+        }
+    }
+
+    pub(crate) fn get_database_options(&self) -> DatabaseOptions {
+        let defaults = DatabaseOptions::default();
+        DatabaseOptions {
+            memory_limit_bytes: self.get_memory_limit_bytes(),
+            log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
+            leaf_log_retention_bytes: self
+                .log_retention
+                .unwrap_or(defaults.leaf_log_retention_bytes),
+            checkpoint_interval_bytes: self
+                .checkpoint_interval
+                .unwrap_or(defaults.checkpoint_interval_bytes),
+            follower_checkpoint_scale: self
+                .checkpoint_interval
+                .map_or(defaults.follower_checkpoint_scale, |_| 1.0),
+            disk_reserve_bytes: self.disk_reserve,
+            commit_id_retention: self.commit_id_retention,
+            import_timeout: self.import_timeout,
+            import_log_limit_bytes: self.import_log_limit,
+            scrub_interval: self.scrub_interval,
+            ..defaults
         }
     }
 

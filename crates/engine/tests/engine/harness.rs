@@ -77,7 +77,12 @@ impl Primary {
 
     fn open(disk: FaultFileSystem, clock: Arc<ManualClock>, options: DatabaseOptions) -> Self {
         let database = open_database(&disk, &clock, &options);
-        database.begin_epoch(database.get_applied_lsn(), 1);
+        database.append_epoch(&waybill_engine::EpochStart {
+            id: database.get_applied_lsn(),
+            term: 1,
+            ..Default::default()
+        });
+        database.accept_writes();
         let primary = Self {
             database,
             disk,
