@@ -351,8 +351,8 @@ Both used the same seeds, on 8-core VMs. The first, at 4af9af9, violated `Freshn
 
 The peak was 36,000 to 124,000 commits/s, with a median of 77,000. At 1d34e71 the median was 85,000, on other VMs, whose processors differ by up to a factor of 2.
 
-**Pauses above 2 s,** all on FUSE: a frozen primary cost 2,247 ms, and 2,301 ms at 4af9af9, where a destruction after a pause also cost 2,152 ms. Their
-causes were not examined. A hung disk takes 4.6 to 4.9 s, and the two faults that remove the quorum for 3 s take 3.3 to 3.5 s, both by design.
+**Pauses above 2 s,** all on FUSE: a frozen primary cost 2,247 ms, and 2,301 ms at 4af9af9, where a destruction after a pause also cost 2,152 ms. Repeated
+freezes [reproduced it](failover.md#how-long-a-survey-waits), and it is fixed since. A hung disk takes 4.6 to 4.9 s, and the two faults that remove the quorum for 3 s take 3.3 to 3.5 s, both by design.
 
 ### Separate machines
 
@@ -366,6 +366,19 @@ writes of a real file system. No history had a violation, and no node logged an 
 | 4af9af9, k = 2 | In 67 s: 2 power losses of one node and 1 of all five; 11 partitions into two and three nodes; 5 elections | 2.8 million | 1.5 s |
 
 At d12b586, one follower refused reads for 20 s. It lost power twice in that time, and needed 12 s after the second start to catch up under load.
+Its log shows no stall. Of the 20 s it was down, cut off or without a primary for about 7, and it then replayed 403,000 frames in 8 s. It was inside an
+import at both starts. These links carry 25 to 150 MB/s, the checker imports up to 200 MB every few seconds, and imports
+[do not wait](scaling.md) for a follower that is over 128 MiB behind. So only the link's surplus reduces the backlog. That run
+recorded no link rate, but one follower behind a rate-limited proxy shows the same. It was stopped for 4 s at 40,000 commits/s, once per row:
+
+| Link | 200 MB imports | Until it served |
+|---|---|---|
+| Unlimited | Every 7 s | 1.2 s |
+| 70 MB/s | None | 2.0 s |
+| 70 MB/s | One, during the outage | 6.0 s |
+| 70 MB/s | Every 7 s | 9.8 s |
+
+Nothing was changed. Pacing imports for such a follower would let one node that never catches up hold every import at 4 MB/s.
 
 ### Full size
 
