@@ -126,8 +126,8 @@ Measured from `/proc/PID/task/*/schedstat` on an idle primary with four follower
 
 | Threads | Wake-ups/s | Share of a core | Cause |
 |---|---|---|---|
-| `log-sender` of the primary | 200 to 245 | 1.4 to 2.3% | A heartbeat and a report for each follower every 50 ms, on which `MAXLAG` and elections depend |
-| `io` of the primary | 78 | 0.6 to 0.7% | A replication socket stays registered with the runtime that accepted it, so each report wakes an I/O thread first |
+| `log-sender` of the primary | 200 to 245, now 105 | 1.4 to 2.4%, now 1.4 to 1.6% | A heartbeat and a report for each follower every 50 ms, on which `MAXLAG` and elections depend |
+| `io` of the primary | 78, now 0 | 0.6 to 0.7%, now 0 | A replication socket stayed registered with the runtime that accepted it, so each report woke an I/O thread first |
 | `supervisor` of the primary | 53, now 10 | 0.4%, now 0.1% | It reviewed the membership every 25 ms |
 | `supervisor` of a follower | 44 to 55 | 0.4 to 0.6% | The heartbeats and reports |
 | Main thread | 25 | 0.2 to 0.3% | The memory governor and the expiry of snapshots |
@@ -137,3 +137,8 @@ An idle primary now reviews with each survey, and when a follower connects or of
 binary it used 3.0 to 3.4% of a core instead of 3.8 to 3.9%. Three earlier runs that alternated showed no gain (3.3 to 3.8% against
 3.0 to 3.4%), so the noise is as large as the effect on the total. A wrong guess: that the follower's failure detector had
 wake-ups of its own. Removing its timer changed nothing, because it expires together with the report's.
+
+Three later changes were measured together. A sender moves its socket to its own runtime, which removes the `io` row. Heartbeats are due at
+multiples of their interval and a report answers a heartbeat, so four followers share their wake-ups. The primary went from 381 wake-ups/s
+and 3.5 or 4.0% of a core to 200 and 2.2 to 2.4%, in two and three runs. Most of the rest is 160 messages a second. Fewer would need a longer
+heartbeat interval when idle, which `lag_ms` and the detection of a lost primary would pay for.

@@ -366,9 +366,9 @@ writes of a real file system. No history had a violation, and no node logged an 
 | 4af9af9, k = 2 | In 67 s: 2 power losses of one node and 1 of all five; 11 partitions into two and three nodes; 5 elections | 2.8 million | 1.5 s |
 
 At d12b586, one follower refused reads for 20 s. It lost power twice in that time, and needed 12 s after the second start to catch up under load.
-Its log shows no stall. Of the 20 s it was down, cut off or without a primary for about 7, and it then replayed 403,000 frames in 8 s. It was inside an
+Its log shows no stall. Of the 20 s it was down, cut off or without a primary for about 5, and at the end it replayed 403,000 frames in 8 s. It was inside an
 import at both starts. These links carry 25 to 150 MB/s, the checker imports up to 200 MB every few seconds, and imports
-[do not wait](scaling.md) for a follower that is over 128 MiB behind. So only the link's surplus reduces the backlog. That run
+[do not wait](scaling.md#an-import-outran-the-followers-links-921d3df) for a follower that is over 128 MiB behind. So only the link's surplus reduces the backlog. That run
 recorded no link rate, but one follower behind a rate-limited proxy shows the same. It was stopped for 4 s at 40,000 commits/s, once per row:
 
 | Link | 200 MB imports | Until it served |

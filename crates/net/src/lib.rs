@@ -7,19 +7,34 @@ mod connector;
 mod password;
 mod tls;
 
+use std::any::Any;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 
 pub use connector::{Connector, Refusal, request_status};
 pub use password::{MAX_PASSWORD_BYTES, Password};
 pub use tls::{TlsAcceptor, install_default_tls_provider};
 
 /// An open connection, with or without TLS.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: Any + AsyncRead + AsyncWrite + Send + Unpin {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl<T: Any + AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Makes the current runtime poll the socket of an accepted `stream`. Otherwise each of its events
+/// first wakes the runtime that accepted it, and waits while that one is busy.
+pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<()> {
+    let stream: &mut dyn Any = stream;
+    let socket = match stream.downcast_mut::<tls::AcceptedStream>() {
+        Some(tls_stream) => tls_stream.get_mut().0.get_mut(),
+        None => stream.downcast_mut().ok_or(io::ErrorKind::Unsupported)?,
+    };
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
 
 /// A password, certificate or key cannot be loaded. The message never quotes a secret.
 #[derive(Debug, thiserror::Error)]

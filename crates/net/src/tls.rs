@@ -18,6 +18,8 @@ const HANDSHAKE_RECORD_TYPE: u8 = 22;
 /// One maximal record. By itself, rustls reads at most 4 KiB per system call.
 const RECEIVE_BUFFER_BYTES: usize = 17 << 10;
 
+pub(crate) type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+
 /// The server's side of TLS.
 #[derive(Clone)]
 pub struct TlsAcceptor(tokio_rustls::TlsAcceptor);
@@ -51,7 +53,8 @@ impl TlsAcceptor {
             socket.write_all(plain_text_reply).await?;
             return Err(io::Error::other("the peer did not start a TLS handshake"));
         }
-        Ok(Box::new(self.0.accept(socket).await?))
+        let stream: AcceptedStream = self.0.accept(socket).await?;
+        Ok(Box::new(stream))
     }
 }
 

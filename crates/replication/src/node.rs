@@ -1,8 +1,8 @@
 //! Drives the state machines of a node with sockets, timers and threads.
 //!
 //! A supervisor thread recovers the database and then runs the [`Supervisor`]. It may block on
-//! the disk. The [`Sender`]s run on a small
-//! pool of their own, so that neither clients nor the supervisor delay a heartbeat.
+//! the disk. The [`Sender`]s run on a small pool of their own, so that neither clients nor the
+//! supervisor delay a heartbeat.
 
 use std::future::pending;
 use std::io;
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 use waybill_engine::{Clock, Database, SystemClock};
-use waybill_net::Connector;
+use waybill_net::{Connector, move_to_current_runtime};
 use waybill_store::IoMode;
 use waybill_vfs::SharedFileSystem;
 
@@ -285,6 +285,9 @@ impl Driver {
     }
 
     async fn run_sender(self, mut stream: Box<dyn PeerStream>) {
+        if let Err(error) = move_to_current_runtime(&mut *stream) {
+            tracing::warn!(%error, "a peer's socket stays on its I/O thread");
+        }
         let mut sender = Sender::new(self.state.clone(), self.get_time());
         let mut durable_lsn: Option<watch::Receiver<_>> = None;
         loop {

@@ -38,7 +38,7 @@ pub struct NodeOptions {
 pub struct ReplicationTimings {
     /// The minimum time between two sends to a follower that has no backlog.
     pub send_interval: Duration,
-    /// The maximum time between two heartbeats, and between two reports of a follower.
+    /// The maximum time between two heartbeats, and the usual time between two reports of a follower.
     pub heartbeat_interval: Duration,
     /// The time between two connection attempts of a follower.
     pub reconnect_interval: Duration,

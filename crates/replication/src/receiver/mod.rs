@@ -172,12 +172,16 @@ impl Receiver {
         if let (Some(database), None) = (&database, seed) {
             self.check_catch_up(now, database);
         }
+        // A report normally answers a heartbeat, so that neither side wakes up for it alone.
+        let can_report_early = self.reported.1 != self.get_heartbeat_time()
+            && now + timings.heartbeat_interval * 3 / 4 >= self.next_report_at;
         if now >= self.next_report_at
+            || can_report_early
             || database
                 .as_deref()
                 .is_some_and(|database| self.has_awaited_progress(database))
         {
-            self.next_report_at = now + timings.heartbeat_interval;
+            self.next_report_at = now + timings.heartbeat_interval * 3 / 2;
             self.send_report(now, database.as_deref());
         }
         Ok(self.next_report_at)

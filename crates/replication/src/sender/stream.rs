@@ -134,7 +134,7 @@ impl Stream {
         output: &mut OutputQueue,
     ) -> Result<(), Failure> {
         let timings = &node.options.timings;
-        self.next_refresh_at = now + timings.heartbeat_interval;
+        self.next_refresh_at = get_next_multiple(now, timings.heartbeat_interval);
         if !node.is_streaming_from(&self.source) {
             return fail("the upstream has stopped serving");
         }
@@ -222,7 +222,7 @@ impl Stream {
                 mark,
             }));
             self.sent_quorum_lsn = quorum_lsn;
-            self.next_heartbeat_at = now + timings.heartbeat_interval;
+            self.next_heartbeat_at = get_next_multiple(now, timings.heartbeat_interval);
         }
         let has_backlog = self.cursor.get_position().lsn < durable_lsn;
         if !frames.is_empty() {
@@ -282,4 +282,10 @@ impl Stream {
         }
         Ok(Some(parts))
     }
+}
+
+/// Returns the first multiple of `interval` after `now`. Streams that are due at the same times
+/// share one wake-up of an idle node.
+fn get_next_multiple(now: Duration, interval: Duration) -> Duration {
+    now + interval - Duration::from_nanos((now.as_nanos() % interval.as_nanos()) as u64)
 }
