@@ -5,9 +5,9 @@
 //! - State machines that use no socket, clock or thread, and reach the disk only through
 //!   [`waybill_vfs::FileSystem`]. [`NodeState`] is what the sessions of one node share. A
 //!   [`Sender`] serves one connection from a follower. A [`Supervisor`] receives the log and
-//!   seeds from an upstream, holds elections, and leads as the primary.
-//!   Each takes the time as a parameter and returns the step
-//!   that its caller must take next, so a simulator can drive a whole cluster on one thread.
+//!   seeds from an upstream, holds elections, and leads as the primary. Each takes the time as a
+//!   parameter and returns the step that its caller must take next, so a simulator can drive a
+//!   whole cluster on one thread.
 //! - [`Node`], which drives them with TCP, timers and threads.
 //!
 //! `docs/replication.md` and `docs/failover.md` describe the behavior and the protocol.

@@ -219,7 +219,7 @@ impl Ledger {
     }
 }
 
-fn print_shape(store: &Store<()>) {
+fn print_statistics(store: &Store<()>) {
     let statistics = store.get_statistics();
     for (table, name) in statistics.tables.iter().zip(TABLE_NAMES) {
         let (run_count, size_mb) = (table.run_count, table.file_bytes / 1_000_000);
@@ -277,7 +277,7 @@ fn main() -> Result {
     ledger
         .write_stopwatch
         .print_and_reset("imported row", arguments.shipment_count);
-    print_shape(&ledger.store);
+    print_statistics(&ledger.store);
 
     let group_count = arguments.commit_count.div_ceil(GROUP_COMMIT_COUNT);
     for _ in 0..group_count {
@@ -291,6 +291,6 @@ fn main() -> Result {
     ledger
         .read_stopwatch
         .print_and_reset("read", group_count * GROUP_READ_COUNT);
-    print_shape(&ledger.store);
+    print_statistics(&ledger.store);
     Ok(std::fs::remove_dir_all(directory)?)
 }

@@ -27,7 +27,7 @@ fn format_key(index: u64) -> String {
 }
 
 /// Prints the mean wall time of `count` calls of `run`.
-fn measure(name: &str, count: u64, run: impl FnMut(u64) -> Result) -> Result {
+fn print_mean_time(name: &str, count: u64, run: impl FnMut(u64) -> Result) -> Result {
     let start = Instant::now();
     (0..count).try_for_each(run)?;
     let time_us = start.elapsed().as_secs_f64() * 1e6 / count as f64;
@@ -60,7 +60,7 @@ fn complete_checkpoint(store: &Store<()>, writer: &mut StoreWriter<()>) -> Resul
 fn measure_reads(store: &Store<()>, state: &str) -> Result {
     let view = store.get_view();
     let choose_key = |index| format_key(index * 7919 % 20_000 * 50 + 1);
-    measure(&format!("get, {state}"), 200_000, |index| {
+    print_mean_time(&format!("get, {state}"), 200_000, |index| {
         assert!(
             view.get(TABLE, choose_key(index).as_bytes(), IoMode::Blocking)?
                 .is_some()
@@ -70,7 +70,7 @@ fn measure_reads(store: &Store<()>, state: &str) -> Result {
     let keys: Vec<_> = (0..20_000)
         .map(|index| choose_key(index).replace('/', "-"))
         .collect();
-    measure(
+    print_mean_time(
         &format!("get of an absent key, {state}"),
         200_000,
         |index| {
@@ -79,7 +79,7 @@ fn measure_reads(store: &Store<()>, state: &str) -> Result {
             Ok(())
         },
     )?;
-    measure(&format!("scan of all rows, {state}"), 3, |_| {
+    print_mean_time(&format!("scan of all rows, {state}"), 3, |_| {
         let visit = |_: &[u8], _, _: &[u8]| ControlFlow::Continue(());
         Ok(view.scan(TABLE, b"", None, false, IoMode::Blocking, visit)?)
     })
@@ -111,17 +111,17 @@ fn main() -> Result {
     let checkpoint = store.get_checkpoint();
     let (file_count, length) = (checkpoint.get_files().len(), checkpoint.encode().len());
     println!("{file_count} files, manifest of {length} bytes");
-    measure("checkpoint without new rows", 20, |_| {
+    print_mean_time("checkpoint without new rows", 20, |_| {
         complete_checkpoint(&store, &mut writer)
     })?;
-    measure("open and close", 3, |_| open_store(&directory).map(drop))?;
-    measure("publish", 100_000, |_| {
+    print_mean_time("open and close", 3, |_| open_store(&directory).map(drop))?;
+    print_mean_time("publish", 100_000, |_| {
         writer.publish(1, &schema);
         Ok(())
     })?;
     measure_reads(&store, "no tombstones")?;
 
-    measure(
+    print_mean_time(
         "range delete of one row, and publish",
         ROW_COUNT / 2,
         |index| {
@@ -133,10 +133,10 @@ fn main() -> Result {
         },
     )?;
     measure_reads(&store, "500,000 range tombstones")?;
-    measure("checkpoint of the tombstones", 1, |_| {
+    print_mean_time("checkpoint of the tombstones", 1, |_| {
         complete_checkpoint(&store, &mut writer)
     })?;
-    measure("open and close with the tombstones", 3, |_| {
+    print_mean_time("open and close with the tombstones", 3, |_| {
         open_store(&directory).map(drop)
     })?;
     Ok(std::fs::remove_dir_all(directory)?)

@@ -7,12 +7,12 @@
 
 mod catch_up;
 mod hello;
+mod report;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use waybill_engine::Database;
+use bytes::Bytes;
 use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
 use waybill_wal::{FrameBatch, Lsn};
@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::directory::remove_seed_directories;
 use crate::node_state::Phase;
 use crate::protocol::{
-    Channel, CloseReason, DecodeError, Heartbeat, Message, Report, SeedOffer, Timestamp,
+    Channel, CloseReason, DecodeError, Heartbeat, Message, SeedOffer, Timestamp,
 };
 use crate::seed::{Seed, SeedFailure};
 use crate::{NodeId, NodeState, Peer, Role};
@@ -107,14 +107,6 @@ impl Receiver {
         self.stage != Stage::AwaitingAccept
     }
 
-    /// Returns the last reported LSN, if the primary's commits wait for the report of a later one.
-    pub fn get_awaited_lsn(&self) -> Option<Lsn> {
-        let is_awaited = self
-            .last_heartbeat
-            .is_some_and(|heartbeat| heartbeat.awaits_follower);
-        (is_awaited && !self.channel.output.has_remaining()).then_some(self.reported.0)
-    }
-
     pub fn get_last_received_time(&self) -> Duration {
         self.last_received_at
     }
@@ -172,18 +164,7 @@ impl Receiver {
         if let (Some(database), None) = (&database, seed) {
             self.check_catch_up(now, database);
         }
-        // A report normally answers a heartbeat, so that neither side wakes up for it alone.
-        let can_report_early = self.reported.1 != self.get_heartbeat_time()
-            && now + timings.heartbeat_interval * 3 / 4 >= self.next_report_at;
-        if now >= self.next_report_at
-            || can_report_early
-            || database
-                .as_deref()
-                .is_some_and(|database| self.has_awaited_progress(database))
-        {
-            self.next_report_at = now + timings.heartbeat_interval * 3 / 2;
-            self.send_report(now, database.as_deref());
-        }
+        self.send_report_if_due(now, database.as_deref());
         Ok(self.next_report_at)
     }
 
@@ -415,40 +396,5 @@ impl Receiver {
             let applied_lsn = shared.get_applied_lsn();
             shared.lag.add_mark(mark, applied_lsn);
         }
-    }
-
-    /// Returns whether the primary waits for a sync, or for the answer to a heartbeat, that no
-    /// report has carried and no imminent one will.
-    fn has_awaited_progress(&self, database: &Database) -> bool {
-        self.get_awaited_lsn().is_some_and(|reported_lsn| {
-            let durable = database.get_log().get_durable_position();
-            durable.lsn > reported_lsn
-                || (self.reported.1 != self.get_heartbeat_time()
-                    && durable == database.get_appended_position())
-        })
-    }
-
-    fn get_heartbeat_time(&self) -> Option<Timestamp> {
-        self.last_heartbeat.map(|heartbeat| heartbeat.sent_at)
-    }
-
-    fn send_report(&mut self, now: Duration, database: Option<&Database>) {
-        // Each report supersedes the last, so none is queued behind an unsent one.
-        if self.channel.output.has_remaining() {
-            return;
-        }
-        let durable_lsn =
-            database.map_or(0, |database| database.get_log().get_durable_position().lsn);
-        let offers_vote = database.is_some_and(|database| self.offers_vote(database));
-        self.reported = (durable_lsn, self.get_heartbeat_time());
-        self.channel.output.push_message(&Message::Report(Report {
-            sent_at: now.into(),
-            durable_lsn,
-            applied_lsn: database.map_or(0, Database::get_applied_lsn),
-            heartbeat_time: self.reported.1,
-            offers_vote,
-            has_paused: std::mem::take(&mut self.has_paused),
-            downstream_backlog_bytes: self.node.get_backlog_bytes(),
-        }));
     }
 }

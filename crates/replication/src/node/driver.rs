@@ -1,171 +1,33 @@
-//! Drives the state machines of a node with sockets, timers and threads.
-//!
-//! A supervisor thread recovers the database and then runs the [`Supervisor`]. It may block on
-//! the disk. The [`Sender`]s run on a small pool of their own, so that neither clients nor the
-//! supervisor delay a heartbeat.
+//! Drives the state machines of a node with sockets and timers.
 
 use std::future::pending;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
-use waybill_engine::{Clock, Database, SystemClock};
+use waybill_engine::{Clock, Database};
 use waybill_net::{Connector, move_to_current_runtime};
 use waybill_store::IoMode;
-use waybill_vfs::SharedFileSystem;
 
 use crate::protocol::Message;
 use crate::transport::{close_connection, connect_to_peer, transfer_bytes};
 use crate::{
-    AdminCommand, AdminError, AdminResult, Call, NodeError, NodeOptions, NodeState, NodeStatus,
-    PeerStream, Sender, SenderStep, StageDriver, Supervisor, SupervisorStep, Unavailable,
+    Call, NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep,
 };
 
-const SENDER_THREAD_COUNT: usize = 2;
-
-/// A running primary or follower. Dropping it shuts it down.
-pub struct Node {
-    driver: Driver,
-    sender_runtime: Handle,
-    supervisor: Mutex<Option<JoinHandle<()>>>,
-    shutdown_request: Arc<Notify>,
-    failure: watch::Receiver<Option<NodeError>>,
-}
-
 #[derive(Clone)]
-struct Driver {
-    state: Arc<NodeState>,
-    clock: Arc<dyn Clock>,
-}
-
-impl Node {
-    /// Locks and validates the data directory, and starts recovery in the background.
-    pub fn start(
-        file_system: SharedFileSystem,
-        options: NodeOptions,
-    ) -> Result<Arc<Self>, NodeError> {
-        let clock: Arc<dyn Clock> = Arc::new(SystemClock);
-        let state = NodeState::open(
-            file_system,
-            options,
-            clock.clone(),
-            StageDriver::Threads,
-            rand::random(),
-        )?;
-        Self::start_threads(Driver { state, clock })
-            .map_err(|error| NodeError::Runtime(error.to_string()))
-    }
-
-    fn start_threads(driver: Driver) -> io::Result<Arc<Self>> {
-        let sender_runtime = Builder::new_multi_thread()
-            .worker_threads(SENDER_THREAD_COUNT)
-            .thread_name("log-sender")
-            .enable_all()
-            .build()?;
-        let supervisor_runtime = Builder::new_current_thread()
-            .thread_name("seed")
-            .enable_all()
-            .build()?;
-        let (failure_sender, failure) = watch::channel(None);
-        let shutdown_request = Arc::new(Notify::new());
-        let node = Self {
-            driver: driver.clone(),
-            sender_runtime: sender_runtime.handle().clone(),
-            supervisor: Mutex::new(None),
-            shutdown_request: shutdown_request.clone(),
-            failure,
-        };
-        let supervisor = std::thread::Builder::new()
-            .name("supervisor".to_owned())
-            .spawn(move || {
-                if let Some(error) = driver.supervise(&supervisor_runtime, &shutdown_request) {
-                    failure_sender.send_replace(Some(error));
-                }
-                // Dropping a runtime waits for its disk work, which must end before the directory is
-                // unlocked.
-                drop((supervisor_runtime, sender_runtime));
-                driver.state.close();
-            })?;
-        *node.supervisor.lock() = Some(supervisor);
-        Ok(Arc::new(node))
-    }
-
-    /// Returns the database if the node serves reads.
-    pub fn get_readable(&self) -> Result<Arc<Database>, Unavailable> {
-        self.driver.state.get_readable()
-    }
-
-    /// Returns the database if the node accepts commits.
-    pub fn get_writable(&self) -> Result<Arc<Database>, Unavailable> {
-        self.driver.state.get_writable()
-    }
-
-    /// Returns the database if it is open, whether or not it may be served. A re-seed replaces it.
-    pub fn get_database(&self) -> Option<Arc<Database>> {
-        self.driver.state.get_database()
-    }
-
-    /// See [`NodeState::get_lag`].
-    pub fn get_lag(&self) -> Duration {
-        self.driver.state.get_lag(self.driver.get_time())
-    }
-
-    /// See [`NodeState::get_backlog_bytes`].
-    pub fn get_backlog_bytes(&self) -> u64 {
-        self.driver.state.get_backlog_bytes()
-    }
-
-    /// Describes the node.
-    pub fn get_status(&self) -> NodeStatus {
-        self.driver.state.get_status(self.driver.get_time())
-    }
-
-    /// Promotes this node, or changes the membership.
-    pub async fn execute_command(&self, command: AdminCommand) -> AdminResult {
-        let reason = "the node stopped or changed its role before the command finished";
-        let result = self.driver.state.submit_command(command).await;
-        result.unwrap_or_else(|_| Err(AdminError::Unknown(reason.to_owned())))
-    }
-
-    /// Serves a connection whose `REPLICATE` command has been answered with `+OK`.
-    pub fn serve_peer(&self, stream: Box<dyn PeerStream>) {
-        self.sender_runtime
-            .spawn(self.driver.clone().run_sender(stream));
-    }
-
-    /// Returns the error that stopped the node. Never returns if the node is shut down instead.
-    pub async fn wait_for_failure(&self) -> NodeError {
-        wait_for_value(self.failure.clone()).await
-    }
-
-    /// Closes all connections, stops the database and unlocks the directory. Blocks until then.
-    pub fn shutdown(&self) {
-        self.shutdown_request.notify_one();
-        let mut supervisor = self.supervisor.lock();
-        if supervisor
-            .take()
-            .is_some_and(|thread| thread.join().is_err())
-        {
-            tracing::error!("the supervisor thread panicked during shutdown");
-        }
-    }
-}
-
-impl Drop for Node {
-    fn drop(&mut self) {
-        self.shutdown();
-    }
+pub(super) struct Driver {
+    pub state: Arc<NodeState>,
+    pub clock: Arc<dyn Clock>,
 }
 
 impl Driver {
-    fn get_time(&self) -> Duration {
+    pub fn get_time(&self) -> Duration {
         self.clock.get_monotonic_time()
     }
 
@@ -174,7 +36,7 @@ impl Driver {
     }
 
     /// Runs the node until it fails or `shutdown_request` is notified.
-    fn supervise(&self, runtime: &Runtime, shutdown_request: &Notify) -> Option<NodeError> {
+    pub fn supervise(&self, runtime: &Runtime, shutdown_request: &Notify) -> Option<NodeError> {
         let supervise = async {
             if let Err(error) = self.state.recover() {
                 return Some(error);
@@ -202,7 +64,7 @@ impl Driver {
                 Ok(SupervisorStep::Connect(address)) => {
                     let connector = connector.clone();
                     connect.spawn(async move {
-                        limit_time(
+                        run_with_timeout(
                             timings.upstream_timeout,
                             connect_to_peer(&connector, &address),
                         )
@@ -224,7 +86,7 @@ impl Driver {
                 Ok(SupervisorStep::StartCall(call)) => {
                     let (id, answer) = (
                         call.id,
-                        limit_time(timings.call_timeout, run_call(connector.clone(), call)),
+                        run_with_timeout(timings.call_timeout, run_call(connector.clone(), call)),
                     );
                     calls.spawn(async move { (id, answer.await.ok()) });
                     continue;
@@ -284,7 +146,7 @@ impl Driver {
         }
     }
 
-    async fn run_sender(self, mut stream: Box<dyn PeerStream>) {
+    pub async fn run_sender(self, mut stream: Box<dyn PeerStream>) {
         if let Err(error) = move_to_current_runtime(&mut *stream) {
             tracing::warn!(%error, "a peer's socket stays on its I/O thread");
         }
@@ -341,7 +203,7 @@ async fn run_call(connector: Connector, mut call: Call) -> io::Result<Message> {
     }
 }
 
-async fn limit_time<T>(
+async fn run_with_timeout<T>(
     limit: Duration,
     operation: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
@@ -358,7 +220,7 @@ async fn wait_for_database_failure(database: Option<Arc<Database>>) -> NodeError
 }
 
 /// Returns the first value of `receiver`, or never returns if its sender is dropped without one.
-async fn wait_for_value<T: Clone>(mut receiver: watch::Receiver<Option<T>>) -> T {
+pub(super) async fn wait_for_value<T: Clone>(mut receiver: watch::Receiver<Option<T>>) -> T {
     let value = receiver
         .wait_for(Option::is_some)
         .await

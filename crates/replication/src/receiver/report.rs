@@ -1,0 +1,69 @@
+//! Decides when a follower reports its progress to its upstream.
+
+use std::time::Duration;
+
+use bytes::Buf;
+use waybill_engine::Database;
+use waybill_wal::Lsn;
+
+use super::Receiver;
+use crate::protocol::{Message, Report, Timestamp};
+
+impl Receiver {
+    /// Returns the last reported LSN, if the primary's commits wait for the report of a later one.
+    pub fn get_awaited_lsn(&self) -> Option<Lsn> {
+        let is_awaited = self
+            .last_heartbeat
+            .is_some_and(|heartbeat| heartbeat.awaits_follower);
+        (is_awaited && !self.channel.output.has_remaining()).then_some(self.reported.0)
+    }
+
+    pub(super) fn send_report_if_due(&mut self, now: Duration, database: Option<&Database>) {
+        let interval = self.node.options.timings.heartbeat_interval;
+        // A report normally answers a heartbeat, so that neither side wakes up for it alone.
+        let can_report_early = self.reported.1 != self.get_heartbeat_time()
+            && now + interval * 3 / 4 >= self.next_report_at;
+        if now >= self.next_report_at
+            || can_report_early
+            || database.is_some_and(|database| self.has_awaited_progress(database))
+        {
+            self.next_report_at = now + interval * 3 / 2;
+            self.send_report(now, database);
+        }
+    }
+
+    /// Returns whether the primary waits for a sync, or for the answer to a heartbeat, that no
+    /// report has carried and no imminent one will.
+    fn has_awaited_progress(&self, database: &Database) -> bool {
+        self.get_awaited_lsn().is_some_and(|reported_lsn| {
+            let durable = database.get_log().get_durable_position();
+            durable.lsn > reported_lsn
+                || (self.reported.1 != self.get_heartbeat_time()
+                    && durable == database.get_appended_position())
+        })
+    }
+
+    fn get_heartbeat_time(&self) -> Option<Timestamp> {
+        self.last_heartbeat.map(|heartbeat| heartbeat.sent_at)
+    }
+
+    fn send_report(&mut self, now: Duration, database: Option<&Database>) {
+        // Each report supersedes the last, so none is queued behind an unsent one.
+        if self.channel.output.has_remaining() {
+            return;
+        }
+        let durable_lsn =
+            database.map_or(0, |database| database.get_log().get_durable_position().lsn);
+        let offers_vote = database.is_some_and(|database| self.offers_vote(database));
+        self.reported = (durable_lsn, self.get_heartbeat_time());
+        self.channel.output.push_message(&Message::Report(Report {
+            sent_at: now.into(),
+            durable_lsn,
+            applied_lsn: database.map_or(0, Database::get_applied_lsn),
+            heartbeat_time: self.reported.1,
+            offers_vote,
+            has_paused: std::mem::take(&mut self.has_paused),
+            downstream_backlog_bytes: self.node.get_backlog_bytes(),
+        }));
+    }
+}
