@@ -26,9 +26,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The rate to which a primary is slowed at a pressure of 0.8. It falls to zero as that nears 1.
 const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
 const MAX_THROTTLE_SECONDS: f64 = 0.5;
-/// From this merge pressure on, bulk requests no longer take turns. Behind a deep queue of cold
-/// reads, one request at a time is too slow even without idle time.
-const UNPACED_MERGE_PRESSURE: f64 = 0.25;
+/// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
+/// a time is too slow even without idle time.
+const UNPACED_PRESSURE: f64 = 0.25;
 /// A step that sequences at most this much into an empty pipeline is carried through by its thread.
 const MAX_INLINE_BYTES: u64 = 1536;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
@@ -69,7 +69,7 @@ impl Database {
         };
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let (flush_count, compact_count) =
-            ((core_count / 2).clamp(1, 2), (core_count / 2).clamp(2, 4));
+            ((core_count / 2).clamp(1, 4), (core_count / 2).clamp(2, 4));
         let (urgent, deferrable) = (
             Background(BACKGROUND_NICENESS / 2),
             Background(BACKGROUND_NICENESS),
@@ -231,10 +231,11 @@ fn run_pacing_step(database: &Database) -> Result<Duration, StorageError> {
     let replay_bytes = database.log.get_bytes_after(database.get_checkpoint_lsn()) as f64;
     let overdue =
         replay_bytes / database.get_checkpoint_interval_bytes() as f64 - REGULAR_REPLAY_FRACTION;
-    let slack = (1.0 - overdue.max(2.0 * database.store.get_pressure())).max(0.0);
+    let pressure = database.store.get_pressure();
+    let slack = (1.0 - overdue.max(2.0 * pressure)).max(0.0);
     // An idle follower is paced too: its log also stops while a primary on the same disk recovers.
-    let is_paced = (is_active || database.background.is_following.load(SeqCst))
-        && database.store.get_merge_pressure() < UNPACED_MERGE_PRESSURE;
+    let is_paced =
+        (is_active || database.background.is_following.load(SeqCst)) && pressure < UNPACED_PRESSURE;
     set_bulk_idle_ratio(is_paced.then_some((BULK_IDLE_RATIO * slack) as f32));
     Ok(get_wait_time(is_active))
 }

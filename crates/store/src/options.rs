@@ -58,15 +58,15 @@ impl StoreOptions {
         }
     }
 
-    /// Returns the sizes of the flush queue at which the pressure leaves 0 and reaches 1, if
+    /// Returns the sizes of all unflushed memtables at which the pressure leaves 0 and reaches 1, if
     /// memtables are sealed at `memtable_bytes`. The part of `staged_bytes` that one spill can have
     /// is free, so that an import slows no commit.
-    pub(crate) fn get_flush_queue_limits(
+    pub(crate) fn get_unflushed_limits(
         &self,
         memtable_bytes: u64,
         staged_bytes: u64,
     ) -> (u64, u64) {
-        let regular_bytes = memtable_bytes + staged_bytes.min(self.staging_bytes);
+        let regular_bytes = 2 * memtable_bytes + staged_bytes.min(self.staging_bytes);
         (
             regular_bytes,
             regular_bytes + 2 * self.checkpoint_bytes.max(1),
@@ -87,9 +87,9 @@ impl StoreOptions {
     }
 
     pub(crate) fn get_cache_bytes(&self) -> u64 {
-        let (_, queued_bytes) =
-            self.get_flush_queue_limits(self.checkpoint_bytes, self.staging_bytes);
-        let memtable_bytes = self.checkpoint_bytes + self.staging_bytes + queued_bytes;
+        let (_, unflushed_bytes) =
+            self.get_unflushed_limits(self.checkpoint_bytes, self.staging_bytes);
+        let memtable_bytes = self.staging_bytes + unflushed_bytes;
         self.memory_limit_bytes
             .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes())
     }

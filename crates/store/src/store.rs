@@ -177,15 +177,12 @@ impl<S> Store<S> {
     pub fn get_pressure(&self) -> f64 {
         let QueuedBytes { total, staged } = self.flush_queue.get_queued_bytes();
         let checkpoint_bytes = self.get_checkpoint_bytes();
-        let (low, high) = self
-            .options
-            .get_flush_queue_limits(checkpoint_bytes, staged);
-        // The queue may use the part of a scaled memtable that is still empty. Otherwise each seal
-        // would raise the pressure from 0 to 1.
-        let unused_bytes = checkpoint_bytes.saturating_sub(
-            self.options.checkpoint_bytes + self.unsealed_bytes.load(Ordering::Relaxed),
-        );
-        let flush_pressure = total.saturating_sub(low + unused_bytes) as f64 / (high - low) as f64;
+        // With the open memtables counted, the pressure follows the writes and a seal does not
+        // change it. Their part is capped, because no background step can lower it.
+        let unsealed_bytes = self.unsealed_bytes.load(Ordering::Relaxed);
+        let unflushed_bytes = total + unsealed_bytes.min(checkpoint_bytes);
+        let (low, high) = self.options.get_unflushed_limits(checkpoint_bytes, staged);
+        let flush_pressure = unflushed_bytes.saturating_sub(low) as f64 / (high - low) as f64;
         flush_pressure.max(self.get_merge_pressure())
     }
 

@@ -296,6 +296,7 @@ impl<S> StoreWriter<S> {
         let view = self.store.get_view();
         // The checkpoint is registered first, so that the flush of its last slot finds it.
         self.store.state.lock().begin_checkpoint(view.lsn, metadata);
+        self.store.unsealed_bytes.store(0, Relaxed);
         for table in self.tables.values_mut() {
             if let Some(layer) = table.active_layer.take() {
                 table.sealed_sequence = self.sequence;
@@ -303,7 +304,6 @@ impl<S> StoreWriter<S> {
             }
         }
         self.backlog = CheckpointBacklog::default();
-        self.store.unsealed_bytes.store(0, Relaxed);
         self.has_background_work = true;
     }
 

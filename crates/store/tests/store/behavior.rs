@@ -328,14 +328,14 @@ fn merge_pressure_counts_only_late_merges_and_falls_with_each_step() {
         }
         fixture.publish();
         fixture.complete_checkpoint();
-        pressures.push(fixture.store.get_merge_pressure());
+        pressures.push(fixture.store.get_pressure());
     }
     assert_eq!(pressures[..5], [0.0; 5]);
     assert!(pressures.is_sorted() && fixture.store.get_pressure() >= 1.0);
 
     pressures.clear();
-    while fixture.store.get_merge_pressure() > 0.0 {
-        pressures.push(fixture.store.get_merge_pressure());
+    while fixture.store.get_pressure() > 0.0 {
+        pressures.push(fixture.store.get_pressure());
         assert!(fixture.store.run_compaction().unwrap());
     }
     assert!(pressures.len() > 8, "pressures={pressures:?}");
