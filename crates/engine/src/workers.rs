@@ -68,8 +68,7 @@ impl Database {
             threads: Vec::new(),
         };
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        let (flush_count, compact_count) =
-            ((core_count / 2).clamp(1, 4), (core_count / 2).clamp(2, 4));
+        let (flush_count, compact_count) = (core_count.min(4), (core_count / 2).clamp(2, 4));
         let (urgent, deferrable) = (
             Background(BACKGROUND_NICENESS / 2),
             Background(BACKGROUND_NICENESS),
