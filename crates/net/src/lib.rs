@@ -66,6 +66,7 @@ pub fn get_host(address: &str) -> &str {
 pub fn parse_address(text: &str) -> Result<String, &'static str> {
     let address = text.trim();
     match address.rsplit_once(':') {
+        _ if address.contains('/') => Err("expected HOST:PORT without a scheme or a path"),
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
             Ok(address.to_owned())
         }
@@ -88,7 +89,15 @@ mod tests {
     #[test]
     fn address_needs_a_host_and_a_port() {
         assert_eq!(parse_address(" [::1]:0").unwrap(), "[::1]:0");
-        for text in ["db", "7400", ":7400", "db:", "db:65536", "[::1]"] {
+        for text in [
+            "db",
+            "7400",
+            ":7400",
+            "db:",
+            "db:65536",
+            "[::1]",
+            "redis://db:7400",
+        ] {
             assert!(parse_address(text).is_err(), "{text}");
         }
     }

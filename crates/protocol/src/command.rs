@@ -145,7 +145,7 @@ impl<'a> Command<'a> {
             },
             b"TABLE.DROP" => Self::DropTable {
                 id: arguments.take_commit_id()?,
-                table: arguments.take_bytes("table")?,
+                table: arguments.take_bytes("table; TABLE.DROP takes an id, or -, before it")?,
             },
             b"TABLE.LIST" => Self::ListTables,
             b"IMPORT.BEGIN" => Self::BeginImport,

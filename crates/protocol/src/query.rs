@@ -115,6 +115,10 @@ impl<'a> Arguments<'a> {
                 key: self.take_key("key")?,
             }),
             b"SCAN" => self.take_scan(),
+            b"MINLSN" | b"TIMEOUT" | b"MAXLAG" | b"SNAPSHOT" => {
+                Err(keyword.reject("the options of READ before its first query"))
+            }
+            b"REV" => Err(keyword.reject("LIMIT as the last option of a SCAN")),
             _ => Err(keyword.reject("GET or SCAN")),
         }
     }

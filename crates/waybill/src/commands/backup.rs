@@ -28,10 +28,10 @@ pub struct Options {
     /// The time between two checkpoints of a continuous backup.
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
     checkpoint_interval: Duration,
-    /// Remove all but the newest COUNT checkpoints, and the log before them. Default: keep everything.
+    /// Remove all but the newest COUNT checkpoints, and the log before them [default: keep everything]
     #[arg(long, value_name = "COUNT")]
     keep_checkpoints: Option<NonZeroUsize>,
-    /// Where table files are verified before their upload. Default: the temporary directory.
+    /// Where table files are verified before their upload [default: the temporary directory]
     #[arg(long = "spool-dir", value_name = "DIR")]
     spool_directory: Option<PathBuf>,
     #[command(flatten)]

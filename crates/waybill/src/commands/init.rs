@@ -11,6 +11,8 @@ use waybill_replication::initialize_node;
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 use waybill_wal::DatabaseId;
 
+use crate::supervisor::reject_cluster_directory;
+
 #[derive(Args)]
 pub struct Options {
     /// The directory of the new primary. It is created if it does not exist.
@@ -19,6 +21,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<ExitCode> {
+    reject_cluster_directory(&options.data_directory)?;
     let database_id = create_database(&options.data_directory)?;
     let directory = options.data_directory.display();
     writeln!(

@@ -12,6 +12,8 @@ use waybill_backup::{Repository, RestoreTarget, restore_database};
 use waybill_engine::DatabaseOptions;
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
+use crate::supervisor::reject_cluster_directory;
+
 /// Bounds the memory of the replay. More would only save a few checkpoints.
 const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 
@@ -24,7 +26,7 @@ pub struct Options {
     #[arg(long = "data-dir", env = "WAYBILL_DATA_DIR", value_name = "DIR")]
     #[arg(required_unless_present = "list")]
     data_directory: Option<PathBuf>,
-    /// Restore the last commit at or below this LSN. Default: the end of the backup.
+    /// Restore the last commit at or below this LSN [default: the end of the backup]
     #[arg(long, group = "target")]
     lsn: Option<u64>,
     /// Restore the state at this UTC time, such as 2027-01-08T06:00:00Z.
@@ -43,6 +45,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
         return Ok(ExitCode::SUCCESS);
     };
+    reject_cluster_directory(&directory)?;
     let target = (options.lsn.map(RestoreTarget::Lsn))
         .or(options.time.map(RestoreTarget::Time))
         .unwrap_or(RestoreTarget::Latest);

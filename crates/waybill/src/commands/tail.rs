@@ -19,7 +19,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct Options {
-    /// Start after this commit LSN. 0 is the beginning. Default: at the next commit.
+    /// Start after this commit LSN. 0 is the beginning [default: at the next commit]
     #[arg(long, value_name = "LSN")]
     after: Option<u64>,
     /// Print only the changes of these comma-separated tables.

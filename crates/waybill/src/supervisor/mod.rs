@@ -28,6 +28,7 @@ use crate::commands::init::create_database;
 use crate::request::fetch_info;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const PRIMARY_NAME: &str = "primary";
 const FOLLOWER_NAME_PREFIX: &str = "follower-";
 
 pub struct ClusterSettings {
@@ -84,7 +85,7 @@ impl Cluster {
                 inherits_settings: settings.inherits_settings,
             }
         };
-        let primary_command = build_command("primary".to_owned(), 0);
+        let primary_command = build_command(PRIMARY_NAME.to_owned(), 0);
         let connector = match settings.inherits_settings {
             true => primary_command.parse_options()?.security.load_connector()?,
             false => Connector::default(),
@@ -161,6 +162,19 @@ impl Cluster {
         let halts = join_all(self.nodes.into_iter().map(SupervisedNode::stop)).await;
         self.has_halted_follower || halts.contains(&true)
     }
+}
+
+/// Fails if `directory` is that of a cluster, which could not start with a node's files in it.
+pub fn reject_cluster_directory(directory: &Path) -> Result<()> {
+    let file_system: SharedFileSystem = Arc::new(OsFileSystem);
+    let primary_directory = directory.join(PRIMARY_NAME);
+    ensure!(
+        read_database_id(&file_system, &primary_directory).is_err(),
+        "{} is the directory of a `waybill cluster`, whose database is in {}; choose another one",
+        directory.display(),
+        primary_directory.display()
+    );
+    Ok(())
 }
 
 fn has_followers(directory: &Path) -> Result<bool> {

@@ -28,6 +28,15 @@ fn cluster_creates_no_database_inside_the_directory_of_a_node() {
 }
 
 #[test]
+fn init_creates_no_database_in_the_directory_of_a_cluster() {
+    let directory = tempdir().unwrap();
+    run_in_directory("init", &directory.path().join("primary")).expect_status(0);
+    let output = run_in_directory("init", directory.path()).expect_status(1);
+    assert!(output.stderr.contains("waybill cluster"));
+    assert!(!directory.path().join("node").exists());
+}
+
+#[test]
 fn cluster_restarts_a_killed_node_and_stops_on_sigint() {
     let directory = tempdir().unwrap();
     let mut cluster = TestCluster::start(directory.path(), 2);

@@ -27,6 +27,18 @@ fn pipelined_requests_keep_order_and_see_earlier_writes() {
             "[9 [[[l 7 []] [k 9 [n 11]]] []]]",
         ),
         ("READ GET u k GET v k", "ERR no such table \"v\""),
+        (
+            "READ GET u k MINLSN 9",
+            "ERR expected the options of READ before its first query, got \"MINLSN\"",
+        ),
+        (
+            "READ SCAN u LIMIT 1 REV",
+            "ERR expected LIMIT as the last option of a SCAN, got \"REV\"",
+        ),
+        (
+            "TABLE.DROP u",
+            "ERR missing argument: table; TABLE.DROP takes an id, or -, before it",
+        ),
         ("TABLE.LIST", "[9 [[t [n INT s TEXT]] [u [n INT]]]]"),
         ("QUIT", "OK"),
     ];
