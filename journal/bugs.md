@@ -368,3 +368,16 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Cause:** the late answers of a primary that had resumed raised the time for which every later survey waited for any node.
 - **Fix:** each node has its own estimate; see [failover](failover.md#how-long-a-survey-waits).
 - **Test:** `late_answers_of_a_resumed_primary_do_not_delay_the_next_election`.
+
+## `init` made the directory of a cluster unusable
+
+- **Symptom:** `waybill init --data-dir data`, on the directory of the README's `waybill cluster`, created a second database beside
+  `data/primary`. `cluster` then refused the directory, and advised moving it to `DIR/primary`.
+- **Fix:** `init` and `restore` refuse such a directory.
+- **Test:** `init_creates_no_database_in_the_directory_of_a_cluster`.
+
+## The Python client wrote rows that it could not read
+
+- **Symptom:** `put` accepted `None` in a field whose type does not allow it. Every later scan that reached the row raised `ColumnTypeError`.
+- **Fix:** the write raises `TypeError`, like any other value of a wrong type.
+- **Test:** `test_none_in_a_required_field_is_refused`.

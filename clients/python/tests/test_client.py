@@ -35,6 +35,20 @@ def test_value_of_another_type_is_refused(shipments, row):
     assert transaction.arguments == []
 
 
+def test_none_in_a_required_field_is_refused():
+    @dataclass
+    class Tracked:
+        status: str
+
+    with pytest.raises(TypeError, match="column status is TEXT, got None"):
+        Transaction().put(Table("tracked", Tracked), "a", Tracked(None))
+
+
+def test_key_of_another_type_is_refused(shipments):
+    with pytest.raises(TypeError, match="a key or commit id is str or bytes, got 5"):
+        Transaction().delete(shipments, 5)
+
+
 def test_null_in_a_required_field_is_reported(client, shipments):
     @dataclass
     class Tracked:

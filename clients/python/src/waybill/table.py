@@ -18,7 +18,10 @@ Value = int | str | bytes
 
 
 def encode_key(key: Key) -> bytes:
-    return key.encode() if isinstance(key, str) else _encode_bytes(key)
+    try:
+        return key.encode() if isinstance(key, str) else _encode_bytes(key)
+    except TypeError:
+        raise TypeError(f"a key or commit id is str or bytes, got {key!r:.60}") from None
 
 
 def encode_integer(value: int) -> bytes:
@@ -111,8 +114,13 @@ class Table(Generic[T]):
         return arguments
 
     def encode_row(self, row: T) -> list[bytes]:
+        # `None` in a required field is refused, because no read could decode that row.
         return self.encode_columns(
-            [(name, value) for name in self._columns if (value := getattr(row, name)) is not None]
+            [
+                (name, value)
+                for name, column in self._columns.items()
+                if (value := getattr(row, name)) is not None or not column.is_optional
+            ]
         )
 
     def decode_row(self, reply: Any) -> Row[T]:
