@@ -171,9 +171,27 @@ The host's disk was stalling during this series.
 | CPU of the machine, s | 93, 91, 86 | 125, 122, 116 |
 | Followers only, 150,000 commits/s: commit p99, ms | 1,308, 3,383, 2,781 | 1,740, 1,177, 30 |
 
-It helps when the disk is the limit, and is the most promising step left. We did not adopt it: it made no further rate pass, and
-3 µs per commit on the one writer thread would cap the peak near 330,000 commits/s unless it adapts. It also needs a block format
-under the frames, through recovery, salvage and every reported offset.
+That looked like the most promising step left, so we repeated it on a host whose disk did not stall. Only followers compress
+here, because 3 µs per commit would add 0.3 ms to each group of the primary. Two bounds ran beside it: followers that
+write a fiftieth of their log, and followers that keep all their files in memory.
+
+| Thousand commits/s, alternating | 1 in flight | 16 in flight | Highest lag at 16, ms |
+|---|---|---|---|
+| Plain | 103, 97, 107, 111 | 337, 288 | 58, 65 |
+| Zstandard 1 | 114, 127, 96, 113 | 328, 300 | 463, 108 |
+| Bound: almost no follower log | 131, 124 | 373, 341 | 80, 38 |
+| Bound: no follower on the disk | 160, 162 | | |
+
+**We did not adopt it.** The mean gain is 8% with one commit in flight, less than the spread, and nothing at peak, where it raises the lag. It nearly
+doubles a follower's CPU time per commit, which buys nothing once each node has its own disk. It would also need a block format under the frames,
+through recovery, salvage and every reported offset. Even a free and perfect codec would miss 143,000 commits/s: the followers'
+table files cost as much as their logs.
+
+Wrong guess: after the first two pairs we thought that compression helped by spreading a follower's writes. Pausing 2 ms between
+them gave 99 and 106, groups every 40 ms gave 104 and 100, and those in one request 103 and 104.
+
+Slowing an import threefold at 125,000 commits/s, and doubling the followers' memtables again, changed nothing visible. In seven runs,
+p99 followed the steal time: 13 ms at 16 s, and 21 ms at 73 s. The larger memtables wrote 6% less.
 
 ## Not built
 
