@@ -4,11 +4,16 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 PEERS_SCRIPT = Path(__file__).with_name("peers.sh")
 SCRIPT_TIMEOUT_S = 300
+HUGE_PAGE_COUNT_PATH = Path("/sys/kernel/mm/hugepages/hugepages-2048kB/nr_hugepages")
+# The shared memory of one node with the settings of peers.sh.
+POSTGRES_HUGE_PAGE_COUNT = 2300
 
 
 @dataclass
@@ -23,6 +28,30 @@ class Settings:
 
 def pin_command(command, cpu_list):
     return ["taskset", "-c", cpu_list, *command] if cpu_list else command
+
+
+def parse_cpu_list(cpu_list):
+    """Returns the CPUs of a taskset list such as "0-3,8"."""
+    ranges = [part.split("-") for part in cpu_list.split(",") if part]
+    return {cpu for bounds in ranges for cpu in range(int(bounds[0]), int(bounds[-1]) + 1)}
+
+
+@contextmanager
+def reserve_postgres_huge_pages(node_count):
+    """Adds huge pages for `node_count` nodes to the kernel's pool, and removes them afterwards."""
+    if not os.access(HUGE_PAGE_COUNT_PATH, os.W_OK):
+        print(f"cannot write {HUGE_PAGE_COUNT_PATH}; PostgreSQL may be slower", file=sys.stderr)
+        yield
+        return
+    initial_count = int(HUGE_PAGE_COUNT_PATH.read_text())
+    expected_count = initial_count + node_count * POSTGRES_HUGE_PAGE_COUNT
+    try:
+        HUGE_PAGE_COUNT_PATH.write_text(str(expected_count))
+        if (count := int(HUGE_PAGE_COUNT_PATH.read_text())) < expected_count:
+            print(f"got {count} of {expected_count} huge pages for PostgreSQL", file=sys.stderr)
+        yield
+    finally:
+        HUGE_PAGE_COUNT_PATH.write_text(str(initial_count))
 
 
 def list_process_tree(pid):
@@ -48,6 +77,16 @@ class Cluster:
     def signal_node(self, index, signal_number):
         for pid in list_process_tree(self.get_pid(index)):
             os.kill(pid, signal_number)
+
+    def assign_primary_cpus(self, has_reads):
+        """Without reads, PostgreSQL's primary also gets the followers' CPUs, as only it can use
+        more than its own."""
+        cpu_lists = self.settings.node_cpu_lists
+        if self.system == "postgres" and cpu_lists:
+            cpus = parse_cpu_list(cpu_lists[0] if has_reads else ",".join(cpu_lists))
+            for pid in list_process_tree(self.get_pid(0)):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(pid, cpus)
 
     def get_usage(self, indexes):
         """Returns the CPU seconds and the written bytes of nodes, with their exited children."""

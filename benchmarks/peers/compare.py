@@ -10,16 +10,17 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
-from clusters import PeerCluster, Settings, WaybillCluster
+from clusters import PeerCluster, Settings, WaybillCluster, reserve_postgres_huge_pages
 from measurements import COLUMNS, FIGURES, Session, add_steal_time
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent.parent
 DEFAULT_RATES = {
     "waybill": [40_000, 80_000, 100_000, 125_000, 150_000],
-    "postgres": [10_000, 15_000],
+    "postgres": [10_000, 15_000, 20_000],
     "valkey": [20_000, 30_000],
 }
 
@@ -117,12 +118,14 @@ def main():
             clusters[-1].install_binaries()
     if options.first_round == 1:
         print(",".join(["round", "system", "figure", *COLUMNS]))
-    for round_index in range(options.first_round, options.first_round + options.rounds):
-        for cluster in clusters:
-            try:
-                measure_system(cluster, options, round_index)
-            finally:
-                cluster.destroy()
+    has_postgres = "postgres" in options.systems
+    with reserve_postgres_huge_pages(options.followers + 1) if has_postgres else nullcontext():
+        for round_index in range(options.first_round, options.first_round + options.rounds):
+            for cluster in clusters:
+                try:
+                    measure_system(cluster, options, round_index)
+                finally:
+                    cluster.destroy()
 
 
 if __name__ == "__main__":

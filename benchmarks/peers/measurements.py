@@ -12,7 +12,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from clusters import pin_command
+from clusters import parse_cpu_list, pin_command
 
 LEDGERBENCH = Path(__file__).resolve().parent / "ledgerbench/target/release/ledgerbench"
 
@@ -23,10 +23,12 @@ COLUMNS = [
 ]
 BASE_COMMIT_RATE = 40_000
 # Beside more commits, a peer's import does not end within the timeout.
-PEER_IMPORT_COMMIT_RATES = {"postgres": 15_000, "valkey": 5_000}
+PEER_IMPORT_COMMIT_RATES = {"postgres": 30_000, "valkey": 5_000}
 READ_RATE = 150_000
 WARM_UP_S = 1
-POSTGRES_WARM_UP_S = 15
+# The first change of a page after a checkpoint logs the whole page, so uniform commits change all
+# pages once. Skewed commits then create the events that reads find.
+POSTGRES_WARM_UPS_S = {"uniform": 10, "skewed-shipments": 20}
 # A cluster is recreated before a run that starts with less free disk space.
 MIN_FREE_BYTES = 10 << 30
 
@@ -50,8 +52,10 @@ class Session:
         self.wait_for_followers()
         self.cluster.truncate_log()
         if self.cluster.system == "postgres":
-            # The first change of each page after a checkpoint logs the whole page.
-            self.run_peer_load("max", 300, 16, 0, False, POSTGRES_WARM_UP_S)
+            self.cluster.assign_primary_cpus(has_reads=False)
+            for mix, duration_s in POSTGRES_WARM_UPS_S.items():
+                arguments = ["run", "--mix", mix, "--duration", duration_s, "--warm-up", 0]
+                self.run_ledgerbench(arguments, duration_s=duration_s)
 
     def prepare_run(self, is_independent=False):
         """An independent run of Waybill starts from the preloaded rows. A peer stays warm."""
@@ -97,10 +101,15 @@ class Session:
                     raise
                 time.sleep(0.005)
 
+    def get_read_thread_count(self):
+        """A closed loop of reads gets every CPU of the generator, which would otherwise limit it."""
+        return len(parse_cpu_list(self.options.generator_cpus)) or max(os.cpu_count() // 4, 1)
+
     def run_waybill_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
         arguments = ["--commit-rate", commit_rate, "--commit-connections", connections]
         arguments += ["--commit-depth", depth, "--read-rate", read_rate, "--duration", duration_s]
         arguments += ["--import-rows", self.options.import_rows]
+        arguments += ["--read-threads", self.get_read_thread_count()] if read_rate == "max" else []
         arguments += ["--import-interval", 60 if has_import else 0]
         *records, report = self.run_generator(self.build_waybill_command(arguments), duration_s)
         windows = [record for record in records if record["type"] == "window"]
@@ -118,6 +127,7 @@ class Session:
         arguments = ["run", "--mix", self.mix, "--duration", duration_s, "--warm-up", WARM_UP_S]
         arguments += ["--writers", connections if commit_rate else 0, "--write-depth", depth]
         arguments += ["--readers", 64 if read_rate else 0]
+        arguments += ["--threads", self.get_read_thread_count()] if read_rate == "max" else []
         for option, rate in (("--write-rate", commit_rate), ("--read-rate", read_rate)):
             arguments += [option, rate] if rate not in (0, "max") else []
         arguments += ["--import-rows", self.options.import_rows] if has_import else []
@@ -137,6 +147,7 @@ class Session:
     ):
         """Returns the generator's report and a row without a value. A rate is a number or "max"."""
         self.prepare_run()
+        self.cluster.assign_primary_cpus(has_reads=bool(read_rate))
         groups = ([0], self.follower_indexes)
         initial = [self.cluster.get_usage(group) for group in groups]
         run = self.run_waybill_load if self.is_waybill else self.run_peer_load
