@@ -1,14 +1,18 @@
-//! The range tombstones of one layer, as a persistent map of disjoint fragments.
+//! The range tombstones of one layer, as a persistent set of disjoint fragments.
 //!
 //! A clone takes constant time and is unaffected by later insertions. Each view holds its own
 //! clone, so a fragment needs only the sequence number of the newest tombstone that covers it.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use equivalent::{Comparable, Equivalent};
+use imbl::OrdSet;
 
-/// The memory of a fragment besides its keys: its map entry and two allocation headers.
-const FRAGMENT_OVERHEAD_BYTES: u64 = 112;
+use crate::key::{Headed, get_head};
+
+/// The memory of a fragment besides its keys: its set element, its fields and three allocation headers.
+const FRAGMENT_OVERHEAD_BYTES: u64 = 144;
 
 /// Hides the keys with `from <= key < before` in all older layers, and the entries of its own
 /// memtable that have a lower sequence number.
@@ -28,10 +32,51 @@ impl Fragment {
     }
 }
 
+/// A fragment, ordered by `from`. A search compares mostly heads, which it need not load from another
+/// allocation, and copying a tree node changes one reference count per element.
+#[derive(Clone, Debug, Eq)]
+struct Element {
+    from_head: u128,
+    fragment: Arc<Fragment>,
+}
+
+/// The other fields must not count, because the tree keeps removed elements as separators.
+impl Ord for Element {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.from_head.cmp(&other.from_head))
+            .then_with(|| self.fragment.from.cmp(&other.fragment.from))
+    }
+}
+
+impl PartialOrd for Element {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Element {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Equivalent<Element> for Headed<'_> {
+    fn equivalent(&self, element: &Element) -> bool {
+        Comparable::compare(self, element).is_eq()
+    }
+}
+
+impl Comparable<Element> for Headed<'_> {
+    #[inline]
+    fn compare(&self, element: &Element) -> Ordering {
+        Headed::compare(*self, element.from_head, || &element.fragment.from)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RangeTombstones {
-    /// Indexed by `Fragment::from`.
-    fragments: OrdMap<Arc<[u8]>, Fragment>,
+    fragments: OrdSet<Element>,
     memory_bytes: u64,
 }
 
@@ -46,7 +91,7 @@ impl RangeTombstones {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Fragment> {
-        self.fragments.values()
+        self.fragments.iter().map(|element| &*element.fragment)
     }
 
     /// Adds a tombstone, which replaces existing fragments where it overlaps them.
@@ -116,7 +161,8 @@ impl RangeTombstones {
             has_newer_rows: true,
             ..fragment.clone()
         };
-        self.fragments.insert(fragment.from.clone(), fragment);
+        self.remove_fragment(&fragment.from);
+        self.add_fragment(fragment);
         true
     }
 
@@ -132,13 +178,13 @@ impl RangeTombstones {
         if self.is_empty() {
             return None;
         }
-        Some(self.fragments.get_prev(key)?.1)
+        Some(&self.fragments.get_prev(&Headed::new(key))?.fragment)
     }
 
     /// Returns the fragment that covers `key`, or else the nearest one above it.
     pub fn find_at_or_after(&self, key: &[u8]) -> Option<&Fragment> {
         self.find_covering(key)
-            .or_else(|| Some(self.fragments.get_next(key)?.1))
+            .or_else(|| Some(&self.fragments.get_next(&Headed::new(key))?.fragment))
     }
 
     /// Returns whether a key with `first_key <= key <= last_key` is covered.
@@ -149,11 +195,15 @@ impl RangeTombstones {
 
     fn add_fragment(&mut self, fragment: Fragment) {
         self.memory_bytes += fragment.get_memory_bytes();
-        self.fragments.insert(fragment.from.clone(), fragment);
+        self.fragments.insert(Element {
+            from_head: get_head(&fragment.from),
+            fragment: Arc::new(fragment),
+        });
     }
 
     fn remove_fragment(&mut self, from: &[u8]) -> Fragment {
-        let fragment = self.fragments.remove(from).expect("the fragment was found");
+        let element = self.fragments.remove(&Headed::new(from));
+        let fragment = Arc::unwrap_or_clone(element.expect("the fragment was found").fragment);
         self.memory_bytes -= fragment.get_memory_bytes();
         fragment
     }
