@@ -28,6 +28,7 @@ mod merge_plan;
 mod merge_source;
 mod options;
 mod range_tombstones;
+mod result_cache;
 mod run;
 mod run_builder;
 mod run_cursor;
@@ -39,6 +40,7 @@ mod state;
 mod store;
 mod tiering;
 mod view;
+mod write_stamps;
 mod writer;
 
 pub use checkpoint::{
@@ -47,6 +49,7 @@ pub use checkpoint::{
 };
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
+pub use result_cache::{CacheOutcome, MAX_CACHED_RESULT_BYTES, ResultKey};
 pub use staging::{StagedRow, StagedView, Staging};
 pub use store::{Store, StoreStatistics, TableStatistics};
 pub use tiering::WriteLoad;

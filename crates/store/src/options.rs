@@ -18,7 +18,7 @@ pub struct TableOptions {
 /// The budgets of a store. [`StoreOptions::with_memory_limit`] derives all of them.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The bound on memtables, staged rows, range tombstones and the block cache together. The block
+    /// The bound on memtables, staged rows, range tombstones and the caches together. The block
     /// cache gets what the others leave.
     pub memory_limit_bytes: u64,
     /// The memtable size, over all tables, at which a checkpoint is due. It bounds the replay time.
@@ -28,6 +28,8 @@ pub struct StoreOptions {
     pub staging_bytes: u64,
     /// The staged size up to which a commit copies the rows instead of adding layers.
     pub staging_copy_bytes: u64,
+    /// The memory for the results of hot lookups and prefix scans.
+    pub result_cache_bytes: u64,
     /// The length at which a file is finished. One compaction step writes about one file.
     pub file_bytes: u64,
     /// The total length of the obsolete files that are kept for reuse while the store is busy.
@@ -50,6 +52,7 @@ impl StoreOptions {
             checkpoint_bytes: (memory_limit_bytes / 10).min(192 * MIB),
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
+            result_cache_bytes: (memory_limit_bytes / 32).min(1024 * MIB),
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
             merge_ratio: 3.5,
@@ -90,8 +93,9 @@ impl StoreOptions {
         let (_, unflushed_bytes) =
             self.get_unflushed_limits(self.checkpoint_bytes, self.staging_bytes);
         let memtable_bytes = self.staging_bytes + unflushed_bytes;
-        self.memory_limit_bytes
-            .saturating_sub(memtable_bytes + self.get_range_tombstone_bytes())
+        self.memory_limit_bytes.saturating_sub(
+            memtable_bytes + self.get_range_tombstone_bytes() + self.result_cache_bytes,
+        )
     }
 }
 

@@ -19,6 +19,7 @@ use crate::flush::{FlushQueue, QueuedBytes};
 use crate::gaps::GapQueue;
 use crate::layer::Layer;
 use crate::manifest::RunRecord;
+use crate::result_cache::ResultCache;
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables, State};
 use crate::{Checkpoint, Result, StoreOptions, StoreWriter, TableId, View, install_checkpoint};
@@ -74,6 +75,7 @@ pub struct Store<S> {
     pub(crate) flush_queue: FlushQueue,
     pub(crate) compactor: Compactor,
     pub(crate) gap_queue: Arc<GapQueue>,
+    pub(crate) result_cache: Arc<ResultCache>,
     /// `options.checkpoint_bytes`, scaled.
     checkpoint_bytes: AtomicU64,
     /// The memory of the published writes that no checkpoint has sealed.
@@ -114,6 +116,7 @@ impl<S> Store<S> {
         }));
         let compactor = Compactor::new(&state.durable);
         let gap_queue = Arc::new(GapQueue::new(options.min_gap_length));
+        let result_cache = Arc::new(ResultCache::new(options.result_cache_bytes));
         let store = Arc::new(Self {
             checkpoint_bytes: options.checkpoint_bytes.into(),
             options,
@@ -125,12 +128,14 @@ impl<S> Store<S> {
                 tables: state.table_views.clone(),
                 corruption: Arc::default(),
                 gap_queue: gap_queue.clone(),
+                result_cache: result_cache.clone(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
             flush_queue: FlushQueue::default(),
             compactor,
             gap_queue,
+            result_cache,
             unsealed_bytes: AtomicU64::new(0),
             scrubbed_number: AtomicU64::new(0),
         });
@@ -269,6 +274,7 @@ impl<S> Store<S> {
             tables: state.table_views.clone(),
             corruption: old_view.corruption.clone(),
             gap_queue: self.gap_queue.clone(),
+            result_cache: self.result_cache.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.
         drop(state);

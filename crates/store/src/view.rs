@@ -14,6 +14,7 @@ use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
 use crate::lookup::find_entry;
 use crate::merge_plan::{Access, MergePlan};
+use crate::result_cache::ResultCache;
 use crate::scan::scan_layers;
 
 /// The number of lookups whose cache misses one core can overlap.
@@ -40,6 +41,7 @@ pub struct View<S> {
     /// The first damage that a read has found. All views of a store share it.
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
     pub(crate) gap_queue: Arc<GapQueue>,
+    pub(crate) result_cache: Arc<ResultCache>,
 }
 
 impl<S> View<S> {

@@ -19,7 +19,8 @@ use crate::gaps::{GapReport, MAX_GAP_LENGTH};
 use crate::key::KeyRange;
 use crate::staging::{StagedMemtables, StagedView, Staging};
 use crate::state::Edit;
-use crate::{Store, TableId, TableOptions};
+use crate::write_stamps::PrefixId;
+use crate::{KeyPrefix, Store, TableId, TableOptions};
 
 /// The number of layers from stagings at which a checkpoint is due, so that compaction gets them.
 const MAX_STAGED_LAYER_COUNT: usize = 8;
@@ -95,6 +96,8 @@ pub struct StoreWriter<S> {
     store: Arc<Store<S>>,
     tables: BTreeMap<TableId, WriterTable>,
     stagings: Vec<Weak<StagedMemtables>>,
+    /// At least the memory of their open memtables, which is summed only when this exceeds the budget.
+    max_staged_bytes: u64,
     sequence: u64,
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
     sequence_lsn: Option<u64>,
@@ -118,6 +121,7 @@ impl<S> StoreWriter<S> {
             store,
             tables: tables.collect(),
             stagings: Vec::new(),
+            max_staged_bytes: 0,
             sequence: 0,
             sequence_lsn: None,
             unpublished_edits: Vec::new(),
@@ -148,6 +152,10 @@ impl<S> StoreWriter<S> {
     /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
     pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
         let batches = group_by_table(rows, |row| self.get_sequence(row.commit_lsn));
+        for (id, entries) in &batches {
+            let (stamps, key_prefix) = (&self.store.result_cache.stamps, self.get_key_prefix(*id));
+            stamps.stamp_entries(*id, key_prefix, entries, self.sequence);
+        }
         let largest_count = batches.values().map(Vec::len).max().unwrap_or(0);
         if rows.len() - largest_count >= MIN_PARALLEL_ROW_COUNT {
             return self.insert_in_parallel(batches);
@@ -161,6 +169,11 @@ impl<S> StoreWriter<S> {
     /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
     pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
         let sequence = self.get_sequence(commit_lsn);
+        let stamps = &self.store.result_cache.stamps;
+        match (self.get_key_prefix(table)).get_scan_prefix(from, Some(before)) {
+            Some(prefix) => stamps.stamp_prefix(PrefixId::from_prefix(table, prefix), sequence),
+            None => stamps.stamp_table(table, sequence),
+        }
         self.add_range_tombstone(table, from, before, sequence);
     }
 
@@ -214,6 +227,7 @@ impl<S> StoreWriter<S> {
                 continue;
             };
             let mut memtables = staging.memtables.lock();
+            let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
             let memtable = memtables.entry(id).or_insert_with(|| {
                 let (queue, key_prefix) = (&self.store.flush_queue, table.options.key_prefix);
                 let memtable = queue.create_memtable(id, key_prefix, Some(staging.origin));
@@ -221,8 +235,11 @@ impl<S> StoreWriter<S> {
                 memtable
             });
             memtable.writer.insert_batch(&entries);
+            self.max_staged_bytes += memtable.get_memory_bytes().saturating_sub(initial_bytes);
         }
-        while self.spill_largest_memtable() {}
+        while self.max_staged_bytes > self.store.options.staging_bytes {
+            self.spill_largest_memtable();
+        }
     }
 
     /// Applies the rows of `staging` above all earlier writes and below all later ones, also those
@@ -238,6 +255,7 @@ impl<S> StoreWriter<S> {
             if !self.tables.contains_key(&slot.table) {
                 continue;
             }
+            (self.store.result_cache.stamps).stamp_table(slot.table, sequence);
             let is_open = |memtable: &OpenMemtable| Arc::ptr_eq(&memtable.slot, slot);
             if open_memtables.get(&slot.table).is_some_and(is_open)
                 && let Some(memtable) = open_memtables.remove(&slot.table)
@@ -317,6 +335,13 @@ impl<S> StoreWriter<S> {
             self.sequence += 1;
         }
         self.sequence
+    }
+
+    fn get_key_prefix(&self, id: TableId) -> KeyPrefix {
+        match self.tables.get(&id) {
+            Some(table) => table.options.key_prefix,
+            None => panic!("table {id} does not exist"),
+        }
     }
 
     fn assert_is_published(&self) {
@@ -422,23 +447,22 @@ impl<S> StoreWriter<S> {
         self.insert_entries(source.slot.table, &entries);
     }
 
-    /// Seals the largest memtable of all stagings if they exceed their budget. Returns whether they
-    /// did.
-    fn spill_largest_memtable(&mut self) -> bool {
+    /// Seals the largest memtable of all stagings if they exceed their budget. Otherwise makes
+    /// `max_staged_bytes` exact.
+    fn spill_largest_memtable(&mut self) {
         let mut sizes = Vec::new();
         for staging in self.stagings.iter().filter_map(Weak::upgrade) {
             for (&table, memtable) in staging.lock().iter() {
                 sizes.push((memtable.get_memory_bytes(), staging.clone(), table));
             }
         }
-        let total_bytes: u64 = sizes.iter().map(|(size, ..)| size).sum();
-        if total_bytes <= self.store.options.staging_bytes {
-            return false;
+        self.max_staged_bytes = sizes.iter().map(|(size, ..)| size).sum();
+        if self.max_staged_bytes <= self.store.options.staging_bytes {
+            return;
         }
         let largest = sizes.into_iter().max_by_key(|(size, ..)| *size);
         let memtable = largest.and_then(|(_, staging, table)| staging.lock().remove(&table));
         self.seal_memtable(memtable.expect("a nonzero total has a largest part"));
-        true
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use waybill_engine::{Table, View};
 use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
-use waybill_store::{IoMode, Row, run_alone};
+use waybill_store::{CacheOutcome, IoMode, MAX_CACHED_RESULT_BYTES, ResultKey, Row, run_alone};
 
 use super::Interruption;
 use super::rows::write_row;
@@ -14,7 +14,7 @@ use super::rows::write_row;
 /// reply, in the second phase.
 const MAX_SHORT_SCAN_ROW_COUNT: u64 = 64;
 const MAX_SHORT_SCAN_BYTES: usize = 32 << 10;
-const TYPICAL_SCAN_BYTES: usize = 2048;
+const TYPICAL_RESULT_BYTES: usize = 2048;
 /// After this many rows, an I/O thread abandons a scan whose `LIMIT` would make the reply too long.
 const SAMPLED_ROW_COUNT: u64 = 128;
 
@@ -35,7 +35,7 @@ pub struct BoundQuery<'a> {
 /// What the first phase of a query has found.
 pub enum Lookup<'a> {
     Row(Option<Row<'a>>),
-    EncodedRows(Vec<u8>),
+    Encoded(Vec<u8>),
     /// A long scan has no first phase.
     Skipped,
 }
@@ -51,21 +51,63 @@ impl<'a> BoundQuery<'a> {
 
     /// An interleaved lookup.
     pub async fn look_up(&self, context: ReadContext<'a>) -> Result<Lookup<'a>, Interruption> {
-        match self.query {
+        let mut admitted_key = None;
+        if let Some(key) = self.create_result_key(context) {
+            match context.view.find_result(&key).await {
+                CacheOutcome::Hit(result) => return Ok(Lookup::Encoded(result)),
+                CacheOutcome::Admitted => admitted_key = Some(key),
+                CacheOutcome::Refused => {}
+            }
+        }
+        let result = match self.query {
             Query::Get { key, .. } => {
                 let row = context.view.find_row(self.table.id, key, context.io_mode);
-                Ok(Lookup::Row(row.await?))
+                let row = row.await?;
+                let value_length = row.as_ref().map_or(0, |row| row.get_value().len());
+                if admitted_key.is_none() || value_length > MAX_CACHED_RESULT_BYTES {
+                    return Ok(Lookup::Row(row));
+                }
+                let mut result = Vec::with_capacity(TYPICAL_RESULT_BYTES);
+                let mut writer = ReplyWriter::new(&mut result, context.version);
+                self.write_result(context, Lookup::Row(row), &mut writer, |_| Ok(()))?;
+                result
             }
-            Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => Ok(Lookup::Skipped),
+            Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => {
+                return Ok(Lookup::Skipped);
+            }
             Query::Scan { .. } => {
-                let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
-                let mut writer = ReplyWriter::new(&mut rows, context.version);
+                let mut result = Vec::with_capacity(TYPICAL_RESULT_BYTES);
+                let mut writer = ReplyWriter::new(&mut result, context.version);
                 let check_length =
                     |length| Interruption::check_length(length, MAX_SHORT_SCAN_BYTES);
                 match self.write_scan(context, &mut writer, check_length).await {
-                    Err(Interruption::TooLong) => Ok(Lookup::Skipped),
-                    result => result.map(|()| Lookup::EncodedRows(rows)),
+                    Err(Interruption::TooLong) => return Ok(Lookup::Skipped),
+                    outcome => outcome?,
                 }
+                result
+            }
+        };
+        if let Some(key) = admitted_key {
+            context.view.store_result(&key, &result);
+        }
+        Ok(Lookup::Encoded(result))
+    }
+
+    /// Returns `None` if the result cannot be cached. A new column changes no result, because null
+    /// columns are omitted.
+    fn create_result_key(&self, context: ReadContext<'_>) -> Option<ResultKey<'_>> {
+        let (view, version) = (context.view, context.version as u16);
+        match &self.query {
+            Query::Get { key, .. } => view.create_lookup_key(self.table.id, key, version),
+            Query::Scan { limit, .. } if *limit > MAX_SHORT_SCAN_ROW_COUNT => None,
+            Query::Scan {
+                range,
+                is_reverse,
+                limit,
+                ..
+            } => {
+                let variant = (*limit as u16) << 3 | u16::from(*is_reverse) << 2 | version;
+                view.create_scan_key(self.table.id, &range.lower, range.upper.as_deref(), variant)
             }
         }
     }
@@ -84,7 +126,7 @@ impl<'a> BoundQuery<'a> {
                 write_row(writer, self.table, key, row.get_version(), row.get_value());
             }
             (Lookup::Row(_), _) => writer.write_null(),
-            (Lookup::EncodedRows(rows), _) => writer.write_encoded(&rows),
+            (Lookup::Encoded(result), _) => writer.write_encoded(&result),
             (Lookup::Skipped, _) => run_alone(self.write_scan(context, writer, check_length))?,
         }
         Ok(())

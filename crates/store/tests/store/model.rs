@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::fixture::assert_matches_model;
-use crate::workload::{Workload, check_random_reads};
+use crate::workload::{Workload, check_cached_results, check_random_reads};
 
 /// `WAYBILL_SEED_COUNT` overrides `default_count`, for a longer search.
 fn get_seed_count(default_count: u64) -> u64 {
@@ -16,6 +16,7 @@ fn get_seed_count(default_count: u64) -> u64 {
 
 #[test]
 fn views_and_recovered_checkpoints_match_model() {
+    let mut old_view_hit_count = 0;
     for seed in 0..get_seed_count(14) {
         println!("seed={seed}");
         let mut workload = Workload::new(seed);
@@ -27,6 +28,9 @@ fn views_and_recovered_checkpoints_match_model() {
             match workload.random.random_range(0..300) {
                 0..10 => old_views.push(view),
                 10..18 if !old_views.is_empty() => assert_matches_model(&old_views.remove(0)),
+                20..80 if let Some(view) = old_views.last() => {
+                    old_view_hit_count += check_cached_results(view);
+                }
                 18 | 19 => {
                     old_views.clear();
                     let fixture = &workload.fixture;
@@ -49,6 +53,7 @@ fn views_and_recovered_checkpoints_match_model() {
         assert_eq!(fixture.store.get_statistics().memtable_bytes, 0);
         assert_eq!(fixture.store.get_pressure(), 0.0);
     }
+    assert!(old_view_hit_count > 1000, "hit_count={old_view_hit_count}");
 }
 
 #[test]

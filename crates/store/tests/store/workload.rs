@@ -1,6 +1,7 @@
 //! Random operations on a [`Fixture`].
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
@@ -8,8 +9,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use waybill_store::WriteLoad;
 use waybill_store::{
-    IoMode, KeyPrefix, ReadError, RowWrite, StagedRow, Staging, StoreOptions, TableId,
-    TableOptions, View,
+    CacheOutcome, IoMode, KeyPrefix, ReadError, RowWrite, StagedRow, Staging, StoreOptions,
+    TableId, TableOptions, View, run_alone,
 };
 use waybill_vfs::StorageError;
 
@@ -61,8 +62,51 @@ fn read_with_fallback<T>(mut read: impl FnMut(IoMode) -> Result<T, ReadError>) -
     }
 }
 
+/// Compares the cached results of a few lookups and prefix scans with the model, and caches those
+/// that are missing. The queries repeat across views. Returns the number of hits.
+pub fn check_cached_results(view: &View<Model>) -> usize {
+    let mut hit_count = 0;
+    for (&table, rows) in view.get_schema().iter() {
+        for group in (0..50).step_by(7) {
+            let [row, short_row, lower, middle, upper] =
+                ["/1", "", "/", "/5", "0"].map(|suffix| format!("{group:02}{suffix}").into_bytes());
+            let lookups = [&row, &short_row].map(|key| {
+                let expected = hash_rows(rows.get_key_value(key).into_iter());
+                (view.create_lookup_key(table, key, 0), expected)
+            });
+            let scans = [&middle, &upper].map(|upper| {
+                let expected = hash_rows(rows.range(lower.clone()..upper.clone()));
+                (
+                    view.create_scan_key(table, &lower, Some(upper), 0),
+                    expected,
+                )
+            });
+            for (key, expected) in lookups.into_iter().chain(scans) {
+                let Some(key) = key else { continue };
+                match run_alone(view.find_result(&key)) {
+                    CacheOutcome::Hit(result) => {
+                        let lsn = view.get_lsn();
+                        assert_eq!(result, expected, "table={table} group={group} lsn={lsn}");
+                        hit_count += 1;
+                    }
+                    CacheOutcome::Admitted => view.store_result(&key, &expected),
+                    CacheOutcome::Refused => {}
+                }
+            }
+        }
+    }
+    hit_count
+}
+
+fn hash_rows(rows: impl Iterator<Item = impl Hash>) -> [u8; 8] {
+    let mut hasher = DefaultHasher::new();
+    rows.for_each(|row| row.hash(&mut hasher));
+    hasher.finish().to_le_bytes()
+}
+
 /// Compares random lookups and scans of `view` with its model.
 pub fn check_random_reads(view: &View<Model>, random: &mut SmallRng) {
+    check_cached_results(view);
     let model = view.get_schema();
     let next_table = model.keys().last().map_or(0, |table| table + 1);
     for table in model.keys().copied().chain([0, next_table]) {
@@ -115,6 +159,7 @@ impl Workload {
             checkpoint_bytes: random.random_range(1..200_000),
             staging_bytes: random.random_range(1..100_000),
             staging_copy_bytes: random.random_range(0..40_000),
+            result_cache_bytes: [0, 1 << 16, 1 << 22][seed as usize % 3],
             file_bytes: random.random_range(1..40_000),
             merge_ratio: random.random_range(1.2..5.0),
             max_run_count: random.random_range(2..20),

@@ -3,6 +3,44 @@
 use crate::harness::{Node, generate_puts};
 
 #[test]
+fn repeated_reads_follow_every_kind_of_write_and_keep_their_snapshot() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    let mut expect_reply = |request: &str, expected: &str| {
+        // The third repetition of a query is answered from the result cache.
+        let repetition_count = if request.starts_with("READ") { 4 } else { 1 };
+        for _ in 0..repetition_count {
+            client.send(&[request]);
+            assert_eq!(client.receive(), expected, "{request}");
+        }
+    };
+    let queries = "GET t p/a SCAN t PREFIX p/ LIMIT 1 SCAN t PREFIX p/ REV LIMIT 1";
+    let mut previous_results = "null [] []".to_owned();
+    expect_reply("IMPORT.BEGIN", "3");
+    expect_reply("IMPORT.PART 3 0 PUT t p/a 1 n 9", "OK");
+    for (lsn, (write, row, last_row)) in (5..).zip([
+        ("PUT t p/a 1 n 1", "[p/a 5 [n 1]]", "[p/a 5 [n 1]]"),
+        ("PUT t p/b 1 n 2", "[p/a 5 [n 1]]", "[p/b 6 [n 2]]"),
+        ("DELETE t p/b", "[p/a 5 [n 1]]", "[p/a 5 [n 1]]"),
+        ("DELETERANGE t p/ p/z", "", ""),
+        ("IMPORT 3 1", "[p/a 4 [n 9]]", "[p/a 4 [n 9]]"),
+        ("DELETERANGE t a z", "", ""),
+    ]) {
+        let reply = primary.connect().execute("SNAPSHOT.OPEN");
+        let snapshot_id = reply.split_once(' ').unwrap().1.trim_end_matches(']');
+        expect_reply(&format!("COMMIT - {write}"), &lsn.to_string());
+        let found = if row.is_empty() { "null" } else { row };
+        let results = format!("{found} [{row}] [{last_row}]");
+        expect_reply(&format!("READ {queries}"), &format!("[{lsn} [{results}]]"));
+        expect_reply(
+            &format!("READ SNAPSHOT {snapshot_id} {queries}"),
+            &format!("[{} [{previous_results}]]", lsn - 1),
+        );
+        previous_results = results;
+    }
+}
+
+#[test]
 fn pipelined_requests_keep_order_and_see_earlier_writes() {
     let primary = Node::create_primary("");
     let mut client = primary.connect();
