@@ -76,9 +76,9 @@ impl<'a> ResultKey<'a> {
 }
 
 /// What [`View::find_result`] has found.
-pub enum CacheOutcome {
-    /// The result of the query in this view.
-    Hit(Vec<u8>),
+pub enum CacheOutcome<T> {
+    /// The result of the query in this view, as the caller has consumed it.
+    Hit(T),
     /// A miss of a frequent query. The caller should pass its result to [`View::store_result`].
     Admitted,
     /// A miss of a query that is too rare to cache.
@@ -124,8 +124,8 @@ impl Ways {
         has_unused_way
     }
 
-    /// Evicts the least used other entries until `entry` fits.
-    fn insert_entry(&mut self, tag: u16, entry: Entry) {
+    /// Stores the concatenation of `parts`, and evicts the least used other entries until it fits.
+    fn insert_entry(&mut self, tag: u16, sequence: u64, parts: &[&[u8]]) {
         let index = self.find_way(tag).unwrap_or_else(|| {
             let get_priority = |&index: &usize| (self.use_counts[index], self.tags[index] != 0);
             let index = (0..WAY_COUNT).min_by_key(get_priority);
@@ -133,7 +133,18 @@ impl Ways {
             (self.tags[index], self.use_counts[index]) = (tag, 1);
             index
         });
-        self.entries[index] = entry;
+        let entry = &mut self.entries[index];
+        entry.sequence = sequence;
+        // A newer result often has the same length. Another thread may own the old allocation.
+        if entry.bytes.len() == sum_lengths(parts) {
+            let mut remainder = &mut entry.bytes[..];
+            for part in parts {
+                let target = remainder.split_off_mut(..part.len());
+                target.expect("the lengths are equal").copy_from_slice(part);
+            }
+            return;
+        }
+        entry.bytes = parts.concat().into();
         while self.get_entry_bytes() > MAX_SET_ENTRY_BYTES {
             let victim = (0..WAY_COUNT)
                 .filter(|&other| other != index && self.tags[other] != 0)
@@ -147,6 +158,10 @@ impl Ways {
     fn get_entry_bytes(&self) -> usize {
         self.entries.iter().map(|entry| entry.bytes.len()).sum()
     }
+}
+
+fn sum_lengths(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
 }
 
 #[derive(Default)]
@@ -210,8 +225,13 @@ impl<S> View<S> {
         Some(ResultKey::new(prefix, kind, variant, [lower, upper]))
     }
 
-    /// Searches the cache for the result of `key` in this view, as an interleaved lookup.
-    pub async fn find_result(&self, key: &ResultKey<'_>) -> CacheOutcome {
+    /// Searches the cache for the result of `key` in this view, as an interleaved lookup. A hit is
+    /// passed to `copy_result` while its set is locked.
+    pub async fn find_result<T>(
+        &self,
+        key: &ResultKey<'_>,
+        copy_result: impl FnOnce(&[u8]) -> T,
+    ) -> CacheOutcome<T> {
         let (set, tag) = (self.result_cache.get_set(key), key.get_tag());
         defer_prefetch(set);
         self.result_cache.stamps.prefetch_stamp(key.prefix);
@@ -239,7 +259,7 @@ impl<S> View<S> {
         let Some(result) = result.filter(|_| self.has_same_rows(key, entry.sequence)) else {
             return CacheOutcome::Refused;
         };
-        let result = result.to_vec();
+        let result = copy_result(result);
         ways.use_counts[index] = MAX_USE_COUNT.min(ways.use_counts[index] + 1);
         CacheOutcome::Hit(result)
     }
@@ -248,11 +268,10 @@ impl<S> View<S> {
     pub fn store_result(&self, key: &ResultKey<'_>, result: &[u8]) {
         (self.result_cache.stamps).enable_prefix_stamps(key.prefix.table);
         let parts = [&key.header, key.lower, key.upper, result];
-        let length: usize = parts.iter().map(|part| part.len()).sum();
-        if length <= MAX_CACHED_RESULT_BYTES && self.has_same_rows(key, self.sequence) {
-            let (sequence, bytes) = (self.sequence, parts.concat().into());
+        if sum_lengths(&parts) <= MAX_CACHED_RESULT_BYTES && self.has_same_rows(key, self.sequence)
+        {
             let mut ways = self.result_cache.get_set(key).0.lock();
-            ways.insert_entry(key.get_tag(), Entry { sequence, bytes });
+            ways.insert_entry(key.get_tag(), self.sequence, &parts);
         }
     }
 
@@ -269,31 +288,26 @@ impl<S> View<S> {
 mod tests {
     use super::*;
 
-    fn create_entry(length: usize) -> Entry {
-        let bytes = vec![0; length].into();
-        Entry { sequence: 0, bytes }
-    }
-
     #[test]
     fn admits_a_repeated_query_once_a_way_is_unused() {
         let mut ways = Ways::default();
         for tag in 1..=WAY_COUNT as u16 {
             assert_eq!([ways.admit_tag(tag), ways.admit_tag(tag)], [false, true]);
-            ways.insert_entry(tag, create_entry(10));
+            ways.insert_entry(tag, 0, &[&[0; 10]]);
         }
         ways.use_counts = [3, 3, 2, 3, 3, 3, 3, 3];
         let admissions = [(); 4].map(|()| ways.admit_tag(99));
         assert_eq!(admissions, [false, false, false, true]);
-        ways.insert_entry(99, create_entry(10));
+        ways.insert_entry(99, 0, &[&[0; 10]]);
         assert_eq!(ways.tags, [1, 2, 99, 4, 5, 6, 7, 8]);
     }
 
     #[test]
     fn evicts_the_least_used_entries_until_a_long_one_fits() {
         let mut ways = Ways::default();
-        (1..=4).for_each(|tag| ways.insert_entry(tag, create_entry(1500)));
+        (1..=4).for_each(|tag| ways.insert_entry(tag, 0, &[&[0; 1500]]));
         ways.use_counts[1] = 2;
-        ways.insert_entry(5, create_entry(MAX_CACHED_RESULT_BYTES));
+        ways.insert_entry(5, 0, &[&[0; MAX_CACHED_RESULT_BYTES]]);
         assert_eq!(ways.tags, [0, 2, 0, 0, 5, 0, 0, 0]);
         assert_eq!(ways.get_entry_bytes(), 1500 + MAX_CACHED_RESULT_BYTES);
     }

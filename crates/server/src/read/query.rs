@@ -1,7 +1,8 @@
 //! Executes one query of a `READ` in two phases: its lookup, which is interleaved with those of
 //! other queries, and the writing of its result, which follows the order of the reply.
 
-use std::ops::ControlFlow;
+use std::cell::RefCell;
+use std::ops::{ControlFlow, Range};
 
 use waybill_engine::{Table, View};
 use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
@@ -14,7 +15,7 @@ use super::rows::write_row;
 /// reply, in the second phase.
 const MAX_SHORT_SCAN_ROW_COUNT: u64 = 64;
 const MAX_SHORT_SCAN_BYTES: usize = 32 << 10;
-const TYPICAL_RESULT_BYTES: usize = 2048;
+const TYPICAL_SCAN_BYTES: usize = 2048;
 /// After this many rows, an I/O thread abandons a scan whose `LIMIT` would make the reply too long.
 const SAMPLED_ROW_COUNT: u64 = 128;
 
@@ -35,9 +36,32 @@ pub struct BoundQuery<'a> {
 /// What the first phase of a query has found.
 pub enum Lookup<'a> {
     Row(Option<Row<'a>>),
-    Encoded(Vec<u8>),
+    /// An encoded result in the [`ResultBuffer`].
+    Buffered(Range<usize>),
+    /// The result of a short scan, which grows while other lookups run.
+    EncodedRows(Vec<u8>),
     /// A long scan has no first phase.
     Skipped,
+}
+
+/// The results that the lookups of a group have encoded in one step. They share one allocation.
+pub struct ResultBuffer(RefCell<Vec<u8>>);
+
+impl ResultBuffer {
+    pub fn new(read_count: usize) -> Self {
+        Self(RefCell::new(Vec::with_capacity(
+            read_count * TYPICAL_SCAN_BYTES,
+        )))
+    }
+
+    /// Returns the range that `write` has appended.
+    #[inline]
+    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) -> Range<usize> {
+        let mut buffer = self.0.borrow_mut();
+        let start_offset = buffer.len();
+        write(&mut buffer);
+        start_offset..buffer.len()
+    }
 }
 
 impl<'a> BoundQuery<'a> {
@@ -50,47 +74,55 @@ impl<'a> BoundQuery<'a> {
     }
 
     /// An interleaved lookup.
-    pub async fn look_up(&self, context: ReadContext<'a>) -> Result<Lookup<'a>, Interruption> {
+    pub async fn look_up(
+        &self,
+        context: ReadContext<'a>,
+        results: &ResultBuffer,
+    ) -> Result<Lookup<'a>, Interruption> {
         let mut admitted_key = None;
         if let Some(key) = self.create_result_key(context) {
-            match context.view.find_result(&key).await {
-                CacheOutcome::Hit(result) => return Ok(Lookup::Encoded(result)),
+            let copy_result =
+                |result: &[u8]| results.append(|buffer| buffer.extend_from_slice(result));
+            match context.view.find_result(&key, copy_result).await {
+                CacheOutcome::Hit(range) => return Ok(Lookup::Buffered(range)),
                 CacheOutcome::Admitted => admitted_key = Some(key),
                 CacheOutcome::Refused => {}
             }
         }
-        let result = match self.query {
+        match self.query {
             Query::Get { key, .. } => {
                 let row = context.view.find_row(self.table.id, key, context.io_mode);
                 let row = row.await?;
                 let value_length = row.as_ref().map_or(0, |row| row.get_value().len());
-                if admitted_key.is_none() || value_length > MAX_CACHED_RESULT_BYTES {
+                let Some(result_key) =
+                    admitted_key.filter(|_| value_length < MAX_CACHED_RESULT_BYTES)
+                else {
                     return Ok(Lookup::Row(row));
-                }
-                let mut result = Vec::with_capacity(TYPICAL_RESULT_BYTES);
-                let mut writer = ReplyWriter::new(&mut result, context.version);
-                self.write_result(context, Lookup::Row(row), &mut writer, |_| Ok(()))?;
-                result
+                };
+                Ok(Lookup::Buffered(results.append(|buffer| {
+                    let start_offset = buffer.len();
+                    self.write_found_row(&mut ReplyWriter::new(buffer, context.version), row);
+                    context
+                        .view
+                        .store_result(&result_key, &buffer[start_offset..]);
+                })))
             }
-            Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => {
-                return Ok(Lookup::Skipped);
-            }
+            Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => Ok(Lookup::Skipped),
             Query::Scan { .. } => {
-                let mut result = Vec::with_capacity(TYPICAL_RESULT_BYTES);
-                let mut writer = ReplyWriter::new(&mut result, context.version);
+                let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
+                let mut writer = ReplyWriter::new(&mut rows, context.version);
                 let check_length =
                     |length| Interruption::check_length(length, MAX_SHORT_SCAN_BYTES);
                 match self.write_scan(context, &mut writer, check_length).await {
                     Err(Interruption::TooLong) => return Ok(Lookup::Skipped),
-                    outcome => outcome?,
+                    result => result?,
                 }
-                result
+                if let Some(key) = admitted_key {
+                    context.view.store_result(&key, &rows);
+                }
+                Ok(Lookup::EncodedRows(rows))
             }
-        };
-        if let Some(key) = admitted_key {
-            context.view.store_result(&key, &result);
         }
-        Ok(Lookup::Encoded(result))
     }
 
     /// Returns `None` if the result cannot be cached. A new column changes no result, because null
@@ -117,19 +149,30 @@ impl<'a> BoundQuery<'a> {
         &self,
         context: ReadContext<'_>,
         lookup: Lookup<'_>,
+        results: &ResultBuffer,
         writer: &mut ReplyWriter<'_>,
         mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
-        match (lookup, &self.query) {
-            (Lookup::Row(Some(row)), Query::Get { key, .. }) => {
-                check_length(writer.get_offset() + row.get_value().len())?;
-                write_row(writer, self.table, key, row.get_version(), row.get_value());
+        match lookup {
+            Lookup::Row(row) => {
+                let value_length = row.as_ref().map_or(0, |row| row.get_value().len());
+                check_length(writer.get_offset() + value_length)?;
+                self.write_found_row(writer, row);
             }
-            (Lookup::Row(_), _) => writer.write_null(),
-            (Lookup::Encoded(result), _) => writer.write_encoded(&result),
-            (Lookup::Skipped, _) => run_alone(self.write_scan(context, writer, check_length))?,
+            Lookup::Buffered(range) => writer.write_encoded(&results.0.borrow()[range]),
+            Lookup::EncodedRows(rows) => writer.write_encoded(&rows),
+            Lookup::Skipped => run_alone(self.write_scan(context, writer, check_length))?,
         }
         Ok(())
+    }
+
+    fn write_found_row(&self, writer: &mut ReplyWriter<'_>, row: Option<Row<'_>>) {
+        match (row, &self.query) {
+            (Some(row), Query::Get { key, .. }) => {
+                write_row(writer, self.table, key, row.get_version(), row.get_value());
+            }
+            _ => writer.write_null(),
+        }
     }
 
     async fn write_scan(

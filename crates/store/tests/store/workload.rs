@@ -83,7 +83,7 @@ pub fn check_cached_results(view: &View<Model>) -> usize {
             });
             for (key, expected) in lookups.into_iter().chain(scans) {
                 let Some(key) = key else { continue };
-                match run_alone(view.find_result(&key)) {
+                match run_alone(view.find_result(&key, <[u8]>::to_vec)) {
                     CacheOutcome::Hit(result) => {
                         let lsn = view.get_lsn();
                         assert_eq!(result, expected, "table={table} group={group} lsn={lsn}");
