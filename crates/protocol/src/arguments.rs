@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::{MAX_KEY_BYTES, MAX_NAME_BYTES};
@@ -70,10 +71,12 @@ impl<'a> Arguments<'a> {
     #[inline]
     pub(crate) fn take_keyword(&mut self, parameter: &str) -> Result<Keyword<'a>, Error> {
         let original = self.take_bytes(parameter)?;
-        let mut buffer = [0; 16];
-        for (target, byte) in buffer.iter_mut().zip(original) {
-            *target = byte.to_ascii_uppercase();
-        }
+        // One wide store, because a comparison cannot load from several narrow ones until they retire.
+        let bytes = original.iter().take(size_of::<u128>()).rev();
+        let word = bytes.fold(0, |word, byte| {
+            word << 8 | u128::from(byte.to_ascii_uppercase())
+        });
+        let buffer = word.to_le_bytes();
         Ok(Keyword { buffer, original })
     }
 
@@ -170,11 +173,11 @@ impl<'a> Iterator for Arguments<'a> {
     }
 }
 
-/// A copy of [`Arguments`] that can move to another thread.
+/// A copy of [`Arguments`] that can move to another thread. A typical `READ` needs no allocation.
 #[derive(Debug)]
 pub struct OwnedArguments {
-    request: Vec<u8>,
-    ranges: Vec<(u32, u32)>,
+    request: SmallVec<[u8; 192]>,
+    ranges: SmallVec<[(u32, u32); 12]>,
 }
 
 impl OwnedArguments {
@@ -188,8 +191,8 @@ impl From<&Arguments<'_>> for OwnedArguments {
     fn from(arguments: &Arguments<'_>) -> Self {
         let length = arguments.ranges.last().map_or(0, |range| range.1 as usize);
         Self {
-            request: arguments.request[..length].to_vec(),
-            ranges: arguments.ranges.to_vec(),
+            request: SmallVec::from_slice(&arguments.request[..length]),
+            ranges: SmallVec::from_slice(arguments.ranges),
         }
     }
 }
