@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use waybill_prefetch::defer_prefetch;
 
 use crate::cache::Reservation;
 use crate::extent::{self, Extent, PAGE_BYTES};
@@ -42,14 +41,6 @@ impl Section {
     #[inline]
     pub fn get_page(&self, page_index: u32) -> Extent {
         Extent::from_page(self.pages.start + page_index)
-    }
-
-    /// Defers the prefetch of the slot that holds the address of the pinned extent at `page_index`.
-    #[inline]
-    pub fn prefetch_slot(&self, page_index: u32) {
-        if let Some((slots, _)) = self.pinned.get() {
-            defer_prefetch(&slots[page_index as usize]);
-        }
     }
 
     /// Returns the extent at `page_index` of the section if it is pinned and loaded.

@@ -84,12 +84,6 @@ impl Sstable {
         &self.reader.descriptor.info
     }
 
-    /// Defers the prefetch of what [`Self::prefetch_filter`] reads.
-    #[inline]
-    pub fn prefetch_filter_address(&self, key: &HashedKey) {
-        (self.filter).prefetch_slot(key.get_probe(self.filter.get_page_count()).page_index);
-    }
-
     /// Defers the prefetch for a filter probe for `key`, a key or a prefix. Returns the line if it is
     /// pinned, which makes that probe much cheaper than [`Self::may_contain`].
     #[inline]
@@ -267,13 +261,6 @@ impl Sstable {
                 return Ok(None);
             };
             extent = Extent::decode(header.version);
-            if let Some(page_index) = extent
-                .first_page
-                .checked_sub(footer.get_index_pages().start)
-            {
-                self.index.prefetch_slot(page_index);
-                yield_to_others().await;
-            }
         }
         Ok(Some(extent))
     }

@@ -56,10 +56,6 @@ pub(crate) async fn find_entry<'a>(
                 find_candidates(layers, &key, &mut candidates);
                 if !candidates.is_empty() {
                     yield_to_others().await;
-                    for (_, file, line) in &mut candidates {
-                        *line = file.prefetch_filter(&key.hashed);
-                    }
-                    yield_to_others().await;
                 }
             }
             if let Some(&(layer_index, file, line)) = candidates.last()
@@ -88,13 +84,12 @@ pub(crate) async fn find_entry<'a>(
     Ok(None)
 }
 
-/// Appends the candidates among `layers`, oldest first, and defers the prefetches of their filters' addresses.
+/// Appends the candidates among `layers`, oldest first, and defers the prefetches of their filters.
 fn find_candidates<'a>(layers: &'a [Layer], key: &LookupKey<'_>, candidates: &mut Candidates<'a>) {
     for (index, layer) in layers.iter().enumerate().rev() {
         if let Some(file) = layer.as_run().and_then(|run| run.find_candidate_file(key)) {
             let file = &*file.sstable;
-            file.prefetch_filter_address(&key.hashed);
-            candidates.push((index, file, None));
+            candidates.push((index, file, file.prefetch_filter(&key.hashed)));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
 use waybill_sstable::interleave::{join_lookups, run_alone, yield_to_others};
-use waybill_sstable::{FilterLine, ReadError, Sstable};
+use waybill_sstable::{FilterLine, ReadError};
 
 use crate::gaps::Gap;
 use crate::key::Headed;
@@ -27,7 +27,6 @@ const MAX_SPECULATIVE_RUN_COUNT: usize = 8;
 struct UnopenedLayer<'a> {
     index: usize,
     /// Known if the layer is a run, and the scan is within one prefix.
-    file: Option<&'a Sstable>,
     filter_line: Option<FilterLine<'a>>,
     /// A run that is not due until the scan has descended to its maximum suffix.
     deferred_run: Option<&'a Run>,
@@ -53,10 +52,6 @@ pub(crate) async fn scan_layers<'a>(
     let prefix = plan.get_prefix();
     list_layers(layers, &plan, &mut unopened);
     if let Some(prefix) = prefix {
-        yield_to_others().await;
-        for layer in &mut unopened {
-            layer.filter_line = layer.file.and_then(|file| file.prefetch_filter(prefix));
-        }
         yield_to_others().await;
         unopened.retain(|layer| layer.filter_line.is_none_or(|line| line.admits(prefix)));
         unopened.sort_by_key(|layer| (layer.deferred_run.is_none(), layer.get_max_suffix()));
@@ -112,20 +107,19 @@ fn provoke_misses(layers: &[Layer], plan: &MergePlan<'_>, unopened: &[UnopenedLa
     }
 }
 
-/// Appends `layers`, oldest first, and defers the prefetches of their filters' addresses.
+/// Appends `layers`, oldest first, and defers the prefetches of their filters.
 fn list_layers<'a>(layers: &'a [Layer], plan: &MergePlan<'_>, output: &mut UnopenedLayers<'a>) {
     let prefix = (plan.get_prefix()).map(|prefix| (prefix, Headed::new(prefix.get_bytes())));
     for (index, layer) in layers.iter().enumerate().rev() {
-        let (mut file, mut deferred_run) = (None, None);
+        let (mut filter_line, mut deferred_run) = (None, None);
         if let (Layer::Run(run), Some((hashed, headed))) = (layer, prefix) {
-            file = run.find_only_file(headed).map(|file| &*file.sstable);
-            file.inspect(|file| file.prefetch_filter_address(hashed));
+            let file = run.find_only_file(headed);
+            filter_line = file.and_then(|file| file.sstable.prefetch_filter(hashed));
             deferred_run = plan.reverse.then_some(&**run);
         }
         output.push(UnopenedLayer {
             index,
-            file,
-            filter_line: None,
+            filter_line,
             deferred_run,
         });
     }
