@@ -27,14 +27,14 @@ fn repeated_reads_follow_every_kind_of_write_and_keep_their_snapshot() {
         ("DELETERANGE t a z", "", ""),
     ]) {
         let reply = primary.connect().execute("SNAPSHOT.OPEN");
-        let snapshot_id = reply.split_once(' ').unwrap().1.trim_end_matches(']');
+        let (snapshot_lsn, snapshot_id) = reply.trim_matches(['[', ']']).split_once(' ').unwrap();
         expect_reply(&format!("COMMIT - {write}"), &lsn.to_string());
         let found = if row.is_empty() { "null" } else { row };
         let results = format!("{found} [{row}] [{last_row}]");
         expect_reply(&format!("READ {queries}"), &format!("[{lsn} [{results}]]"));
         expect_reply(
             &format!("READ SNAPSHOT {snapshot_id} {queries}"),
-            &format!("[{} [{previous_results}]]", lsn - 1),
+            &format!("[{snapshot_lsn} [{previous_results}]]"),
         );
         previous_results = results;
     }
