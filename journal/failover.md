@@ -81,6 +81,9 @@ noise of FUSE in three series of fault runs.
 | Forget the maximum when a primary is found | Not built: the late answers can arrive during the next outage |
 | End the round when enough voters have answered | Not built: a follower would never see the answer of a distant primary |
 
+Five runs each of the other faults that had exceeded 2 s then took at most 1,133 ms (a destruction after a pause) and 1,177 ms (with an
+isolated follower). Five more freezes took at most 1,379 ms, and five partitions of the primary 1,028.
+
 Votes wait for a sync, so their times are kept apart. Otherwise the survey before each attempt would reset the estimate,
 and voters with slow disks could never elect anyone. Slow networks gain too. With three nodes behind delaying proxies, three consecutive freezes
 took 1.6, 1.3 and 1.6 s until a new primary served at a round trip of 80 ms (before: 1.7, 1.7, 2.6), and 2.0 s each at 160 ms (2.3, 2.3, 3.0).
