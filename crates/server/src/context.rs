@@ -13,6 +13,7 @@ use waybill_replication::{Node, Unavailable};
 use crate::ServeOptions;
 use crate::budget::MemoryBudget;
 use crate::cold_reads::ColdReader;
+use crate::import_pacing::ImportPacer;
 use crate::security::Security;
 use crate::snapshots::Snapshots;
 
@@ -26,6 +27,7 @@ pub struct ServerContext {
     pub security: Security,
     pub budget: Arc<MemoryBudget>,
     pub cold_reader: ColdReader,
+    pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
     /// Limits the digests that run at once, as each reads the whole database.
     pub digest_permits: Arc<Semaphore>,
@@ -51,6 +53,7 @@ impl ServerContext {
             options,
             security,
             budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
+            import_pacer: ImportPacer::new(),
             snapshots: Snapshots::default(),
             feed_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_FEED_PAGE_COUNT)),
             digest_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT)),

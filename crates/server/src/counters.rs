@@ -96,4 +96,11 @@ impl Totals {
     pub fn get_commit_count(&self) -> u64 {
         self.latency_buckets.iter().sum()
     }
+
+    /// Returns the number of commits that took longer than `bound`, one of the bucket bounds.
+    pub fn count_commits_above(&self, bound: Duration) -> u64 {
+        let index = LATENCY_BOUNDS_MICROS.binary_search(&(bound.as_micros() as u64));
+        let index = index.expect("bound is one of LATENCY_BOUNDS_MICROS");
+        self.latency_buckets[index + 1..].iter().sum()
+    }
 }

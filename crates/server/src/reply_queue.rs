@@ -17,7 +17,7 @@ pub type DeferredReply = (Vec<u8>, Reservation);
 
 enum PendingReply {
     Encoded(Vec<u8>),
-    /// The outcomes of a write, the memory of its request, and the time of its submission.
+    /// The outcomes of a write, the memory of its request, and the time at which its prefetch began.
     Write(PendingOutcomes, usize, Instant),
     Read(JoinHandle<DeferredReply>),
 }
@@ -54,10 +54,15 @@ impl ReplyQueue {
         ReplyWriter::new(buffer, self.version)
     }
 
-    pub fn push_write(&mut self, outcomes: PendingOutcomes, request_bytes: usize) {
+    pub fn push_write(
+        &mut self,
+        outcomes: PendingOutcomes,
+        request_bytes: usize,
+        start_time: Instant,
+    ) {
         self.write_count += 1;
         self.write_bytes += request_bytes;
-        self.push(PendingReply::Write(outcomes, request_bytes, Instant::now()));
+        self.push(PendingReply::Write(outcomes, request_bytes, start_time));
     }
 
     pub fn push_read(&mut self, reply: JoinHandle<DeferredReply>) {

@@ -94,7 +94,7 @@ fn write_request_metrics(writer: &mut MetricWriter, totals: &Totals) {
         writer.write_sample("", &[("code", code.as_str())], count);
     }
 
-    let help = "Time from queuing a commit for the sequencer until its reply is ready.";
+    let help = "Time from parsing a commit until its reply is ready.";
     writer.begin_typed_family("commit_duration_seconds", "histogram", help);
     let bounds = LATENCY_BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6).to_string());
     let bounds = bounds.iter().map(String::as_str).chain(["+Inf"]);

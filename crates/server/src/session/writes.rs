@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use tokio::task::spawn_blocking;
 use waybill_engine::{Catalog, CommitBatch, Database, ImportPart, WriteRequest};
@@ -10,7 +11,6 @@ use waybill_store::IoMode;
 use waybill_vfs::CacheMisses;
 
 use super::{Failure, Session};
-use crate::import_pacing::wait_for_followers;
 
 /// A request with more arguments is processed on a blocking thread, as it takes about 1 ms.
 const MAX_INLINE_ARGUMENT_COUNT: usize = 20_000;
@@ -69,7 +69,7 @@ impl Session<'_> {
             batch.add_commit(catalog, id.as_deref(), operations.get_arguments())
         };
         Ok(self
-            .submit_from_blocking_thread(database, CommitBatch::default(), bind)
+            .submit_from_blocking_thread(database, CommitBatch::default(), Instant::now(), bind)
             .await?)
     }
 
@@ -79,11 +79,11 @@ impl Session<'_> {
         let Some((database, mut batch)) = self.commits.take() else {
             return Ok(());
         };
-        let mut misses = CacheMisses::default();
+        let (mut misses, start_time) = (CacheMisses::default(), Instant::now());
         if !misses.run_attempt(|| database.prefetch(&mut batch, IoMode::CacheOnly)) {
-            return Box::pin(self.submit_cold_commits(database, batch, misses)).await;
+            return Box::pin(self.submit_cold_commits(database, batch, misses, start_time)).await;
         }
-        self.submit_to(&database, WriteRequest::Commits(batch));
+        self.submit_to(&database, WriteRequest::Commits(batch), start_time);
         Ok(())
     }
 
@@ -93,6 +93,7 @@ impl Session<'_> {
         database: Arc<Database>,
         batch: CommitBatch,
         misses: CacheMisses,
+        start_time: Instant,
     ) -> io::Result<()> {
         let cold_reader = &self.context.cold_reader;
         let prefetch =
@@ -101,11 +102,11 @@ impl Session<'_> {
             });
         match self.transport.wait_for(prefetch).await? {
             Ok((database, batch)) => {
-                self.submit_to(&database, WriteRequest::Commits(batch));
+                self.submit_to(&database, WriteRequest::Commits(batch), start_time);
                 Ok(())
             }
             Err((database, batch)) => {
-                self.submit_from_blocking_thread(database, batch, |_, _| {})
+                self.submit_from_blocking_thread(database, batch, start_time, |_, _| {})
                     .await
             }
         }
@@ -116,6 +117,7 @@ impl Session<'_> {
         &mut self,
         database: Arc<Database>,
         mut batch: CommitBatch,
+        start_time: Instant,
         prepare: impl FnOnce(&Catalog, &mut CommitBatch) + Send + 'static,
     ) -> io::Result<()> {
         let task = spawn_blocking(move || {
@@ -124,7 +126,7 @@ impl Session<'_> {
             (database, batch)
         });
         let (database, batch) = self.transport.wait_for(task).await??;
-        self.submit_to(&database, WriteRequest::Commits(batch));
+        self.submit_to(&database, WriteRequest::Commits(batch), start_time);
         Ok(())
     }
 
@@ -149,22 +151,23 @@ impl Session<'_> {
                 .map_err(io::Error::from)??
         };
         let request = WriteRequest::AddImportPart(part);
-        let pacing = wait_for_followers(&self.context.node, request.get_size_bytes());
+        let pacer = &self.context.import_pacer;
+        let pacing = pacer.wait_for_admission(&self.context.node, request.get_size_bytes());
         self.transport.wait_for(pacing).await?;
-        self.submit_to(&database, request);
+        self.submit_to(&database, request, Instant::now());
         Ok(())
     }
 
     pub(super) fn submit(&mut self, request: WriteRequest) -> Result<(), Error> {
-        self.submit_to(&*self.context.get_writable()?, request);
+        self.submit_to(&*self.context.get_writable()?, request, Instant::now());
         Ok(())
     }
 
-    fn submit_to(&mut self, database: &Database, request: WriteRequest) {
+    fn submit_to(&mut self, database: &Database, request: WriteRequest, start_time: Instant) {
         let size_bytes = request.get_size_bytes();
         self.transport
             .replies
-            .push_write(database.submit(request), size_bytes);
+            .push_write(database.submit(request), size_bytes, start_time);
     }
 
     /// Waits until all earlier writes of the connection have their outcome.
