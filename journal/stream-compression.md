@@ -57,3 +57,19 @@ The frames keep their own checksums, which the follower verifies after decompres
 
 Not built: compressing a batch once for all followers, whose sends start at different frames.
 `disk-scheduling.md` has a prototype that compresses the log itself.
+
+## A link that is faster than 50 MB/s, but slower than the log
+
+At 160,000 commits/s on separate machines, a follower had once lagged by 30 s. That did not recur: the maximum lag of three runs of 10 s was
+2,521, 489 and 199 ms, and 423 in a run of 50 s. But the log grew by 78 MB/s, and four plain connections
+at once carried 53, 54, 69 and 80 MB/s. The followers kept up only after a chance dip below 50 MB/s had
+started compression. On a steady link in between, nothing started it, and the lag grew without bound.
+
+A sender now also compresses below 100 MB/s if its unsent log exceeds 24 MiB and has grown during the window. Imports are
+paced at 3 MiB, so they do not trigger that, and neither does a follower that is catching up. One follower
+on a link capped at 60 MB/s, 150,000 commits/s for 13 s, alternating, two runs each:
+
+| | Maximum lag, ms | Commit p99, ms |
+|---|---|---|
+| Before | 3,029, 3,045 | 27, 25 |
+| After | 195, 304 | 28, 29 |

@@ -15,8 +15,13 @@ use crate::protocol::{Message, OutputQueue};
 const COMPRESSION_LEVEL: i32 = 1;
 /// The link is judged once per window.
 const WINDOW: Duration = Duration::from_millis(500);
-/// A thread compresses about 170 MB/s and serves several followers, so a faster link gains nothing.
+/// A faster link is full during every import, which is not worth the CPU time.
 const MAX_LINK_BYTES_PER_SECOND: f64 = 50e6;
+/// Imports are paced to far less, so a backlog that grows beyond this means that the link is too
+/// slow for the commits.
+const MIN_OVERLOAD_BACKLOG_BYTES: u64 = 24 << 20;
+/// A thread compresses about 170 MB/s, so a faster link gains nothing even then.
+const MAX_OVERLOADED_LINK_BYTES_PER_SECOND: f64 = 100e6;
 /// The frame bytes of one send. Compressing more would delay the other followers of the thread.
 const MAX_COMPRESSED_SEND_BYTES: usize = 128 << 10;
 const MAX_PLAIN_SEND_BYTES: usize = 1 << 20;
@@ -28,6 +33,7 @@ const HOLD_TIME: Duration = Duration::from_secs(120);
 struct Window {
     start: Duration,
     initial_sent_bytes: u64,
+    initial_backlog_bytes: u64,
     /// The time for which the connection has not accepted the output.
     blocked_time: Duration,
 }
@@ -53,8 +59,14 @@ impl FrameCompressor {
         }
     }
 
-    /// Must be called at each poll, before output is added.
-    pub fn observe_link(&mut self, now: Duration, output: &OutputQueue) {
+    /// Must be called at each poll, before output is added. `get_backlog_bytes` returns the length
+    /// of the unsent log.
+    pub fn observe_link(
+        &mut self,
+        now: Duration,
+        output: &OutputQueue,
+        get_backlog_bytes: impl FnOnce() -> u64,
+    ) {
         if let Some(blocked_since) = self.blocked_since {
             self.window.blocked_time += now.saturating_sub(blocked_since);
         }
@@ -64,7 +76,17 @@ impl FrameCompressor {
             return;
         }
         let sent_bytes = output.get_sent_bytes() - self.window.initial_sent_bytes;
-        let max_bytes = (MAX_LINK_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64;
+        let backlog_bytes = get_backlog_bytes();
+        let is_overloaded = backlog_bytes
+            > self
+                .window
+                .initial_backlog_bytes
+                .max(MIN_OVERLOAD_BACKLOG_BYTES);
+        let max_rate = match is_overloaded {
+            true => MAX_OVERLOADED_LINK_BYTES_PER_SECOND,
+            false => MAX_LINK_BYTES_PER_SECOND,
+        };
+        let max_bytes = (max_rate * elapsed.as_secs_f64()) as u64;
         // A follower that reads nothing is frozen or unreachable.
         if self.window.blocked_time > elapsed / 2 && (1..max_bytes).contains(&sent_bytes) {
             let create_context = || Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
@@ -78,6 +100,7 @@ impl FrameCompressor {
         self.window = Window {
             start: now,
             initial_sent_bytes: output.get_sent_bytes(),
+            initial_backlog_bytes: backlog_bytes,
             blocked_time: Duration::ZERO,
         };
     }
@@ -110,13 +133,19 @@ mod tests {
 
     const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-    /// Returns a compressor that has seen a backlog drain at `bytes_per_second` for one window.
     fn observe_backlog(bytes_per_second: f64) -> FrameCompressor {
+        observe_window(bytes_per_second, [0, 0])
+    }
+
+    /// Returns a compressor that has seen its output drain at `bytes_per_second` for one window,
+    /// at whose start and end the unsent log has `backlog_bytes`.
+    fn observe_window(bytes_per_second: f64, backlog_bytes: [u64; 2]) -> FrameCompressor {
         let (mut compressor, mut output) = (FrameCompressor::default(), OutputQueue::default());
+        compressor.window.initial_backlog_bytes = backlog_bytes[0];
         let part = Bytes::from(vec![0; 1 << 20]);
         output.push_message_with_attachment(&Message::Frames, vec![part; 100]);
         for poll_index in 0..=WINDOW.div_duration_f64(POLL_INTERVAL) as u32 {
-            compressor.observe_link(poll_index * POLL_INTERVAL, &output);
+            compressor.observe_link(poll_index * POLL_INTERVAL, &output, || backlog_bytes[1]);
             output.advance((bytes_per_second * POLL_INTERVAL.as_secs_f64()) as usize);
         }
         compressor
@@ -148,10 +177,19 @@ mod tests {
         let (mut compressor, output) = (observe_backlog(10e6), OutputQueue::default());
         compressor.blocked_since = None;
         compressor.window = Window::default();
-        compressor.observe_link(HOLD_TIME, &output);
+        compressor.observe_link(HOLD_TIME, &output, || 0);
         assert!(compressor.is_active());
-        compressor.observe_link(HOLD_TIME + WINDOW, &output);
+        compressor.observe_link(HOLD_TIME + WINDOW, &output, || 0);
         assert!(!compressor.is_active());
+    }
+
+    #[test]
+    fn compresses_on_a_faster_link_only_while_a_large_backlog_grows() {
+        let large_bytes = 2 * MIN_OVERLOAD_BACKLOG_BYTES;
+        assert!(observe_window(70e6, [0, large_bytes]).is_active());
+        assert!(!observe_window(70e6, [0, MIN_OVERLOAD_BACKLOG_BYTES]).is_active());
+        assert!(!observe_window(70e6, [2 * large_bytes, large_bytes]).is_active());
+        assert!(!observe_window(120e6, [0, large_bytes]).is_active());
     }
 
     #[test]

@@ -112,7 +112,9 @@ impl Stream {
             self.sent_bytes = output.get_sent_bytes();
             self.last_progress_at = now;
         }
-        self.compressor.observe_link(now, output);
+        let log = self.source.database.get_log();
+        let get_backlog_bytes = || log.get_bytes_after(self.cursor.get_position().lsn);
+        self.compressor.observe_link(now, output, get_backlog_bytes);
         if now >= self.next_refresh_at {
             self.refresh(node, sender_id, now, output)?;
         }
