@@ -20,10 +20,20 @@ fn add_head_scan<'r>(request: &'r mut Request, rows: Rows, limit: u64) -> &'r mu
 }
 
 /// Scans from the first key of `rows`, where the first live row has `DELETED_ROW_COUNT` as index.
+/// Each scan has its own upper bound, so that the result cache answers none.
 fn scan_past_deleted_rows(server: &Server, name: &str, rows: Rows) -> Result<u64> {
     Shape::new(name, 4, 4).run(
         server,
-        |request, _| add_head_scan(request, rows, 10),
+        |request, index| {
+            let upper = rows.get_key(2 * DELETED_ROW_COUNT + index);
+            request
+                .add_words("READ SCAN rows PREFIX")
+                .add_bytes(rows.prefix);
+            request
+                .add_words("BEFORE")
+                .add_bytes(upper)
+                .add_words("LIMIT 10")
+        },
         |connection, _| rows.expect_scan(connection, DELETED_ROW_COUNT..DELETED_ROW_COUNT + 10),
     )
 }
