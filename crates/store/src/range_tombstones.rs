@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use equivalent::{Comparable, Equivalent};
 use imbl::OrdSet;
+use smallvec::SmallVec;
 
 use crate::key::{Headed, get_head};
 
@@ -116,35 +117,36 @@ impl RangeTombstones {
             sequence,
             has_newer_rows,
         };
-        // A range that touches no fragment needs only this search.
-        let nearest = self.find_at_or_before(before);
-        if nearest.is_none_or(|nearest| *nearest.before < *from) {
-            return self.add_fragment(inserted);
+        // The fragments that overlap the range or end at its start, in descending order.
+        let lower_elements = (self.fragments.range(..Headed::new(before))).rev();
+        let touched: SmallVec<[_; 4]> = lower_elements
+            .map(|element| element.fragment.clone())
+            .take_while(|old| *old.before >= *from)
+            .collect();
+        if let Some(old) = touched.first().filter(|old| *old.before > *before) {
+            self.add_fragment(Fragment {
+                from: inserted.before.clone(),
+                ..Fragment::clone(old)
+            });
         }
-        while let Some(old) = self
-            .find_at_or_after(from)
-            .filter(|old| *old.from < *before)
+        let mut covered = &touched[..];
+        if let [others @ .., old] = covered
+            && *old.from < *from
         {
-            let old = self.remove_fragment(&old.from.clone());
-            if *old.from < *from {
+            covered = others;
+            if !old.has_newer_rows {
+                // Successive deletions of a queue's head become one fragment, which a scan skips at once.
+                inserted.from = old.from.clone();
+            } else if *old.before > *from {
                 self.add_fragment(Fragment {
                     before: inserted.from.clone(),
-                    ..old.clone()
-                });
-            }
-            if *old.before > *before {
-                self.add_fragment(Fragment {
-                    from: inserted.before.clone(),
-                    ..old
+                    ..Fragment::clone(old)
                 });
             }
         }
-        // Successive deletions of a queue's head become one fragment, which a scan skips at once.
-        if let Some(previous) = self.find_at_or_before(from)
-            && *previous.before == *from
-            && !previous.has_newer_rows
-        {
-            inserted.from = self.remove_fragment(&previous.from.clone()).from;
+        for old in covered.iter().filter(|old| old.from != inserted.from) {
+            self.fragments.remove(&Headed::new(&old.from));
+            self.memory_bytes -= old.get_memory_bytes();
         }
         self.add_fragment(inserted);
     }
@@ -161,7 +163,6 @@ impl RangeTombstones {
             has_newer_rows: true,
             ..fragment.clone()
         };
-        self.remove_fragment(&fragment.from);
         self.add_fragment(fragment);
         true
     }
@@ -193,19 +194,14 @@ impl RangeTombstones {
             .is_some_and(|fragment| *first_key < *fragment.before)
     }
 
+    /// Replaces the fragment with the same start, if there is one.
     fn add_fragment(&mut self, fragment: Fragment) {
         self.memory_bytes += fragment.get_memory_bytes();
-        self.fragments.insert(Element {
+        let replaced = self.fragments.insert(Element {
             from_head: get_head(&fragment.from),
             fragment: Arc::new(fragment),
         });
-    }
-
-    fn remove_fragment(&mut self, from: &[u8]) -> Fragment {
-        let element = self.fragments.remove(&Headed::new(from));
-        let fragment = Arc::unwrap_or_clone(element.expect("the fragment was found").fragment);
-        self.memory_bytes -= fragment.get_memory_bytes();
-        fragment
+        self.memory_bytes -= replaced.map_or(0, |old| old.fragment.get_memory_bytes());
     }
 }
 
@@ -236,18 +232,26 @@ mod tests {
     #[test]
     fn reports_newest_tombstone_of_each_key_and_leaves_clones_unchanged() {
         let mut random = SmallRng::seed_from_u64(0);
-        let (mut tombstones, mut model) = (RangeTombstones::default(), [None; 64]);
+        let (mut tombstones, mut model) = (RangeTombstones::default(), [None; 4096]);
         let mut snapshots = Vec::new();
-        for index in 0..500 {
-            let from = random.random_range(0..56);
-            let (before, sequence) = (from + random.random_range(0..8), index / 3);
-            tombstones.insert_into_memtable(&[from], &[before], sequence, true);
+        for index in 0..6000 {
+            let from: u16 = random.random_range(0..4000);
+            let max_length = if index % 200 == 0 { 96 } else { 8 };
+            let (before, sequence) = (from + random.random_range(0..max_length), index / 3);
+            tombstones.insert_into_memtable(
+                &from.to_be_bytes(),
+                &before.to_be_bytes(),
+                sequence,
+                true,
+            );
             model[from.into()..before.into()].fill(Some(sequence));
-            snapshots.push((tombstones.clone(), model));
+            if index % 50 == 0 {
+                snapshots.push((tombstones.clone(), model));
+            }
         }
         for (tombstones, model) in snapshots {
-            for (key, expected) in (0..).zip(model) {
-                let fragment = tombstones.find_covering(&[key]);
+            for (key, expected) in (0_u16..).zip(model) {
+                let fragment = tombstones.find_covering(&key.to_be_bytes());
                 assert_eq!(fragment.map(|fragment| fragment.sequence), expected);
             }
             let memory_bytes = tombstones.iter().map(Fragment::get_memory_bytes).sum();
