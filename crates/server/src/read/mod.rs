@@ -3,6 +3,7 @@
 //! The lookups of up to 16 queries of a `READ`, and of a connection's pipelined `READ`s, are
 //! interleaved so that their CPU cache misses overlap. The replies are then written in order.
 
+mod cache_bypass;
 mod group;
 mod query;
 mod rows;

@@ -9,6 +9,7 @@ use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
 use waybill_store::{CacheOutcome, IoMode, MAX_CACHED_RESULT_BYTES, ResultKey, Row, run_alone};
 
 use super::Interruption;
+use super::cache_bypass::{record_probe, should_bypass_cache};
 use super::rows::write_row;
 
 /// The lookup of a short scan encodes its rows into a buffer. A longer scan writes straight into the
@@ -80,10 +81,14 @@ impl<'a> BoundQuery<'a> {
         results: &ResultBuffer,
     ) -> Result<Lookup<'a>, Interruption> {
         let mut admitted_key = None;
-        if let Some(key) = self.create_result_key(context) {
+        if !should_bypass_cache()
+            && let Some(key) = self.create_result_key(context)
+        {
             let copy_result =
                 |result: &[u8]| results.append(|buffer| buffer.extend_from_slice(result));
-            match context.view.find_result(&key, copy_result).await {
+            let outcome = context.view.find_result(&key, copy_result).await;
+            record_probe(matches!(outcome, CacheOutcome::Hit(_)));
+            match outcome {
                 CacheOutcome::Hit(range) => return Ok(Lookup::Buffered(range)),
                 CacheOutcome::Admitted => admitted_key = Some(key),
                 CacheOutcome::Refused => {}
