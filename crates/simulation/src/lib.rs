@@ -21,6 +21,7 @@
 //!   first remove them from it.
 
 mod bit_flips;
+mod cached_reads;
 mod cluster;
 mod faults;
 mod model;

@@ -11,6 +11,8 @@ fn random_faults_violate_no_check() {
         run_cases(0..100, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
     // A change that makes the runs miss one of these paths would leave it unchecked.
     for name in [
+        "cache hits from a newer view",
+        "cache hits from an older view",
         "commits of an import",
         "commits of several frames",
         "compactions",

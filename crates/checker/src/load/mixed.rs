@@ -4,12 +4,14 @@ use std::slice;
 use std::thread;
 use std::time::Duration;
 
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::client::{Client, Commit, Target};
 use super::random_requests::{
-    TABLES, add_invalid_operation, add_large_operations, add_ledger_range_delete, add_ledger_scan,
-    add_operations, add_queries, add_row_write, choose_item, generate_key,
+    TABLES, add_cacheable_queries, add_invalid_operation, add_large_operations,
+    add_ledger_range_delete, add_ledger_scan, add_operations, add_queries, add_row_write,
+    choose_item, generate_key,
 };
 use crate::resp::{Request, Value, get_reported_lsn, is_indeterminate};
 
@@ -175,7 +177,30 @@ pub fn run_large_writer(mut client: Client) {
 }
 
 /// Reads one node with all shapes of queries and all read options.
-pub fn run_reader(mut client: Client, shipment_count: u64) {
+pub fn run_reader(client: Client, shipment_count: u64) {
+    read_with_random_options(client, |request, random| {
+        add_queries(request, random, &TABLES);
+        add_ledger_scan(request, random, shipment_count);
+    });
+}
+
+/// Repeats each set of queries about 200 times, so that the result cache answers them across
+/// writes, range deletes and imports, and alternately in a snapshot and in the newest state.
+pub fn run_repeating_reader(mut client: Client, shipment_count: u64) {
+    let mut query_seed = client.random.random();
+    read_with_random_options(client, |request, random| {
+        if random.random_bool(0.005) {
+            query_seed = random.random();
+        }
+        let random = &mut SmallRng::seed_from_u64(query_seed);
+        add_cacheable_queries(request, random, shipment_count);
+    });
+}
+
+fn read_with_random_options(
+    mut client: Client,
+    mut add_read_queries: impl FnMut(&mut Request, &mut SmallRng),
+) {
     let mut snapshot_id = None;
     while client
         .recorder
@@ -191,8 +216,7 @@ pub fn run_reader(mut client: Client, shipment_count: u64) {
             (3..6, Some(id)) => request.add_bytes("SNAPSHOT").add_bytes(id),
             _ => &mut request,
         };
-        add_queries(&mut request, &mut client.random, &TABLES);
-        add_ledger_scan(&mut request, &mut client.random, shipment_count);
+        add_read_queries(&mut request, &mut client.random);
         client.execute_request(&request);
         // A snapshot stays in use for seconds: across checkpoints, re-seeds and restarts.
         if snapshot_id.is_none() || client.random.random_bool(0.002) {

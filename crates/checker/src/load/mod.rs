@@ -111,6 +111,8 @@ fn run_load(
             }
             let client = create_reader();
             scope.spawn(move || mixed::run_reader(client, shipment_count));
+            let client = create_reader();
+            scope.spawn(move || mixed::run_repeating_reader(client, shipment_count));
         }
         for client in (0..SMALL_IMPORTER_COUNT).map(|_| create_writer()) {
             scope.spawn(move || imports::run_small_importer(client, shipment_count));

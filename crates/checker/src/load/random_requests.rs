@@ -202,6 +202,28 @@ pub fn add_queries(request: &mut Request, random: &mut SmallRng, tables: &[&str]
     }
 }
 
+/// Adds queries that the result cache accepts. The scans of a prefix differ in one option each, so
+/// that they get a wrong result if the cache ignores that option.
+pub fn add_cacheable_queries(request: &mut Request, random: &mut SmallRng, shipment_count: u64) {
+    let shipment = get_shipment_key(choose_skewed(random, shipment_count));
+    request.add_words("GET shipments").add_bytes(&shipment);
+    let mut prefixes = vec![("events", format!("{shipment}/").into_bytes())];
+    for table in TABLES {
+        let key = generate_key(random);
+        request.add_bytes("GET").add_bytes(table).add_bytes(&key);
+        prefixes.push((table, [&key[..key.len().min(2)], b"/"].concat()));
+    }
+    for (table, prefix) in prefixes {
+        for options in ["LIMIT 2", "LIMIT 3", "REV LIMIT 3"] {
+            request.add_bytes("SCAN").add_bytes(table);
+            request
+                .add_bytes("PREFIX")
+                .add_bytes(&prefix)
+                .add_words(options);
+        }
+    }
+}
+
 /// Adds a scan of one of the ledger's tables, with bounds that are prefixes of its keys.
 pub fn add_ledger_scan(request: &mut Request, random: &mut SmallRng, shipment_count: u64) {
     let table = choose_item(random, &["shipments", "events", "inventory"]);

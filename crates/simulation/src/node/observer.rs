@@ -9,6 +9,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{NodeStatus, Role, State};
 use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
 
+use crate::cached_reads::check_cached_reads;
 use crate::model::Model;
 use crate::reads::{ReadFailure, check_random_read, check_whole_view};
 use crate::settings::DATA_DIRECTORY;
@@ -363,7 +364,8 @@ impl Observer {
         match world.choose_one_in(16) {
             true => check_whole_view(&view, &world.model),
             false => check_random_read(&view, world),
-        }
+        }?;
+        Ok(check_cached_reads(&view, world)?)
     }
 }
 

@@ -6,12 +6,12 @@ use rand::seq::IndexedRandom;
 use waybill_engine::View;
 use waybill_wal::MAX_PAYLOAD_BYTES;
 
-use crate::Result;
 use crate::model::request::{
     Action, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, Value, format_tag,
 };
 use crate::reads::read_version;
 use crate::world::World;
+use crate::{Result, Settings};
 
 const TABLE_NAMES: [&str; 3] = ["accounts", "events", "shipments"];
 const KEYS_PER_PREFIX: u64 = 8;
@@ -23,7 +23,11 @@ pub fn generate_key(world: &mut World) -> String {
         true => world.choose_size(0..key_count),
         false => world.random.random_range(0..key_count),
     };
-    let padding = "-".repeat(world.settings.key_padding_bytes);
+    format_key(&world.settings, index)
+}
+
+pub fn format_key(settings: &Settings, index: u64) -> String {
+    let padding = "-".repeat(settings.key_padding_bytes);
     format!(
         "{:02}/{padding}{}",
         index / KEYS_PER_PREFIX,

@@ -13,7 +13,7 @@ use waybill_protocol::{self as protocol, Error, RequestParser, encode_request};
 
 use crate::model::request::Command;
 pub use client::Client;
-pub use generator::generate_key;
+pub use generator::{format_key, generate_key};
 pub use importer::Importer;
 
 /// Encodes and parses `command`, and passes the result to `handle`.
