@@ -65,3 +65,16 @@ systems on one VM, and records steal time per row. The first series' rows are in
   heartbeat that the script waited for with a lower number.
 - PostgreSQL restarts once the script waits for the killed server's children. A warm-up did not restore its earlier rate.
 - Valkey passes 20,000 commits/s and misses 30,000.
+
+## PostgreSQL's missing half
+
+It reached 21,000 commits/s here, against 47,600 in the earlier study, and its reads found 0.5 events. The settings were equal. The differences were:
+
+| Cause | Evidence | Change (0ee3cd8) |
+|---|---|---|
+| The primary had ten CPUs | 420 µs per commit allows 24,000/s. The earlier study also got only 26,900 on ten | Without reads, it also gets the followers' CPUs |
+| No huge pages | `huge_pages = try` fell back silently; the earlier study had reserved them by hand | The script reserves them, which takes 3.4 s per GiB on this VM |
+| Only uniform commits | The skewed reads ask for shipments that those rarely touch | A warm-up with skewed shipments and one counter per connection |
+
+One check with a single follower then gave 37,300 commits/s with one in flight and 41,000 with 16, at 10 and 6% steal time, and 6.5 events per read.
+The changes were not measured apart. **Wrong guess:** the first two series blamed full-page writes.

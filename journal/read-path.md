@@ -89,6 +89,7 @@ node. The ledger always has commits, and the closed loop meets its target withou
 It would pay on a follower whose data rarely changes.
 
 A cache that writes do not invalidate [gained nothing either](cold-reads.md#a-cache-of-hot-rows-and-prefixes-second-attempt).
+[The third attempt](#the-result-cache) was kept.
 
 ## TLB misses
 
@@ -203,3 +204,80 @@ flush time per commit).
 
 Not built: a prefix filter for memtables, which would cost the apply thread; a decoded index; and lending the memtables'
 spare huge pages to the block cache, which would move their faults to the next write peak.
+
+## The result cache
+
+Four followers gave 1.44 to 1.63 million tracking reads/s, and the target is 1.64. **Both ends were at their limit.** A read cost a
+follower 7.5 to 9.1 µs, so 16 cores give about 1.8 million. It cost the generator 1.85 µs, and the generator used three
+of its six CPUs, which give 1.6 million. The comparison now gives a closed loop of reads all six, for every system.
+
+The followers' profile was still flat: the kernel 25%, of which 7% wakes the generator, and no function above 8%. So the
+remaining large step was to skip the lookup. The cache (9bf9fe5, 89105d9, db0d7d1) differs from [the first one](#a-cache-of-hot-rows-and-prefixes) in these points:
+
+| First attempt | Now |
+|---|---|
+| A probe missed the CPU cache alone | It is a step of the interleaved lookup |
+| Up to 256 MiB beyond the limit, direct-mapped | 1/32 of the store's limit, taken from the block cache, in sets of eight |
+| Every written row was hashed | Only the rows of tables that have had a result admitted, so a primary without reads pays nothing |
+| A range delete or import invalidated all tables | Its own table, or only its prefix |
+| A 128-bit hash identified the query | Its bytes do |
+| Entries were useless to older views | A snapshot uses any entry whose prefix is unchanged |
+
+### In one process
+
+A temporary flag switched the cache every 25 ms on one follower with 2 million shipments. Figures are µs per read for lookups and encoding, without
+parsing and system calls, in three windows of 3 s, before the bypass below. The cache saw only half of the reads, and its memory was taken in both modes.
+
+| Reads | Commits/s | Without | With | Hits |
+|---|---|---|---|---|
+| Skewed, closed loop | 0 | 6.2, 5.3, 4.9 | 3.7, 3.3, 2.9 | 65% |
+| Skewed, closed loop | 80,000 | 5.5, 7.5, 7.5 | 3.7, 5.7, 5.9 | 52% |
+| Skewed, 75,000/s | 80,000 | 11.4, 12.8, 12.5 | 11.8, 12.5, 12.4 | 34% |
+| Uniform, closed loop | 0 | 6.1, 5.7, 5.1 | 6.1, 5.9, 5.4 | 3% |
+| Uniform, closed loop | 80,000 | 5.9, 8.3, 8.9 | 6.3, 8.7, 9.4 | 1% |
+
+At first, each hit and each refresh allocated. That made 37,500 reads/s beside the commits slower: 12.6, 15.9 and 16.5 µs against 10.8,
+14.9 and 15.3, at 21% hits. Hits are now copied to one buffer per batch, and a refresh of equal length reuses its entry.
+The later run had a higher read rate, so it does not show what that gained alone.
+
+### Two followers of one primary
+
+One had no cache and a larger block cache. They were read in turn, and swapped their CPUs after two runs. Figures are the I/O threads' CPU per
+read in µs. The host's speed changed by a third during the second series.
+
+| | Without | With | Without, second series | With the bypass |
+|---|---|---|---|---|
+| Skewed, closed loop | 7.1, 6.0, 6.9, 6.7 | 4.4, 4.3, 5.6, 4.1 | 6.7, 4.2, 6.4, 7.0 | 3.8, 2.7, 5.2, 4.2 |
+| Uniform, closed loop | 5.2, 6.0, 5.8, 5.3 | 6.1, 6.1, 5.9, 5.7 | 5.3, 3.6, 5.3, 6.2 | 4.0, 4.4, 5.6, 5.0 |
+| Skewed, 37,500/s beside 80,000 commits/s | 24.9, 25.6, 24.8, 25.0 | 24.4, 25.6, 24.6, 24.9 | 21.0, 23.6, 22.8, 23.2 | 21.9, 24.2, 24.6, 25.4 |
+| Applying a commit in those runs | 3.0, 3.0, 3.1, 2.9 | 3.1, 3.1, 3.2, 3.0 | 2.4, 2.6, 3.0, 2.7 | 2.6, 2.8, 3.1, 3.0 |
+
+Uniform reads lost about 7%, so a thread now bypasses the cache while under a tenth of its probes hit. The second series is too noisy
+to confirm that this removes the loss. Its ledger runs followed the uniform ones, so they probably began in the bypass.
+
+**It is kept.** A follower that is busy with skewed reads needs 19 to 44% less CPU, and that is when capacity matters. **It does nothing for the ledger load,**
+where most of a read is its own wake-up and two thirds of the probes miss; there it cost between −2 and +9%, and 0.1 to 0.3 µs per applied commit.
+
+Half of the comparison, two followers and three generator CPUs, then gave these rates in the 5 s after a write peak. The builds alternated, except
+that the last run came minutes later. The new one also has other changes.
+
+| Build | Thousand reads/s | I/O threads' CPU per read, µs |
+|---|---|---|
+| 4ea703d | 609, 839, 758 | 10.2, 8.0, 8.6 |
+| db0d7d1 | 1,197, 1,053, 1,435 | 5.6, 5.6, 4.9 |
+
+The store's model test checks every hit in current, old and concurrent views. It failed for each of three planted bugs: no stamp for an import,
+none for a range delete within a prefix, and no comparison with the reader's own sequence number.
+
+### What did not help all reads
+
+The aim was 15% for every read, and **it is missed**.
+
+| Change | Effect | Kept |
+|---|---|---|
+| `PREFETCHW` for the sets of both caches, whose locks move between cores (a temporary flag) | Within 2% | No |
+| Prefetch the address of a pinned filter or index page in a step of its own; that load had 3.8% of the samples (d188271, removed in eae964e) | Within 2% | No |
+| No allocation for a queued `READ`, and keywords built in a register (3201b02) | Not resolved; by the profile about 1% | Yes |
+
+**Wrong guess:** that the samples on a load are what a prefetch of it saves. The extra step of the interleaved lookup cost as much.
+Of a uniform read, a third is the kernel's: the socket, and a 4 KiB copy from the page cache for each block that the block cache lacks.

@@ -91,13 +91,38 @@ An I/O thread shares its time among many connections, and three cases used too m
 | Long scan | 256 KiB encoded, discarded and encoded again | Abandoned after 128 rows if its `LIMIT` predicts that |
 | Large row in the page cache | Copied and verified inline, up to 4 MiB | Blocking thread above 128 KiB |
 
+## The second pass
+
+Three shapes with hundreds of new connections delayed the probes by 14 to 98 ms. **Wrong guess:** that they had three causes, such as waking every `MINLSN`
+waiter at each commit. They had one. The kernel doubles a process's descriptor table on demand, and waits for an RCU grace period each time if the process has
+threads. The probes connected last, and waited behind those `accept`s. The server now grows the table before it starts a thread.
+
+Alternating runs on an idle VM; the time ran out before the third run of the new build.
+
+| Shape | Figure | Before | After | Change |
+|---|---|---|---|---|
+| Commits on 3,000 connections | Slowest probe read, ms | 98, 69, 56 | 1.1, 1.8 | Descriptor table (f95b180) |
+| 256 `GET`s that wait for their `MINLSN` | The same | 17, 30, 14 | 1.2, 0.9 | The same |
+| 256 imports at once | The same | 30, 16, 16 | 1.9, 1.7 | The same |
+| The same | Thousand parts/s | 53, 56, 65 | 81, 68 | Sum the stagings only when a bound exceeds the budget (9bf9fe5); includes the above |
+| One small `DELETERANGE` per commit | Thousand/s | 192, 164, 164 | 221, 223 | Heads in the tree, and one reference count per fragment (ef7c3d9) |
+| 3,000 per commit | Thousand/s | 137, 114, 117 | 168, 136 | The same |
+
+Inserting an overlapping range with one search in place of seven (e7b6f73) then gave 179,000 ranges/s in commits of 3,000, and 218,000 alone (one run).
+That run also gave only 55,000 parts/s for the 256 imports, so their gain is not established; the apply thread's share of them fell from 25 to 11% in every run.
+
+A first version of the heads derived the order of the tree's elements from all fields. The model test failed at once: the tree keeps removed elements as separators.
+
+Repeated queries now hit the [result cache](read-path.md#the-result-cache), so the scans past deleted rows give each request its own upper bound.
+
 ## Left as it is
 
 | Shape | Cost | Cause |
 |---|---|---|
 | Checkpoint after writes to 4,000 tables | 4 to 8 s, in the background | One file and one sync per table |
 | `TABLE.CREATE` among 4,000 tables | 1 ms, against 0.3 ms for a lone commit | The catalog is copied |
-| Scattered `DELETERANGE`s | 6 µs each on the apply thread: about 120,000/s, and 20 ms for a commit of 3,000 | Path copies and key comparisons in the persistent map |
-| 256 imports at once, 1 row per part | 65 µs per part | Each part sums the sizes of all stagings |
+| Scattered `DELETERANGE`s | About 4 µs each on the apply thread, and 16 ms for a commit of 3,000 | Searches and path copies in the persistent tree |
+| `GET`s on 3,000 connections | 15 to 26 ms, also for the probes | A closed loop of 750 connections per thread, at 20 µs each; a probe waits its turn |
+| `READ` with `MINLSN`, `MAXLAG` or `SNAPSHOT` | About 1 µs more | It is not batched, because a stalled client would pin the batch's view |
 | Any request with 1 in flight | 11 to 22 µs per `GET` | Two system calls and a wake-up |
 | Idle node, with or without 3,000 connections | 9 to 11 ms per second | Timers: the supervisor wakes 56 times a second, the main thread 27 times, most workers 4 times |

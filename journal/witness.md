@@ -15,7 +15,7 @@ A torn unsynced tail must be trimmed, and a bad checksum in synced history must 
 | A trailing witness, synced after the acknowledgement | 1 | Everything that the first row misreads, for the groups acknowledged since the last witness. Those are the groups that a crash exposes |
 | **A witness before the acknowledgement** | 2 | Damage to both the last group and a whole witness block; a rollback of the whole disk |
 
-The last row is the only one that keeps the promise against every single fault, so the question was its price. Of the one-sync options, only the trailing witness was built. The best case of the others is "no witness", which ignores their own extra work.
+The last row is the only one that keeps the promise against every single fault, so the question was its price. Of the one-sync options, the trailing witness and [sector checksums](#sector-checksums) were built. The best case of the others is "no witness", which ignores their own extra work.
 
 ## Cost
 
@@ -44,6 +44,42 @@ Five nodes, 300 connections with one commit in flight each, alternating, on a ho
 
 So the promise costs about a tenth of this rate. Writing the witness on the writer's thread was slower than overlapping it: 117 against
 132 thousand commits/s without the followers' disk traffic (one run each). A request's time is mostly wake-ups, which do overlap.
+
+## Sector checksums
+
+Built in 8cbab80, and kept as a strategy of the example. Each 512-byte sector ends in the offset and the length of its group, and a checksum.
+Recovery halts at a sector that is neither valid nor zero, or if a later group follows an incomplete one. Otherwise it trims the incomplete group.
+
+```sh
+cargo run --release -p waybill-wal --example sync_strategies -- DIRECTORY --witness sector-checksums
+cargo run --release -p waybill-wal --example sync_strategies -- --show-faults
+```
+
+Median latency of a group in ms, for three alternating runs of 1 s on an otherwise idle VM:
+
+| | 1 × 250 MB/s | 5 × 25 MB/s | 5 × 250 MB/s |
+|---|---|---|---|
+| No witness | 0.87, 0.85, 0.94 | 1.1, 1.2, 1.9 | 4.9, 2.6, 4.4 |
+| Sector checksums | 0.77, 1.08, 0.99 | 1.3, 1.2, 1.4 | 4.5, 3.7, 5.8 |
+| **A witness, overlapped** | 1.20, 1.37, 1.36 | 3.0, 2.1, 2.7 | 11.3, 5.5, 8.9 |
+
+They write 3% more bytes, and are about as fast as no protection. That saves 0.4 ms on one node, and half of the latency when five share the disk.
+It is their best case: the example writes the trailers in place, whereas a real writer would also copy the frames around them, and recycled segments would need a generation.
+
+Each fault was then applied at every position of a log of four groups of 4 KiB:
+
+| Fault | Cases | Loses acknowledged commits silently | Halts without need |
+|---|--:|--:|--:|
+| Power loss: any subset of the last group's sectors is missing | 256 | 0 | 0 |
+| Power loss: the last write ends at any byte | 4,096 | 0 | 4,088 |
+| One bit is flipped | 131,072 | 0 | 0 |
+| One sector is zeroed | 32 | 8 | 0 |
+| The write of one group is lost | 4 | 1 | 0 |
+| The log is zeroed from any sector on | 32 | 32 | 0 |
+| The log is truncated at any sector | 32 | 32 | 0 |
+
+So they find every flipped bit, but not missing data at the end of the log, however much is missing. And on a disk that tears within a sector, nearly every
+torn write stops the node. Both break a promise, so the witness stays.
 
 ## Faults of the witness itself
 
