@@ -78,6 +78,7 @@ prepared bytes to the socket (0.13 s of CPU).
 | 89 to 99 | 2.20, 2.28, 6.00 | 2.05, 4.28, 2.15 |
 | 23 to 44 | 1.91, 0.98, 1.25, 1.17, 1.33 | 1.07, 1.07, 1.17, 1.22, 1.69 |
 | Idle | 1.37, 1.00, 1.08 | 1.27, 1.19, 1.16 |
+| Idle, at 78f9cb5 | 1.07, 0.94, 0.99 | 1.20, 1.20, 1.16 |
 
 The client uses 1.27 s of CPU, two thirds of it on the parsing thread. That thread is thus the limit
 only if the server takes under 0.85 s, and misses the goal of 1.5 times the protocol's time only

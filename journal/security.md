@@ -56,9 +56,12 @@ Commit p99 was higher with TLS in all three pairs (441, 125 and 360 ms against 2
 like a reply stuck in a TLS buffer. Those runs include the 364 handshakes. Three more pairs with a 2 s warm-up gave
 15, 43 and 38 ms with TLS against 11, 67 and 48 ms without, so no effect remains above this machine's noise.
 
-On an idle machine (`docs/security.md` has the runs), the guess about deep pipelines held: TLS costs a read 6% at a fixed
+On an idle machine, the guess about deep pipelines held: TLS costs a read 6% at a fixed
 rate, but 20% of the peak rate, where the generator's own decryption also counts. The primary used 5% to 8% *less* CPU
 per commit with TLS in all three pairs. Slightly larger commit groups would explain that; it was not investigated.
+
+`docs/security.md` has a later series, at 78f9cb5. In five of its six runs at the fixed rate, commit p50 was 3.8 to 5.0 ms, with or
+without TLS, against 1.6 to 1.9 ms in the series above and 1.4 ms in the sixth. The cause was not examined.
 
 ## What went wrong
 
