@@ -381,3 +381,9 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Symptom:** `put` accepted `None` in a field whose type does not allow it. Every later scan that reached the row raised `ColumnTypeError`.
 - **Fix:** the write raises `TypeError`, like any other value of a wrong type.
 - **Test:** `test_none_in_a_required_field_is_refused`.
+
+## Lag grew without bound on a link that compression would have sufficed for
+
+- **Symptom:** at 150,000 commits/s, a follower on a link of 60 MB/s lagged by 3 s after 13 s. Only links below 50 MB/s were compressed.
+- **Fix:** a growing backlog also [starts compression](stream-compression.md#a-link-that-is-faster-than-50-mbs-but-slower-than-the-log), below 100 MB/s.
+- **Test:** `compresses_on_a_faster_link_only_while_a_large_backlog_grows`.

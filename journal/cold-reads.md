@@ -155,6 +155,27 @@ used its fair share does not preempt. A second series, three runs each, tried to
 Only `SCHED_IDLE` isolates cached reads fully. It halves the cold rate, and would rank a waiting client below
 compaction, so we did not take it. The 24 to 30 ms of an earlier VM did not recur with either design.
 
+### With the generators on the same eight cores
+
+We repeated that with 56 million shipments, and also bounded the cold work. Two runs each on one VM, beside a closed loop of cold reads; the two halves of the table are minutes apart:
+
+| Rings | Cached p99, ms | Cold, thousands/s |
+|---|---|---|
+| **Nice 5** | 7.2, 6.4 | 103, 109 |
+| `SCHED_IDLE` | 3.4, 5.5 | 84, 90 |
+| Nice 19 | 5.8, 6.1 | 100, 101 |
+| Confined to four cores | 7.1, 6.6 | 102, 104 |
+| **Nice 5**, again | 7.3, 6.3 | 87, 87 |
+| Four rings in place of eight | 4.0, 11 | 78, 72 |
+| Two rings | 3.1, 3.5 | 48, 47 |
+| At most 64 cold operations | 4.0, 2.1 | 45, 64 |
+
+`SCHED_IDLE` also raised the p99 of 50,000 cold reads/s from 4.3 ms to 15 and 67. Every gain costs as much of the cold rate, so nothing was changed.
+
+**Wrong belief:** that the rings cause the delay. The I/O threads used 2.7 cores against the rings' 2.9, and in a scheduler trace they
+waited longer behind each other (785 ms in waits above 1.5 ms) than behind rings (490). A closed loop of *cached* reads delays the same
+probe about as much: 3.4 to 4.6 ms against 3.9 to 5.8. Isolation would need fair queuing between the connections of a thread, which was not built.
+
 ## The ledger load on aged data
 
 We had blamed its misses on 10 to 30 runs of events, and on followers without spare CPU. **Both were wrong.** Listing the

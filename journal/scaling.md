@@ -127,7 +127,7 @@ Five followers share each VM, so only 16 of the 64 streams cross the network. Th
 
 The fourth follower lost 0.6 to 1.3 cores to its host on average and never caught up with its reads. The lag peaked during imports; with
 that VM replaced and on 4af9af9 it stayed under 160 ms. In dba89ff, followers had larger memtables and 800 MiB resident, which the page cache lost.
-Limits below 2 GiB no longer get those. The figures in the documentation are from 4af9af9, and the long series was not repeated.
+Limits below 2 GiB no longer get those. [The next section](#commit-p99-on-ten-times-the-memory) repeats the long series.
 
 **Commit p99 was not improved.** It held in 9 of 18 windows, against 15 of 18 on an earlier build and another VM, and the two builds were not alternated.
 We tested two suspects, and neither explains it:
@@ -138,6 +138,81 @@ We tested two suspects, and neither explains it:
   with 25 million shipments, but 1.7 to 2.7 and 1.8 to 8.6 with half a million.
 
 Two further re-seeds are not in the documentation, because our script started them before the primary had its data.
+
+## Commit p99 on ten times the memory
+
+We timed every stage of a commit into histograms, and traced the scheduler during an import. One primary with four followers and no
+steal time, p99 in ms:
+
+| Stage | A window without an import | A window with one |
+|---|---|---|
+| Cached prefetch | 0.1 | 0.3 |
+| Cold prefetch, a third or more of the batches | 1.9 | 7.7 |
+| Of that: queued for the ring; read; back to the I/O thread | 0.6; 0.9; 0.6 | 2.0; 2.7; 2.9 |
+| Queued for the sequencer | 0.6 | 1.3 |
+| Log write; witness | 0.7; 0.7 | 1.1; 1.0 |
+| From the sequencer to the reply | 2.1 | 6.9 |
+| At the generator | 4.8 | 20 |
+
+No stage stands out: every hand-over between threads becomes three to five times slower, and the log's syncs hardly change. In the
+trace, the waits above 3 ms were those of runnable threads behind other threads of the node, up to 38 ms, and some on locks. The profiles showed next to no reclaim.
+Without an import 4.5 cores are busy. The import adds 1 to 1.5, for its generator, parsing, staging, spilling, four streams, their
+compression and the tunnel. About a quarter of the CPU time is still idle then. We assume that the scheduler does not find those
+cores for threads that run for microseconds, but did not verify it.
+
+**Wrong guesses:** the page cache (89% of its table pages were shipments, as they should be), and the disk queue.
+
+The p99 of the first two seconds of an import, two imports each, with switches in one binary:
+
+| Variant | With followers | Alone, on another VM |
+|---|---|---|
+| As it was: up to 110 MB/s | 13, 27, 26, 33 | 13, 12, 8, 20 |
+| The import's connection on its own thread | 8, 12, 39, 29 | 10, 9, 9, 7 |
+| I/O threads pinned to cores | 12, 16, 48, 31 | 16, 16, 15, 9 |
+| **6 ms between parts, about 33 MB/s** | 13, 13, 8, 8 | 16, 13, 8, 10 |
+
+Lowering the sequencer's limit alone still gave 20 to 29 ms in single seconds. The client sends 32 parts ahead, and those are parsed at full speed,
+so the limit has to hold back the connection. A fixed low rate would make imports three times slower on machines with spare cores. So the rate now follows the
+latency of the commits (43dd0e1). Switching it each minute for nine minutes, on the same VMs:
+
+| | Fixed limit | By latency |
+|---|---|---|
+| Commit p99 of the window in which the import starts, ms | 17, 18, 28, 31 | 11, 9.9, 14, 10, 12 |
+| The worst window of that minute | 17, 18, 28, 31 | 12, 16, 20, 15, 16 |
+| Windows within 10 ms | 8 of 24 | 12 of 30 |
+| Maximum lag, ms | 110, 847, 265, 654 | 94, 129, 180, 121, 197 |
+| Import, s | 3.1 to 4.2 | 11 to 13 |
+
+It halves the p99 of that window, but **does not make the load pass**: this primary is near 10 ms without an import. With an import every 20 s on a
+slower VM it gained nothing: 14 to 34 ms in both windows, against 17 to 76 in one and 8 to 13 in the other. A target of 5 ms in place of 7.5 was no better.
+
+None of these lowered the p99 between imports beyond the noise, and none was committed. They were switched every second in random order, 32 windows of 1 s each, on two VMs. The
+last three rows include the second:
+
+| Variant | Geometric mean of p99, ms | Busy cores |
+|---|---|---|
+| As it was | 5.2, 5.6 | 4.68, 4.15 |
+| A repeated prefetch keeps its view, and looks up only the rows that missed | 5.3, 5.8 | 4.58, 4.06 |
+| Rings at the priority of the I/O threads | 4.8, 5.1 | 4.50, 4.07 |
+| No periodic release of the heap | 4.7, 5.4 | 4.55, 4.01 |
+| Compaction as `SCHED_IDLE` | 5.2, 4.9 | 4.58, 4.02 |
+
+Probing the filters that are not pinned takes half a core. Doing it under the cache's lock, without the reference count, only moved that
+time to the load of the filter's line. A prefetch of that line is the next thing to try.
+
+### The followers' reads
+
+The reads that fell 33 s behind recurred, on a VM that we had measured first: `fio` reached 39,000 to 48,000 reads/s there, against 113,000 or more on six others.
+That follower stayed at 34,000 to 43,000 disk reads/s from the third minute on, with almost no steal time, and fell 81 s behind in nine minutes. So an open loop had exceeded its disk. The seven
+other followers of those runs had a p99 of at most 818 ms, the worst at 69,000 disk reads/s.
+
+One lead is open. After a restart, followers that had made 43,000 to 69,000 disk reads/s made 18,000 to 28,000, in runs of 8 s. Their resident
+memory had fallen from 650-725 MiB to about 430, which the page cache gains. But they also merged runs in between, so the cause is not isolated.
+
+### The re-seed at 59%
+
+Three more from a follower ran at 111, 120 and 100% of the link's rate, which was measured for 4 s before each; the third had not finished after 54 s. The link itself
+changed between 27 and 55 MB/s within a minute, so one sample of it can be off by as much as that miss was.
 
 ## Write amplification
 
