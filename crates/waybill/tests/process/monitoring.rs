@@ -9,7 +9,7 @@ use crate::harness::{
 
 const HTTP_OPTION: &str = "--http-listen 127.0.0.1:0";
 /// An advertised address is free text that another process chooses.
-const MARKUP: &str = r#"<i/id="injected">\x</i>:1"#;
+const MARKUP: &str = r#"<injected>"quoted"\x:1"#;
 
 fn start_follower(upstream_address: &str, arguments: &str) -> Node {
     let arguments = format!("{HTTP_OPTION} {arguments}");
@@ -68,7 +68,7 @@ fn metrics_count_every_request_of_every_thread() {
         1.0
     );
     let node_id = follower.connect().get_info("node_id");
-    let labels = format!(r#"follower="<i/id=\"injected\">\\x</i>:1",node_id="{node_id}""#);
+    let labels = format!(r#"follower="<injected>\"quoted\"\\x:1",node_id="{node_id}""#);
     wait_for_page(
         &primary,
         "/metrics",
@@ -246,7 +246,7 @@ fn status_page_follows_the_cluster_and_shows_markup_as_text() {
     browser.wait_for_text("#errors", "CONFLICT 1");
     assert!(
         browser
-            .evaluate("document.getElementById('injected')")
+            .evaluate("document.querySelector('injected')")
             .is_null()
     );
     wait_until("the commit rate and latency are drawn", || {
@@ -269,7 +269,7 @@ fn status_page_follows_the_cluster_and_shows_markup_as_text() {
     assert_contains(&browser.get_text("#charts"), "Lag");
     assert!(
         browser
-            .evaluate("document.getElementById('injected')")
+            .evaluate("document.querySelector('injected')")
             .is_null()
     );
 }
