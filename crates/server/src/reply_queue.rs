@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tokio::task::JoinHandle;
 use waybill_engine::{Outcome, PendingOutcomes};
-use waybill_protocol::{ProtocolVersion, ReplyWriter};
+use waybill_protocol::{ErrorCode, ProtocolVersion, ReplyWriter};
 
 use crate::budget::{GRANULARITY_BYTES, Reservation};
 use crate::counters;
@@ -35,6 +35,8 @@ pub struct ReplyQueue {
     write_count: usize,
     write_bytes: usize,
     read_count: usize,
+    /// Whether a write has got `UNKNOWN`, and no later one has succeeded.
+    pub has_unconfirmed_write: bool,
 }
 
 impl ReplyQueue {
@@ -141,6 +143,9 @@ impl ReplyQueue {
                     counters::record_commits(commit_count as u64, start_time.elapsed());
                     let mut writer = ReplyWriter::new(&mut self.output, self.version);
                     for outcome in outcomes {
+                        self.has_unconfirmed_write = outcome.as_ref().is_err_and(|error| {
+                            self.has_unconfirmed_write || error.code == ErrorCode::Unknown
+                        });
                         match outcome {
                             Ok(Outcome::Committed(number) | Outcome::ImportOpened(number)) => {
                                 writer.write_integer(number)

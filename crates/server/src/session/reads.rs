@@ -35,7 +35,7 @@ impl Session<'_> {
         queries: Arguments<'_>,
     ) -> Result<(), Failure> {
         counters::record_read();
-        self.wait_for_writes().await?;
+        self.wait_for_confirmed_writes().await?;
         if options.min_lsn > 0 || options.max_lag.is_some() || options.snapshot_id.is_some() {
             self.answer_reads().await?;
             let view = Box::pin(self.get_view(options)).await?;
@@ -109,8 +109,22 @@ impl Session<'_> {
 
     /// Waits for the connection's earlier writes, and returns the database if it serves reads.
     pub(super) async fn get_database(&mut self) -> Result<Arc<Database>, Failure> {
-        self.wait_for_writes().await?;
+        self.wait_for_confirmed_writes().await?;
         Ok(self.context.get_readable()?)
+    }
+
+    /// A write with an unknown outcome can still commit, and a read must not miss it. This node may
+    /// never learn the outcome, so the connection then ends after its earlier replies.
+    #[inline]
+    async fn wait_for_confirmed_writes(&mut self) -> io::Result<()> {
+        self.wait_for_writes().await?;
+        if !self.transport.replies.has_unconfirmed_write {
+            return Ok(());
+        }
+        self.transport.flush().await?;
+        Err(io::Error::other(
+            "a read follows a write whose outcome is unknown",
+        ))
     }
 
     /// Returns the view that satisfies `options`.

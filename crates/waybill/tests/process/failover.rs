@@ -232,6 +232,25 @@ fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
 }
 
 #[test]
+fn read_behind_a_commit_with_an_unknown_outcome_is_not_answered() {
+    let [primary, mut first, mut second] = start_cluster(1, "");
+    [&mut first, &mut second].into_iter().for_each(Node::kill);
+    let mut writer = primary.connect();
+    let applied_lsn = writer.get_info_number("applied_lsn");
+    writer.send(&["COMMIT unknown PUT t k 1 n 1", "READ GET t k"]);
+    wait_until("the commit is durable", || {
+        primary.connect().get_info_number("durable_lsn") > applied_lsn
+    });
+    primary.send_signal(Signal::STOP);
+    [&mut first, &mut second].into_iter().for_each(Node::spawn);
+    wait_for_primary([&first, &second]);
+
+    primary.send_signal(Signal::CONT);
+    assert_contains(&writer.receive(), "UNKNOWN");
+    assert_eq!(writer.receive(), "EOF");
+}
+
+#[test]
 fn client_leaves_a_frozen_primary_before_its_request_times_out() {
     let nodes: [_; 3] = start_cluster(1, "");
     let count = run_with_load(list_addresses(&nodes), |wait_for_commits| {
