@@ -387,3 +387,29 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Symptom:** at 150,000 commits/s, a follower on a link of 60 MB/s lagged by 3 s after 13 s. Only links below 50 MB/s were compressed.
 - **Fix:** a growing backlog also [starts compression](stream-compression.md#a-link-that-is-faster-than-50-mbs-but-slower-than-the-log), below 100 MB/s.
 - **Test:** `compresses_on_a_faster_link_only_while_a_large_backlog_grows`.
+
+## A read behind a commit with an unknown outcome missed it
+
+- **Symptom:** `ConnectionOrder` in `faults --scale 0.5 --seed 23402`, once in about 1,400 faults. A log write failed, and a commit got `UNKNOWN`. The read that was
+  pipelined behind it was answered at LSN 142541. Recovery then kept the commit, at LSN 142682.
+- **Cause:** a read waited for the outcomes of its connection's writes, and took `UNKNOWN` for one. A deposed primary did the same.
+- **Fix:** such a read closes the connection. An error reply would have to repeat for as long as the node cannot learn the outcome, and a new connection has no earlier commits.
+- **Test:** `read_behind_a_commit_with_an_unknown_outcome_is_not_answered`.
+
+## A copy of a primary from before its first follower started at once
+
+- **Symptom:** `FollowerPrefix` in failover seed 27102861. The copy logged an epoch and took it as committed, less than 1 ms before it learned of a later term.
+- **Cause:** a copy waits for the followers that it knows, and this one knew none.
+- **Fix:** it waits the whole start-up time, in which followers and a successor find it. An unbounded wait would stop every restored single node.
+  If nobody reaches it in that time, it still serves; the docs now list that limit.
+- **Test:** `copy_of_a_primary_from_before_its_first_follower_does_not_serve`.
+
+## Nobody knew the address of a candidate that was not a voter
+
+- **Symptoms:** `Convergence` in two failover seeds. In 26803053, a former primary without `--follow` lost an election to a node whose enrollment its log lacked,
+  and never found it. In 27003502, two non-voters lost concurrent promotions with k = 0, and every later lossless promotion was refused.
+- **Cause:** a node asked only the voters in its log and its own last candidate. The winner announces itself only to nodes in an earlier term, and the proof
+  of a promotion needs the vote of every earlier candidate.
+- **Fix:** an answer has the addresses of the candidates that its sender has voted for, and a promotion surveys again if it has learned one. Only the last
+  candidate's address is durable; `docs/failover.md` has the limit that remains.
+- **Tests:** `losing_candidate_finds_a_winner_that_its_log_does_not_name`, `promotion_finds_earlier_candidates_that_are_not_voters`.

@@ -14,25 +14,15 @@ use crate::{NodeId, NodeState, Peer};
 #[derive(Debug)]
 pub(crate) struct StartupCheck {
     unreported: Vec<Peer>,
+    /// Whether the wait lasts until `deadline` in any case. A copy that knows no follower may have
+    /// been taken before the first one connected.
+    expects_unknown_followers: bool,
     /// The address of the new upstream, until that node has answered.
     new_upstream: Option<String>,
     deadline: Option<Duration>,
 }
 
 impl StartupCheck {
-    /// Waits for `new_upstream`, and for all of `followers` or until `deadline` if there is one.
-    pub fn new(
-        followers: Vec<Peer>,
-        new_upstream: Option<String>,
-        deadline: Option<Duration>,
-    ) -> Self {
-        Self {
-            unreported: followers,
-            new_upstream,
-            deadline,
-        }
-    }
-
     /// Records that the follower holds no frame that the primary lacks.
     pub fn record_report(&mut self, node_id: NodeId) {
         self.unreported.retain(|peer| peer.node_id != node_id);
@@ -44,8 +34,9 @@ impl StartupCheck {
     }
 
     pub fn has_passed(&self, now: Duration) -> bool {
+        let has_all_reports = self.unreported.is_empty() && !self.expects_unknown_followers;
         self.new_upstream.is_none()
-            && (self.unreported.is_empty() || self.deadline.is_some_and(|deadline| now >= deadline))
+            && (has_all_reports || self.deadline.is_some_and(|deadline| now >= deadline))
     }
 
     pub fn describe_wait(&self) -> String {
@@ -54,6 +45,9 @@ impl StartupCheck {
                 "waiting for the term of --follow {address}, as this node was the primary when it \
                  stopped; start that node, or restart this one without --follow if it has no successor"
             );
+        }
+        if self.expects_unknown_followers {
+            return "waiting for followers that this copied data directory does not know".into();
         }
         let addresses: Vec<&str> = self.unreported.iter().map(|peer| &*peer.address).collect();
         let advice = match self.deadline {
@@ -81,11 +75,16 @@ impl NodeState {
         let (record, timings) = (self.get_record(), &self.options.timings);
         // The wait overlaps recovery, during which followers connect but cannot be judged.
         let deadline = (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
-        let has_timeout = !record.may_be_outdated || self.options.trust_copied_directory;
+        let is_trusted = !record.may_be_outdated || self.options.trust_copied_directory;
+        let has_timeout = is_trusted || record.followers.is_empty();
         let new_upstream = self.get_new_upstream().map(str::to_owned);
         let is_unbounded = !has_timeout || new_upstream.is_some();
-        let deadline = has_timeout.then_some(deadline);
-        let check = StartupCheck::new(record.followers.clone(), new_upstream, deadline);
+        let check = StartupCheck {
+            unreported: record.followers.clone(),
+            expects_unknown_followers: record.may_be_outdated && record.followers.is_empty(),
+            new_upstream,
+            deadline: has_timeout.then_some(deadline),
+        };
         if is_unbounded && !check.has_passed(now) {
             tracing::warn!("{}", check.describe_wait());
         }

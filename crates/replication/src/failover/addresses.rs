@@ -4,10 +4,15 @@
 //! carries the address of its sender, and an answer also those that the sender has learned. Nodes
 //! that can all reach one member thereby find each other.
 //!
+//! A candidate need not be a voter in this node's log, so an answer also has the addresses of those
+//! that its sender has voted for. One of them may be the primary, and a promotion may need them all.
+//!
 //! An address is only somewhere to ask. Votes and syncs count by node id, so a wrong one costs a call.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::voter::get_log_rank;
+use crate::node_file::NodeRecord;
 use crate::protocol::MemberState;
 use crate::{NodeId, NodeState, Peer};
 
@@ -30,16 +35,47 @@ impl MovedPeers {
     }
 }
 
+/// The nodes that got a vote from this node or from a peer, each with the term of its last one.
+#[derive(Default)]
+pub(crate) struct Candidates(BTreeMap<NodeId, (u64, Peer)>);
+
+impl Candidates {
+    pub fn insert(&mut self, term: u64, peer: &Peer) {
+        if (self.0.get(&peer.node_id)).is_none_or(|(known_term, _)| *known_term <= term) {
+            self.0.insert(peer.node_id, (term, peer.clone()));
+        }
+    }
+
+    /// Returns the candidates in the votes of `record`. Only the last one is known after a restart.
+    pub fn list_for_votes(&self, record: &NodeRecord) -> Vec<Peer> {
+        let find_peer = |node_id| {
+            (record.primary.as_ref())
+                .filter(|peer| peer.node_id == node_id)
+                .or_else(|| Some(&self.0.get(&node_id)?.1))
+        };
+        let node_ids = record.votes.iter().map(|vote| vote.candidate_id);
+        node_ids.filter_map(find_peer).cloned().collect()
+    }
+
+    /// Forgets the candidates through `log_term`, whose winner the log names. Returns the others.
+    fn retain_after(&mut self, log_term: u64) -> Vec<Peer> {
+        self.0.retain(|_, (term, _)| *term > log_term);
+        self.0.values().map(|(_, peer)| peer.clone()).collect()
+    }
+}
+
 impl NodeState {
-    /// Returns the other voters, and the last known primary or candidate.
+    /// Returns the other voters, the last known primary, and the candidates of later terms.
     fn list_members(&self) -> Vec<Peer> {
         let (record, memberships) = (self.get_record(), self.get_memberships());
         let voters = (memberships.iter()).flat_map(|logged| &logged.membership.voters);
-        let peers = voters.chain(&record.primary);
+        let log_term = (self.get_database()).map_or(0, |database| get_log_rank(&database).term);
+        let candidates = self.shared.lock().candidates.retain_after(log_term);
+        let peers = voters.chain(&record.primary).chain(&candidates);
         (peers.filter(|peer| peer.node_id != record.node_id).cloned()).collect()
     }
 
-    /// Returns each address at which a voter, or the last known primary or candidate, may listen.
+    /// Returns each address at which a voter, the last known primary or a candidate may listen.
     pub(crate) fn list_member_addresses(&self) -> BTreeSet<String> {
         self.list_addresses(self.list_members())
     }
@@ -73,7 +109,14 @@ impl NodeState {
     /// Notes the addresses in the answer of a peer.
     pub(crate) fn record_addresses(&self, answer: &MemberState) {
         let members = self.list_members();
-        let moved_peers = &mut self.shared.lock().moved_peers;
+        let mut shared = self.shared.lock();
+        for peer in &answer.candidates {
+            let mut votes = answer.votes.iter();
+            if let Some(vote) = votes.find(|vote| vote.candidate_id == peer.node_id) {
+                shared.candidates.insert(vote.term, peer);
+            }
+        }
+        let moved_peers = &mut shared.moved_peers;
         update_address(&mut moved_peers.announced, &members, &answer.peer);
         for peer in &answer.moved_peers {
             update_address(&mut moved_peers.referred, &members, peer);

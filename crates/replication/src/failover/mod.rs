@@ -24,7 +24,7 @@ mod survey;
 mod tracker;
 mod voter;
 
-pub(crate) use addresses::MovedPeers;
+pub(crate) use addresses::{Candidates, MovedPeers};
 pub(crate) use campaign::{Campaign, CampaignProgress};
 pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOptions};
 pub(crate) use command::{AdminReply, Event};

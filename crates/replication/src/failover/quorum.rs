@@ -160,6 +160,7 @@ pub(super) mod tests {
             is_serving: true,
             has_live_primary: false,
             moved_peers: Vec::new(),
+            candidates: Vec::new(),
         }
     }
 

@@ -97,6 +97,7 @@ impl NodeState {
             applied_lsn: shared.get_applied_lsn(),
             is_serving: shared.is_serving(),
             moved_peers: shared.moved_peers.list_announced(),
+            candidates: shared.candidates.list_for_votes(&record),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),
                 // A candidate gets a moment to win, but a split vote must not cost a whole timeout.
@@ -143,6 +144,7 @@ impl NodeState {
             self.update_shared(|shared| {
                 (shared.voted_at, shared.primary_contact_at) = (Some(now), None);
                 shared.ancestors = vec![ballot.candidate.clone()];
+                shared.candidates.insert(ballot.term, &ballot.candidate);
             });
         }
         Ok(())

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use waybill_engine::{Database, Membership};
 use waybill_wal::Lsn;
 
-use crate::failover::{MovedPeers, QuorumTracker};
+use crate::failover::{Candidates, MovedPeers, QuorumTracker};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
 use crate::startup_check::StartupCheck;
@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     /// The nodes through which frames reach this one, primary first.
     pub ancestors: Vec<Peer>,
     pub moved_peers: MovedPeers,
+    pub candidates: Candidates,
     pub lag: LagTracker,
     pub upstream_address: Option<String>,
     /// Why a follower is not connected.
@@ -107,6 +108,7 @@ impl Shared {
                 _ => record.fallbacks.clone(),
             },
             moved_peers: MovedPeers::default(),
+            candidates: Candidates::default(),
             lag: LagTracker::default(),
             upstream_address: None,
             connection_error: None,

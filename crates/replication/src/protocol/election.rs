@@ -84,4 +84,6 @@ pub struct MemberState {
     pub has_live_primary: bool,
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,
+    /// The candidates in `votes` whose addresses it knows.
+    pub candidates: Vec<Peer>,
 }

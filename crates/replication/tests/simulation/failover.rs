@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
-use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
+use waybill_replication::protocol::{Action, Ballot};
+use waybill_replication::{AdminCommand, Peer, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY, TICK};
 use crate::support::{get_digest, submit_command};
@@ -77,6 +78,47 @@ fn late_answers_of_a_resumed_primary_do_not_delay_the_next_election() {
             primary = find_successor(&cluster).unwrap();
         }
     }
+}
+
+/// Makes `voter_indexes` vote for the node at `candidate_index`, which never counts the votes.
+fn cast_votes(cluster: &mut Cluster, term: u64, candidate_index: usize, voter_indexes: &[usize]) {
+    let candidate = Peer {
+        node_id: cluster.get_status(candidate_index).node_id,
+        address: (cluster.machines[candidate_index].options.advertise_address).clone(),
+    };
+    let state = cluster.call_node(candidate_index, candidate.clone(), Action::Describe);
+    for &index in voter_indexes {
+        let ballot = Ballot {
+            term,
+            candidate: candidate.clone(),
+            log: state.log.unwrap(),
+            jump_lsn: None,
+        };
+        let state = cluster.call_node(index, candidate.clone(), Action::Vote(ballot));
+        assert_eq!(state.votes.last().map(|vote| vote.term), Some(term));
+    }
+}
+
+#[test]
+fn losing_candidate_finds_a_winner_that_its_log_does_not_name() {
+    let mut cluster = create_cluster(2, 1);
+    let winner = cluster.add_follower(1);
+    cast_votes(&mut cluster, 2, PRIMARY, &[PRIMARY]);
+    cluster.set_reachable(PRIMARY, false);
+    let change = cluster.run_admin_command(winner, PROMOTE).unwrap();
+    assert_eq!(change.term, 2);
+    cluster.set_reachable(PRIMARY, true);
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, winner));
+}
+
+#[test]
+fn promotion_finds_earlier_candidates_that_are_not_voters() {
+    let mut cluster = create_cluster(1, 0);
+    let [first, second] = [(); 2].map(|()| cluster.add_follower(1));
+    cast_votes(&mut cluster, 2, first, &[first, PRIMARY, 1]);
+    cast_votes(&mut cluster, 3, second, &[second, PRIMARY, 1]);
+    let change = cluster.run_admin_command(second, PROMOTE).unwrap();
+    assert_eq!((change.term, change.may_lose_commits), (4, false));
 }
 
 #[test]
@@ -272,6 +314,23 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     cluster.start_node(successor).unwrap();
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
+}
+
+#[test]
+fn copy_of_a_primary_from_before_its_first_follower_does_not_serve() {
+    let mut cluster = Cluster::new();
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.commit_rows("a", 10, 100);
+    cluster.wait_for_convergence(follower);
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_millis(210));
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.wait_until(|cluster| {
+        assert!(cluster.get_node(PRIMARY).get_readable().is_err());
+        cluster.get_status(PRIMARY).state == State::Halted
+    });
 }
 
 #[test]

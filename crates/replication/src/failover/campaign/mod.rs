@@ -9,6 +9,7 @@
 
 mod plan;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,7 +49,9 @@ enum Stage {
     Waiting {
         start_time: Duration,
     },
-    Surveying,
+    Surveying {
+        address_count: usize,
+    },
     Fetching {
         plan: Plan,
         target: LogRank,
@@ -102,7 +105,7 @@ impl Campaign {
     ) -> Option<Self> {
         let mut campaign = Self {
             node,
-            stage: Stage::Surveying,
+            stage: Stage::Waiting { start_time: now },
             request: None,
         };
         campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
@@ -169,11 +172,15 @@ impl Campaign {
         let own_rank = get_log_rank(&database);
         self.stage = match &mut self.stage {
             Stage::Waiting { start_time } if now >= *start_time => {
-                survey.ask_nodes(now, Action::Describe, self.node.list_member_addresses());
-                Stage::Surveying
+                start_survey(now, self.node.list_member_addresses(), survey)
             }
-            Stage::Surveying if survey.is_complete() => {
-                self.plan_attempt(now, survey.get_answers(), follower)?
+            Stage::Surveying { address_count } if survey.is_complete() => {
+                // The answers can name earlier candidates, whose votes a proof may need.
+                let addresses = self.node.list_member_addresses();
+                match addresses.len() > *address_count {
+                    true => start_survey(now, addresses, survey),
+                    false => self.plan_attempt(now, survey.get_answers(), follower)?,
+                }
             }
             Stage::Fetching { plan, target, .. } if own_rank >= *target => {
                 match plan.primary.take() {
@@ -316,6 +323,12 @@ impl Campaign {
             membership: Some(membership),
         }))
     }
+}
+
+fn start_survey(now: Duration, addresses: BTreeSet<String>, survey: &mut Survey) -> Stage {
+    let address_count = addresses.len();
+    survey.ask_nodes(now, Action::Describe, addresses);
+    Stage::Surveying { address_count }
 }
 
 fn report_competing_candidate(term: u64) -> AttemptError {
