@@ -400,9 +400,10 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 
 - **Symptom:** `FollowerPrefix` in failover seed 27102861. The copy logged an epoch and took it as committed, less than 1 ms before it learned of a later term.
 - **Cause:** a copy waits for the followers that it knows, and this one knew none.
-- **Fix:** it waits the whole start-up time, in which followers and a successor find it. An unbounded wait would stop every restored single node.
-  If nobody reaches it in that time, it still serves; the docs now list that limit.
-- **Test:** `copy_of_a_primary_from_before_its_first_follower_does_not_serve`.
+- **Fix:** it waits the start-up time plus an election timeout, in which followers and a successor find it. The start-up time alone failed in seed 33403633:
+  a successor calls a voter only after an election timeout of silence. An unbounded wait would stop every restored single node.
+- **Limit:** if nobody reaches it in that time, it still serves. The docs now say so. The simulation does not exempt that case, so a rare seed can report it.
+- **Tests:** `copy_of_a_primary_from_before_its_first_follower_does_not_serve` and `..._waits_for_the_call_of_a_successor`.
 
 ## Nobody knew the address of a candidate that was not a voter
 

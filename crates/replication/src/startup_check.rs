@@ -74,14 +74,20 @@ impl NodeState {
     pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {
         let (record, timings) = (self.get_record(), &self.options.timings);
         // The wait overlaps recovery, during which followers connect but cannot be judged.
-        let deadline = (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
+        let mut deadline =
+            (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
+        let expects_unknown_followers = record.may_be_outdated && record.followers.is_empty();
+        if expects_unknown_followers {
+            // A successor calls a voter only after it has not heard from it for this long.
+            deadline += timings.election_timeout;
+        }
         let is_trusted = !record.may_be_outdated || self.options.trust_copied_directory;
-        let has_timeout = is_trusted || record.followers.is_empty();
+        let has_timeout = is_trusted || expects_unknown_followers;
         let new_upstream = self.get_new_upstream().map(str::to_owned);
         let is_unbounded = !has_timeout || new_upstream.is_some();
         let check = StartupCheck {
             unreported: record.followers.clone(),
-            expects_unknown_followers: record.may_be_outdated && record.followers.is_empty(),
+            expects_unknown_followers,
             new_upstream,
             deadline: has_timeout.then_some(deadline),
         };

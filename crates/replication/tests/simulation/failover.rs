@@ -334,6 +334,23 @@ fn copy_of_a_primary_from_before_its_first_follower_does_not_serve() {
 }
 
 #[test]
+fn copy_of_a_primary_from_before_its_first_follower_waits_for_the_call_of_a_successor() {
+    let mut cluster = Cluster::new();
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let successor = cluster.add_follower(PRIMARY);
+    cluster.run_for(Duration::from_millis(200));
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.wait_until(|cluster| {
+        assert!(cluster.get_node(PRIMARY).get_readable().is_err());
+        cluster.get_status(PRIMARY).role == Role::Follower
+    });
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
+}
+
+#[test]
 fn restarted_follower_does_not_mistake_a_short_outage_for_a_lost_primary() {
     for streaming_ms in [0, 1500] {
         let mut cluster = create_cluster(2, 0);
