@@ -414,3 +414,10 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Fix:** an answer has the addresses of the candidates that its sender has voted for, and a promotion surveys again if it has learned one. Only the last
   candidate's address is durable; `docs/failover.md` has the limit that remains.
 - **Tests:** `losing_candidate_finds_a_winner_that_its_log_does_not_name`, `promotion_finds_earlier_candidates_that_are_not_voters`.
+
+## A deposed primary took a later term for a rollback of its own disk
+
+- **Symptom:** `NoFalseError` in failover seed 33407992. A primary that was cut off in term 2 halted as outdated when a follower with frames of term 3 connected.
+- **Cause:** that follower had missed the election and still reported term 2. It stores a term at a vote or a handshake, and a relay passes on a new term's frames without either.
+- **Fix:** the handshake also counts the term of the follower's last frame, so the primary steps down.
+- **Test:** `frames_of_a_later_term_depose_a_primary_although_the_follower_has_not_entered_that_term`.

@@ -119,6 +119,17 @@ fn decides_each_position_as_tabulated() {
 }
 
 #[test]
+fn frames_of_a_later_term_depose_a_primary_although_the_follower_has_not_entered_that_term() {
+    for lsn in [1050, 1101] {
+        let history = History {
+            term: 2,
+            ..create_history(Some((9, 3)), lsn, false)
+        };
+        assert_eq!(describe_decision(Primary, Some(&history)), "stale!");
+    }
+}
+
+#[test]
 fn seeds_empty_follower_and_rejects_foreign_one_at_any_position() {
     for role in [Primary, Follower] {
         assert_eq!(describe_decision(role, None), "seed");

@@ -67,8 +67,10 @@ pub fn decide_handshake(upstream: &UpstreamHistory, follower: Option<&History>) 
         );
     }
     let is_relay = upstream.role == Role::Follower;
-    if follower.term > upstream.term && !is_relay {
-        let (follower_term, upstream_term) = (follower.term, upstream.term);
+    let follower_log_term = follower.epoch.map_or(0, |epoch| epoch.term);
+    // A relay passes on the frames of a new term without a new handshake, which would announce it.
+    let (follower_term, upstream_term) = (follower.term.max(follower_log_term), upstream.term);
+    if follower_term > upstream_term && !is_relay {
         return reject(
             CloseReason::StaleTerm {
                 follower_term,
@@ -77,7 +79,6 @@ pub fn decide_handshake(upstream: &UpstreamHistory, follower: Option<&History>) 
             true,
         );
     }
-    let follower_log_term = follower.epoch.map_or(0, |epoch| epoch.term);
     let upstream_log_term = upstream.epochs.last().map_or(0, |epoch| epoch.term);
     if follower_log_term > upstream_log_term && is_relay {
         return Decision::Postpone;
