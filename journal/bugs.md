@@ -421,3 +421,11 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Cause:** that follower had missed the election and still reported term 2. It stores a term at a vote or a handshake, and a relay passes on a new term's frames without either.
 - **Fix:** the handshake also counts the term of the follower's last frame, so the primary steps down.
 - **Test:** `frames_of_a_later_term_depose_a_primary_although_the_follower_has_not_entered_that_term`.
+
+## A restarted primary waited for voters that it had already replaced
+
+- **Symptom:** `Convergence` in failover seed 44600536, with three nodes and k = 1. The primary never committed again.
+- **Cause:** it lost power just after a membership had committed, and before it had stored that fact. Commits then had to satisfy the previous membership too,
+  and both of its other voters had lost their disks. A follower had replayed the new membership, but only followers learned commits from their peers.
+- **Fix:** the primary takes what an accepted follower has replayed as committed.
+- **Test:** a row in `earlier_terms_commit_only_with_a_frame_of_this_term_on_enough_voters`.

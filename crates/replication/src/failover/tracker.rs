@@ -139,7 +139,12 @@ impl QuorumTracker {
         });
         // A frame of an earlier term can still be replaced, however many voters hold it, until a
         // frame of this term is committed after it.
-        if let Some(lsn) = lsn.filter(|&lsn| lsn >= self.first_lsn) {
+        let lsn = lsn.filter(|&lsn| lsn >= self.first_lsn);
+        // What a follower has replayed is committed. A crash can make the primary forget that, and
+        // then wait for a replaced membership whose voters are gone.
+        let reports = progress.followers.values().map(|follower| follower.report);
+        let replayed_lsns = reports.map(|report| report.applied_lsn.min(report.durable_lsn));
+        if let Some(lsn) = lsn.max(replayed_lsns.max()) {
             self.database.advance_quorum_lsn(lsn);
         }
         let time = find_quorum_value(&memberships, |node_id| match node_id == self.node_id {
@@ -190,14 +195,19 @@ mod tests {
                 && database.run_stage(Stage::Witness).unwrap()
         );
         let tracker = QuorumTracker::new(database.clone(), NodeId(0), 3, 3);
-        // (reporting node, its durable LSN, expected quorum LSN). Node 9 is not a voter.
-        for (index, durable_lsn, expected_lsn) in
-            [(1, 2, 0), (2, 2, 0), (1, 3, 0), (9, 3, 0), (2, 3, 3)]
-        {
+        // (reporting node, its durable and applied LSNs, expected quorum LSN). Node 9 is not a voter.
+        for (index, durable_lsn, applied_lsn, expected_lsn) in [
+            (1, 2, 0, 0),
+            (2, 2, 0, 0),
+            (1, 3, 0, 0),
+            (9, 3, 0, 0),
+            (9, 3, 1, 1),
+            (2, 3, 0, 3),
+        ] {
             let report = Report {
                 sent_at: Timestamp(0),
                 durable_lsn,
-                applied_lsn: 0,
+                applied_lsn,
                 heartbeat_time: None,
                 offers_vote: true,
                 has_paused: false,
