@@ -392,3 +392,78 @@ On a 32-core VM. `large-log` ran beside the first two, and builds and tests ran 
 | `large-log`, 20.32 GB: longest time to halt; replay | 13.5 s; 102 s in 266 MiB | 17.5 s; 200 s in 254 MiB |
 | `faults --seed 16000` at 512 MiB: peak MiB of the primary; of a follower | 432; 391 | 436; 383 |
 | `faults --seed 16001` at 4 GiB | 1,034; 768 | 1,001; 766 |
+
+## Check of the result cache
+
+By a fifth model, which had written none of the code. It wrote the fixes from 6889c92 to 7c4f2a5, and another model reviewed them.
+
+### Review of 4ea703d to f57f31a
+
+It read the result cache and its stamps, the range tombstones, the survey's timing, heartbeats and reports, the flush pressure, import pacing and
+compression. It found nothing that loses data or gives a wrong answer, and no weakened fault test. `docs/promises.md` lacked the result cache, and now has a row.
+
+**The simulation never reached the cache,** because it reads views directly. It now sends a few fixed queries through it at each read. The cached bytes are
+the LSN of the view that stored them, and a hit must find the same row images in the model at both LSNs. That needs no I/O and no random choice, so every seed keeps its trace.
+`scripts/plant-bugs` has three new patches for it.
+
+**The history checker reached it, but rarely with a prefix scan.** Each node now has a reader that repeats its queries about 200 times, also in snapshots.
+Violations with a bug planted in the server, in one round of `faults`:
+
+| Planted bug | Old readers, 15 s at scale 0.05 | With the new reader | The same, 20 s at scale 0.5, with the cache's bypass |
+|---|---|---|---|
+| An import is not stamped | 24 | 472 | 390 |
+| A range delete within a prefix is not stamped | **0** | 15 | 4 |
+| A wider range delete is not stamped | 29 | 477 | 473 |
+| A snapshot accepts a newer result | 59 | 742 | 2,365 |
+| The cache key lacks `REV` | 1 | 3,517 | 6,805 |
+
+Under that load, 8 of 24 windows of probes hit too rarely and started a bypass, so both paths run.
+
+### Three passes
+
+All used the same seeds, on 8-core VMs. The second added 56,000 new failover seeds. Each defect is in `bugs.md`. None lost an acknowledged commit, and none is in code that this review covered.
+
+| Code | Result |
+|---|---|
+| f57f31a | `ConnectionOrder` in 1 of 12 rounds of `faults`. `FollowerPrefix` in 1 and `Convergence` in 2 of about 17,000 failover seeds |
+| 7cd3b62 | Those seeds and all real runs passed. Of the new seeds, 2 violated `FollowerPrefix`, as the first fix was incomplete; 1 `NoFalseError`; and 1 `Convergence` |
+| 7c4f2a5 | No violation. Of the 56,000 seeds, only the four that had failed were repeated |
+
+So 7 of about 73,000 failover seeds failed, and a pass of 16,000 misses a defect of that rarity more often than not. The earlier checks ran that many.
+**The next check should spend most of its time on new failover seeds.** No fault test or check was relaxed. The new tests fail without their fixes;
+for de29f8d and 7c4f2a5, only the failing seeds showed that.
+
+| Command at 7c4f2a5 | Seeds | Result |
+|---|---|---|
+| `waybill-simulation random` | 7,000 each from 22800000, 22900000, 23000000 and 23100000 | 1,048,322 crashes |
+| `waybill-simulation failover` | 4,000 each from 26800000, 26900000, 27000000 and 27100000 | 376,618 crashes. 402 million cache hits in both modes |
+| `waybill-simulation disk-faults`; `bit-flips` | 24000 to 24002; 24 | 12,048 cases and 28,777 crashes; 527,448 flips |
+| `faults --scale 0.5`, on FUSE | 13 rounds from 23300, 23400, 23500 and, at 4 GiB, 23600 | 1,505 faults, 312 of them power losses; 13.4 million commits, 4.8 million reads |
+| `failover --peak-load --no-fuse` | 4 rounds each from 21060, 21070, ... 21120 | 140 destroyed primaries; 32.7 million commits, 656,234 with a lost reply; 3,318 imports |
+| `failover --scale 0.25`, all 18 kinds, on FUSE | 23000 to 23002 | 54 faults, 1.6 million commits |
+
+| The primary and its disk are destroyed at peak load | Count | Pause in ms: least | Median | Most | Most in the first two passes |
+|---|---|---|---|---|---|
+| Alone | 28 | 773 | 814 | 877 | 888 |
+| During an import | 28 | 779 | 812 | 869 | 1,018 |
+| With two lagging followers | 20 | 777 | 818 | 1,010 | 1,092 |
+| With an isolated follower | 8 | 943 | 986 | 1,050 | 1,027 |
+| After it was cut off with one follower | 20 | 903 | 985 | 1,084 | 1,053 |
+| As its paused predecessor resumes | 28 | 953 | 997 | 1,493 | 1,122 |
+| With three concurrent promotions | 8 | 120 | 335 | 543 | 594 |
+
+The peak was 31,000 to 148,000 commits/s, with a median of 87,000. On FUSE, a destruction cost at most 1,041 ms, and 1,371 ms in the first two passes. No pause exceeded 2 s in any pass,
+except by design: 4.7 to 4.9 s for a hung disk, and 3.3 to 3.8 s for the two faults that remove the quorum for 3 s.
+
+After the last fault of a `faults` round, all nodes were current within 0.3 to 10.5 s, but once after 36 s, in seed 23500. That seed took 12 and 5 s in the first two passes. The cause was not examined.
+
+### Separate machines
+
+Five servers at the default memory limit and one client, which offered 40,000 commits/s and 10,000 reads/s. No history had a violation in any pass, and no node logged an error.
+
+| Mode, at 7c4f2a5 | Faults | Commits | Longest pause |
+|---|---|---|---|
+| Asynchronous | In about 90 s: 7 power losses of the primary, 6 of a follower and 3 of all five; 18 partitions, 6 of them in one direction | 4.0 million | 1.7 s |
+| k = 2 | In 77 s: 1 power loss of the primary, 2 of a follower and 2 of all five; 5 partitions; 2 destroyed primaries; 6 elections | 3.9 million | 1.8 s |
+
+The two destroyed nodes served again after about 12 and 25 s, in which they seeded under load.
