@@ -78,3 +78,26 @@ It reached 21,000 commits/s here, against 47,600 in the earlier study, and its r
 
 One check with a single follower then gave 37,300 commits/s with one in flight and 41,000 with 16, at 10 and 6% steal time, and 6.5 events per read.
 The changes were not measured apart. **Wrong guess:** the first two series blamed full-page writes.
+
+## The third series
+
+All four systems alternated on one host, and `docs/performance.md` has the result. That host was slower for all of them, and
+took 1 to 6% of the CPU time in most ledger runs. The series before it, on quieter hosts, is the better guide to absolute figures:
+
+| | 4af9af9 and d12b586, quieter hosts | f57f31a, the busy host |
+|---|---|---|
+| Runs passed at 40,000, 80,000 and 100,000 commits/s | 3 of 3, 6 of 6, 0 of 3 | 1 of 3, 1 of 3, 2 of 3 |
+| Valkey's, at 20,000 | 3 of 3 | 1 of 3 |
+| Commit p99 at 150,000 commits/s, ms | 771 to 2,100 | 19 to 26 |
+| Commit p99 at peak, ms | 54 to 79 | 31 to 35 |
+| Replay, thousand commits/s; the baseline's | 526 to 909; 509 to 668 | 378 to 474; 300 to 347 |
+| A 200 MB import, s | 2.1 | 2.3 to 4.3 |
+
+A higher rate passed more often than a lower one, so on such a host a verdict says more about the minute than about the rate. The hosts'
+disks differ too, so the gain at 150,000 is not proven to come from [the new back-pressure](back-pressure.md). The import became slower on
+purpose: it now starts slowly, and yields when commits are slow. 7c4f2a5 took 2.2 to 3.0 s on a quiet host.
+
+Two earlier long runs show the same dependence on the host. At 80,000 commits/s for 390 s, d12b586 kept commit p99 in 38 of 39 windows. At 60,000
+for 480 s on a slower disk, 4af9af9 kept it in 27 of 48, and its worst window had 150 ms.
+
+A time limit ended the three rounds of 7c4f2a5 early, so they have one run with 16 in flight and none of reads.
