@@ -102,7 +102,7 @@ class Session:
                 time.sleep(0.005)
 
     def get_read_thread_count(self):
-        """A closed loop of reads gets every CPU of the generator, which would otherwise limit it."""
+        """A closed loop of reads gets every CPU of the generator, or that would be its limit."""
         return len(parse_cpu_list(self.options.generator_cpus)) or max(os.cpu_count() // 4, 1)
 
     def run_waybill_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
