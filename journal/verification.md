@@ -467,3 +467,14 @@ Five servers at the default memory limit and one client, which offered 40,000 co
 | k = 2 | In 77 s: 1 power loss of the primary, 2 of a follower and 2 of all five; 5 partitions; 2 destroyed primaries; 6 elections | 3.9 million | 1.8 s |
 
 The two destroyed nodes served again after about 12 and 25 s, in which they seeded under load.
+
+### Full size
+
+At 7c4f2a5, on a 32-core VM, with no violation. `large-log` ran beside the first two, and the machine was shared with the test suite, so the times are not benchmarks.
+
+| Scenario and seed | Result |
+|---|---|
+| `chain-crash`, 26001 | At 41,000 to 43,000 commits/s, the import was absent after the three early power losses, and whole after the two later ones. Sending it took 15 to 22 s. 3.4 million commits |
+| `lagging-follower`, 26002 | Catch-up from 2.4 million commits behind in 12.3 s; re-seed in 9.9 s; at most 2,499 MiB of 4 GiB. 4.5 million commits |
+| `large-log`, 26000 | 20.32 GB. Damage halted recovery within 14.0 s. Replay took 98 s and 294 MiB |
+| `faults` for 30 s at 512 MiB, 26003 | 64 faults. The peak was 418 MiB on the primary and 304 on a follower. The run at 4 GiB was not repeated |
