@@ -100,4 +100,7 @@ purpose: it now starts slowly, and yields when commits are slow. 7c4f2a5 took 2.
 Two earlier long runs show the same dependence on the host. At 80,000 commits/s for 390 s, d12b586 kept commit p99 in 38 of 39 windows. At 60,000
 for 480 s on a slower disk, 4af9af9 kept it in 27 of 48, and its worst window had 150 ms.
 
+At 100,000 commits/s on the busy host, 7c4f2a5 fell 2.2 s behind after 240 s and about 50 GB of new data. We did not trace it; it resembles the
+host's stalls in `disk-scheduling.md`.
+
 A time limit ended the three rounds of 7c4f2a5 early, so they have one run with 16 in flight and none of reads.
