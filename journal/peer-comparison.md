@@ -103,4 +103,4 @@ for 480 s on a slower disk, 4af9af9 kept it in 27 of 48, and its worst window ha
 At 100,000 commits/s on the busy host, 7c4f2a5 fell 2.2 s behind after 240 s and about 50 GB of new data. We did not trace it; it resembles the
 host's stalls in `disk-scheduling.md`.
 
-A time limit ended the three rounds of 7c4f2a5 early, so they have one run with 16 in flight and none of reads.
+A time limit ended the three rounds of 7c4f2a5 early, so its reads and three of its four runs with 16 in flight are from the busy host, at up to 8% steal time.
