@@ -24,10 +24,23 @@ fn scattered_inserts_keep_run_count_and_write_amplification_low() {
     }
     let statistics = fixture.store.get_statistics();
     assert!(statistics.compacted_bytes <= 3 * statistics.flushed_bytes);
+    assert_matches_model(&fixture.store.get_view());
+}
+
+#[test]
+fn idle_store_merges_short_runs_without_rewriting_long_ones() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for (round, row_count) in [(1, 5000), (2, 5000), (0, 500), (1, 500), (2, 500)] {
+        fixture.put_rows(scatter_indexes(round, row_count));
+        checkpoint_and_compact(&mut fixture);
+    }
+    assert_eq!(fixture.get_table_statistics().run_count, 5);
 
     fixture.store.set_write_load(waybill_store::WriteLoad::Idle);
     fixture.run_compactions();
-    assert!(fixture.get_table_statistics().run_count <= 2);
+    assert_eq!(fixture.get_table_statistics().run_count, 3);
+    let statistics = fixture.store.get_statistics();
+    assert!(statistics.compacted_bytes < statistics.flushed_bytes / 6);
     assert_matches_model(&fixture.store.get_view());
 }
 
