@@ -13,7 +13,7 @@ pub const LATENCY_BOUNDS_MICROS: [u64; 16] = [
     250, 500, 1_000, 1_500, 2_000, 3_000, 5_000, 7_500, 10_000, 20_000, 50_000, 100_000, 250_000,
     1_000_000, 2_500_000, 10_000_000,
 ];
-const BUCKET_COUNT: usize = LATENCY_BOUNDS_MICROS.len() + 1;
+pub const BUCKET_COUNT: usize = LATENCY_BOUNDS_MICROS.len() + 1;
 const ERROR_CODE_COUNT: usize = ErrorCode::ALL.len();
 /// Further threads share shards, which is slower but still exact.
 const SHARD_COUNT: usize = 64;
@@ -95,12 +95,5 @@ impl Totals {
 
     pub fn get_commit_count(&self) -> u64 {
         self.latency_buckets.iter().sum()
-    }
-
-    /// Returns the number of commits that took longer than `bound`, one of the bucket bounds.
-    pub fn count_commits_above(&self, bound: Duration) -> u64 {
-        let index = LATENCY_BOUNDS_MICROS.binary_search(&(bound.as_micros() as u64));
-        let index = index.expect("bound is one of LATENCY_BOUNDS_MICROS");
-        self.latency_buckets[index + 1..].iter().sum()
     }
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use waybill_replication::Node;
 
-use crate::counters::Totals;
+use crate::counters::{BUCKET_COUNT, LATENCY_BOUNDS_MICROS, Totals};
 
 /// The unsent log, along the path to any follower, that makes parts wait.
 const PACING_BACKLOG_BYTES: u64 = 3 << 20;
@@ -25,12 +25,13 @@ const MIN_CONNECTION_BYTES_PER_SECOND: f64 = 4e6;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-/// A longer sample spans a pause between imports, and says nothing about their effect.
+/// A longer sample spans a pause between imports, so it shows the latency without them.
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 /// Fewer commits do not limit imports.
 const MIN_COMMITS_PER_SECOND: f64 = 4000.0;
-/// A sample is slow if over 1% of its commits take longer than this.
-const TARGET_P99: Duration = Duration::from_micros(7500);
+/// A sample is slow if its p99 exceeds both this and the p99 of the last pause. Slowing an import
+/// cannot remove the latency of a slow disk or a distant quorum.
+const MIN_TARGET_P99_MICROS: u64 = 7500;
 /// With these factors, the rate is stable when one sample in eight is slow.
 const INCREASE_FACTOR: f64 = 1.1;
 const DECREASE_FACTOR: f64 = 0.5;
@@ -56,7 +57,7 @@ impl ImportPacer {
     pub async fn wait_for_admission(&self, node: &Node, part_bytes: usize) {
         let try_admit = || {
             let (mut controller, now) = (self.controller.lock(), Instant::now());
-            controller.adjust_rate(now, CommitCounts::collect);
+            controller.adjust_rate(now, || Totals::collect().latency_buckets);
             controller.try_admit(part_bytes, now)
         };
         let is_admitted = || node.get_backlog_bytes() < PACING_BACKLOG_BYTES && try_admit();
@@ -72,62 +73,70 @@ async fn wait_until(mut is_admitted: impl FnMut() -> bool, part_bytes: usize) {
     }
 }
 
-/// The commits since the start of the process.
-#[derive(Clone, Copy, Default)]
-struct CommitCounts {
-    total_count: u64,
-    /// Those that took longer than `TARGET_P99`.
-    slow_count: u64,
-}
+/// The number of commits in each latency bucket.
+type LatencyCounts = [u64; BUCKET_COUNT];
 
-impl CommitCounts {
-    fn collect() -> Self {
-        let totals = Totals::collect();
-        Self {
-            total_count: totals.get_commit_count(),
-            slow_count: totals.count_commits_above(TARGET_P99),
-        }
-    }
+/// Returns the lowest bucket bound that at most 1% of the commits have exceeded.
+fn get_p99_bound_micros(counts: &LatencyCounts) -> u64 {
+    let total_count: u64 = counts.iter().sum();
+    let mut slower_count = total_count;
+    let mut buckets = LATENCY_BOUNDS_MICROS.iter().zip(counts);
+    let bucket = buckets.find(|&(_, count)| {
+        slower_count -= count;
+        slower_count * 100 <= total_count
+    });
+    bucket.map_or(u64::MAX, |(&bound, _)| bound)
 }
 
 struct RateController {
     /// `None` while commits are too rare to limit imports.
     bytes_per_second: Option<f64>,
+    target_p99_micros: u64,
     next_part_time: Instant,
     sample_start_time: Instant,
-    sample_start_counts: CommitCounts,
+    /// The commits from the start of the process to that of the sample.
+    sample_start_counts: LatencyCounts,
 }
 
 impl RateController {
     fn new(now: Instant) -> Self {
         Self {
             bytes_per_second: None,
+            target_p99_micros: MIN_TARGET_P99_MICROS,
             next_part_time: now,
             sample_start_time: now,
-            sample_start_counts: CommitCounts::default(),
+            sample_start_counts: LatencyCounts::default(),
         }
     }
 
     /// Ends the current sample if it is due.
-    fn adjust_rate(&mut self, now: Instant, collect_counts: impl FnOnce() -> CommitCounts) {
+    fn adjust_rate(&mut self, now: Instant, collect_counts: impl FnOnce() -> LatencyCounts) {
         let duration = now - self.sample_start_time;
         if duration < SAMPLE_INTERVAL {
             return;
         }
         let counts = collect_counts();
-        let total_count = counts.total_count - self.sample_start_counts.total_count;
-        let slow_count = counts.slow_count - self.sample_start_counts.slow_count;
+        let sample = std::array::from_fn(|index| counts[index] - self.sample_start_counts[index]);
         (self.sample_start_time, self.sample_start_counts) = (now, counts);
 
-        let is_slow = slow_count * 100 > total_count;
-        let is_rare = (total_count as f64) < MIN_COMMITS_PER_SECOND * duration.as_secs_f64();
-        let current_rate = (self.bytes_per_second).filter(|_| duration <= MAX_SAMPLE_DURATION);
-        let rate = match current_rate {
+        let p99_micros = get_p99_bound_micros(&sample);
+        let commit_count = sample.iter().sum::<u64>() as f64;
+        let is_rare = commit_count < MIN_COMMITS_PER_SECOND * duration.as_secs_f64();
+        if duration > MAX_SAMPLE_DURATION {
+            self.bytes_per_second = None;
+            self.target_p99_micros = match is_rare {
+                true => MIN_TARGET_P99_MICROS,
+                false => MIN_TARGET_P99_MICROS.max(p99_micros),
+            };
+        }
+        let rate = match self.bytes_per_second {
             None if is_rare => None,
             None => Some(INITIAL_BYTES_PER_SECOND),
             // A stall also makes commits rare, so the limit ends only once it has reached its bound.
             Some(MAX_BYTES_PER_SECOND..) if is_rare => None,
-            Some(rate) if is_slow && !is_rare => Some(rate * DECREASE_FACTOR),
+            Some(rate) if p99_micros > self.target_p99_micros && !is_rare => {
+                Some(rate * DECREASE_FACTOR)
+            }
             Some(rate) => Some(rate * INCREASE_FACTOR),
         };
         self.bytes_per_second =
@@ -156,7 +165,7 @@ mod tests {
     struct Scenario {
         controller: RateController,
         now: Instant,
-        counts: CommitCounts,
+        counts: LatencyCounts,
     }
 
     impl Scenario {
@@ -165,17 +174,29 @@ mod tests {
             Self {
                 controller: RateController::new(now),
                 now,
-                counts: CommitCounts::default(),
+                counts: LatencyCounts::default(),
             }
         }
 
-        /// Returns the admitted megabytes. The counts are those of each millisecond.
-        fn run_second(&mut self, total_count: u64, slow_count: u64) -> usize {
+        /// Lets a millisecond pass, with `commits` as pairs of a count and a latency in ms.
+        fn advance_time(&mut self, commits: &[(u64, u64)]) {
+            self.now += Duration::from_millis(1);
+            for (count, latency_ms) in commits {
+                let index =
+                    LATENCY_BOUNDS_MICROS.partition_point(|bound| bound / 1000 < *latency_ms);
+                self.counts[index] += count;
+            }
+        }
+
+        fn pause_imports(&mut self, commits: &[(u64, u64)]) {
+            (0..10_000).for_each(|_| self.advance_time(commits));
+        }
+
+        /// Returns the admitted megabytes.
+        fn run_second(&mut self, commits: &[(u64, u64)]) -> usize {
             let mut admitted_count = 0;
             for _ in 0..1000 {
-                self.now += Duration::from_millis(1);
-                self.counts.total_count += total_count;
-                self.counts.slow_count += slow_count;
+                self.advance_time(commits);
                 self.controller.adjust_rate(self.now, || self.counts);
                 let parts = (0..10).filter(|_| self.controller.try_admit(100_000, self.now));
                 admitted_count += parts.count();
@@ -183,29 +204,42 @@ mod tests {
             (admitted_count + 5) / 10
         }
 
-        fn measure_steady_rate(&mut self, total_count: u64, slow_count: u64) -> usize {
-            self.run_second(total_count, slow_count);
-            self.run_second(total_count, slow_count)
+        fn measure_steady_rate(&mut self, commits: &[(u64, u64)]) -> usize {
+            self.run_second(commits);
+            self.run_second(commits)
         }
     }
 
     #[test]
     fn rate_follows_the_latency_of_frequent_commits_within_its_bounds() {
         let mut scenario = Scenario::new();
-        assert_eq!(scenario.measure_steady_rate(1, 1), 1000);
-        assert_eq!(scenario.measure_steady_rate(100, 2), 16);
-        assert_eq!(scenario.measure_steady_rate(100, 1), 256);
-        assert_eq!(scenario.measure_steady_rate(100, 2), 16);
-        assert_eq!(scenario.measure_steady_rate(1, 1), 1000);
+        assert_eq!(scenario.measure_steady_rate(&[(1, 9)]), 1000);
+        assert_eq!(scenario.measure_steady_rate(&[(98, 2), (2, 9)]), 16);
+        assert_eq!(scenario.measure_steady_rate(&[(99, 2), (1, 9)]), 256);
+        assert_eq!(scenario.measure_steady_rate(&[(98, 2), (2, 9)]), 16);
+        assert_eq!(scenario.measure_steady_rate(&[(1, 9)]), 1000);
+    }
+
+    #[test]
+    fn import_yields_only_to_latency_above_that_of_the_last_pause() {
+        let mut scenario = Scenario::new();
+        scenario.pause_imports(&[(100, 15)]);
+        assert_eq!(scenario.measure_steady_rate(&[(100, 15)]), 256);
+        assert_eq!(scenario.measure_steady_rate(&[(100, 25)]), 16);
+        for commits in [(100, 2), (1, 15)] {
+            scenario.pause_imports(&[commits]);
+            assert_eq!(scenario.measure_steady_rate(&[(100, 15)]), 16);
+        }
     }
 
     #[test]
     fn import_after_a_pause_starts_at_the_initial_rate() {
         let mut scenario = Scenario::new();
-        scenario.measure_steady_rate(100, 0);
-        scenario.counts.total_count += 1_000_000;
-        let now = scenario.now + Duration::from_secs(10);
-        scenario.controller.adjust_rate(now, || scenario.counts);
+        scenario.measure_steady_rate(&[(100, 2)]);
+        scenario.pause_imports(&[(100, 2)]);
+        scenario
+            .controller
+            .adjust_rate(scenario.now, || scenario.counts);
         let rate = scenario.controller.bytes_per_second;
         assert_eq!(rate, Some(INITIAL_BYTES_PER_SECOND));
     }
