@@ -9,7 +9,6 @@ use waybill_store::TableId;
 use waybill_wal::{BatchBuilder, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
 
 use super::action::encode_row;
-use super::import_rate::ImportRateLimiter;
 use super::{Completion, Outcome, Outcomes, SequencerInput};
 use crate::DatabaseOptions;
 use crate::catalog::Catalog;
@@ -119,7 +118,6 @@ pub struct OpenImports {
     queue: VecDeque<QueuedPart>,
     /// The LSN and cost of each import frame that is not yet applied.
     window: VecDeque<(Lsn, usize)>,
-    rate_limiter: ImportRateLimiter,
 }
 
 fn reject_unknown_import(import_id: u64) -> Error {
@@ -220,8 +218,7 @@ impl OpenImports {
         });
     }
 
-    /// Appends as many import frames as the step's share, the window and the rate limit allow.
-    /// `builder` holds the other frames of this step.
+    /// Appends as many import frames as the step's share and the window allow.
     pub fn log_queued_parts(
         &mut self,
         builder: &mut BatchBuilder,
@@ -233,8 +230,6 @@ impl OpenImports {
             .pop_front_if(|frame| frame.0 <= input.applied_lsn)
             .is_some()
         {}
-        self.rate_limiter
-            .record_commits(builder.get_length(), input.now);
         let window_cost: usize = self.window.iter().map(|frame| frame.1).sum();
         let window_size = MAX_WINDOW_COST_BYTES
             .saturating_sub(input.unapplied_bytes)
@@ -253,11 +248,7 @@ impl OpenImports {
                     1 + (part.row_count * ROW_COST_BYTES).div_ceil(part.records.len().max(1));
                 let chunk_length = CHUNK_BYTES.min(STEP_COST_BYTES / cost_per_byte).max(1);
                 for chunk in part.records[*logged_length..].chunks(chunk_length) {
-                    if budget == 0
-                        || !self
-                            .rate_limiter
-                            .try_admit(chunk.len() * cost_per_byte, input.now)
-                    {
+                    if budget == 0 {
                         return;
                     }
                     let lsn = builder.append(

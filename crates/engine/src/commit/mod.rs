@@ -7,7 +7,6 @@
 mod action;
 mod batch;
 mod executor;
-mod import_rate;
 mod imports;
 mod prefetch;
 mod recent_writes;
