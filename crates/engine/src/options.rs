@@ -17,6 +17,8 @@ const MIN_LARGE_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 pub struct DatabaseOptions {
     /// The memory of the whole process, without the page cache.
     pub memory_limit_bytes: u64,
+    /// The number of table files that stay open.
+    pub descriptor_limit: u64,
     /// Log kept for followers, beyond what recovery needs.
     pub log_retention_bytes: u64,
     /// The lower retention of a follower whose log nobody has read since its start.
@@ -44,6 +46,7 @@ impl Default for DatabaseOptions {
     fn default() -> Self {
         Self {
             memory_limit_bytes: 4 << 30,
+            descriptor_limit: StoreOptions::default().descriptor_limit,
             log_retention_bytes: 4 << 30,
             leaf_log_retention_bytes: 256 << 20,
             checkpoint_interval_bytes: 256 << 20,
@@ -73,7 +76,10 @@ impl DatabaseOptions {
 
     pub(crate) fn get_store_options(&self) -> StoreOptions {
         let overhead_bytes = FIXED_OVERHEAD_BYTES.min(self.memory_limit_bytes / 2);
-        StoreOptions::with_memory_limit((self.memory_limit_bytes - overhead_bytes) / 2)
+        StoreOptions {
+            descriptor_limit: self.descriptor_limit,
+            ..StoreOptions::with_memory_limit((self.memory_limit_bytes - overhead_bytes) / 2)
+        }
     }
 
     pub(crate) fn get_log_options(&self) -> LogOptions {

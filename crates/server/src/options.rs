@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use waybill_engine::DatabaseOptions;
 use waybill_net::{Connector, parse_address};
 use waybill_replication::{NodeOptions, ReplicationTimings};
@@ -14,6 +15,10 @@ use crate::{HttpOptions, SecurityOptions};
 /// A busy node exceeds a lower limit; see `journal/scaling.md`.
 const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 const MIN_TEST_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+/// Enough for 8 TB.
+const MAX_OPEN_TABLE_FILE_COUNT: u64 = 65_536;
+/// For log segments, peers, HTTP clients, and the files that are being written or copied.
+const OTHER_DESCRIPTOR_COUNT: u64 = 2048;
 /// Five heartbeats.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -125,6 +130,8 @@ impl ServeOptions {
         let defaults = DatabaseOptions::default();
         DatabaseOptions {
             memory_limit_bytes: self.get_memory_limit_bytes(),
+            descriptor_limit: (self.count_spare_descriptors())
+                .clamp(defaults.descriptor_limit, MAX_OPEN_TABLE_FILE_COUNT),
             log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
             leaf_log_retention_bytes: self
                 .log_retention
@@ -142,6 +149,12 @@ impl ServeOptions {
             scrub_interval: self.scrub_interval,
             ..defaults
         }
+    }
+
+    /// Returns how many descriptors of the process are left for table files.
+    fn count_spare_descriptors(&self) -> u64 {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        (limit.saturating_sub(self.max_connections as u64)).saturating_sub(OTHER_DESCRIPTOR_COUNT)
     }
 
     pub(crate) fn get_memory_limit_bytes(&self) -> u64 {

@@ -17,7 +17,8 @@ use waybill_vfs::File;
 
 use crate::extent_cache::ExtentCache;
 
-const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
+/// The number of files that stay open, unless the owner of the cache can spare more descriptors.
+pub const DEFAULT_DESCRIPTOR_LIMIT: u64 = 4096;
 const MIN_SHARD_DESCRIPTORS: u64 = 256;
 /// The share of the capacity that may be reserved. A pin lasts as long as its file, so old and rarely
 /// read files end up with most of it. The evicting cache must have room for the filters that are
@@ -50,7 +51,7 @@ pub struct BlockCache {
 }
 
 impl BlockCache {
-    /// Creates a cache that holds `capacity_bytes` and keeps at most 4,096 files open.
+    /// Creates a cache that holds `capacity_bytes` and keeps at most [`DEFAULT_DESCRIPTOR_LIMIT`] files open.
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
         Self::with_descriptor_limit(capacity_bytes, DEFAULT_DESCRIPTOR_LIMIT)
     }

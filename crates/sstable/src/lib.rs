@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 use waybill_vfs::StorageError;
 
 pub use builder::SstableBuilder;
-pub use cache::BlockCache;
+pub use cache::{BlockCache, DEFAULT_DESCRIPTOR_LIMIT};
 pub use cursor::Cursor;
 pub use filter::{FilterLine, HashedKey};
 pub use key_prefix::KeyPrefix;

@@ -80,13 +80,13 @@ impl Directory {
     pub fn new(
         file_system: SharedFileSystem,
         path: PathBuf,
-        cache_bytes: u64,
+        cache: Arc<BlockCache>,
         next_number: u64,
     ) -> Self {
         Self {
             file_system,
             path,
-            cache: BlockCache::new(cache_bytes),
+            cache,
             next_number: AtomicU64::new(next_number),
             spares: Mutex::default(),
             obsolete_files: Arc::default(),

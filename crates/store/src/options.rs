@@ -1,7 +1,7 @@
 //! Configuration of a store and of its tables.
 
 use serde::{Deserialize, Serialize};
-use waybill_sstable::KeyPrefix;
+use waybill_sstable::{DEFAULT_DESCRIPTOR_LIMIT, KeyPrefix};
 
 const MIB: u64 = 1 << 20;
 
@@ -32,6 +32,8 @@ pub struct StoreOptions {
     pub result_cache_bytes: u64,
     /// The length at which a file is finished. One compaction step writes about one file.
     pub file_bytes: u64,
+    /// The number of files that stay open. A read of another one must reopen it, which blocks.
+    pub descriptor_limit: u64,
     /// The total length of the obsolete files that are kept for reuse while the store is busy.
     pub spare_bytes: u64,
     /// Runs are merged once the result is this many times larger than the largest of them.
@@ -54,6 +56,7 @@ impl StoreOptions {
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             result_cache_bytes: (memory_limit_bytes / 32).min(1024 * MIB),
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
+            descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
             merge_ratio: 3.5,
             max_run_count: 32,

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use waybill_sstable::Sstable;
+use waybill_sstable::{BlockCache, Sstable};
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
 use crate::compaction::Compactor;
@@ -96,7 +96,7 @@ impl<S> Store<S> {
         let directory = Directory::new(
             file_system.clone(),
             directory.to_owned(),
-            options.get_cache_bytes(),
+            BlockCache::with_descriptor_limit(options.get_cache_bytes(), options.descriptor_limit),
             checkpoint.manifest.next_number,
         );
         for file in checkpoint.manifest.iter_files() {

@@ -29,7 +29,7 @@ struct Options {
 }
 
 /// Enough for the default `--max-connections` and the open table files.
-const PREALLOCATED_DESCRIPTOR_COUNT: u64 = 16_384;
+const PREALLOCATED_DESCRIPTOR_COUNT: u64 = 131_072;
 
 fn main() -> ExitCode {
     let options = settings::parse_options(std::env::args_os().collect());
