@@ -7,6 +7,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 
 use parking_lot::Mutex;
 use waybill_sstable::{BlockCache, KeyPrefix, Sstable, SstableBuilder};
@@ -15,6 +16,11 @@ use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 use crate::Result;
 use crate::manifest::FileRecord;
 use crate::spare_files::SpareFiles;
+
+/// Fewer files are opened without helper threads, and so deterministically.
+const MIN_PARALLEL_FILE_COUNT: usize = 1024;
+/// Each `open` of a cold file waits for its directory entry and its inode.
+const READ_AHEAD_THREAD_COUNT: usize = 8;
 
 pub(crate) fn format_file_name(number: u64) -> String {
     format!("{number:012}.sst")
@@ -136,6 +142,24 @@ impl Directory {
             SstableBuilder::open(&self.file_system, &path, key_prefix, mode)?,
             guard,
         ))
+    }
+
+    /// Starts reading the footers of `files`, which are about to be opened.
+    pub fn read_footers_ahead(&self, files: &[&Arc<FileRecord>]) {
+        let read_ahead = |files: &[&Arc<FileRecord>]| {
+            for file in files {
+                let path = self.get_file_path(file.number);
+                Sstable::read_footer_ahead(&self.file_system, &path, &file.info);
+            }
+        };
+        if files.len() < MIN_PARALLEL_FILE_COUNT {
+            return read_ahead(files);
+        }
+        thread::scope(|scope| {
+            for files in files.chunks(files.len().div_ceil(READ_AHEAD_THREAD_COUNT)) {
+                scope.spawn(move || read_ahead(files));
+            }
+        });
     }
 
     pub fn open_file(

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use waybill_sstable::{BlockCache, Sstable};
+use waybill_sstable::BlockCache;
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
 use crate::compaction::Compactor;
@@ -99,10 +99,7 @@ impl<S> Store<S> {
             BlockCache::with_descriptor_limit(options.get_cache_bytes(), options.descriptor_limit),
             checkpoint.manifest.next_number,
         );
-        for file in checkpoint.manifest.iter_files() {
-            let path = directory.get_file_path(file.number);
-            Sstable::read_footer_ahead(file_system, &path, &file.info);
-        }
+        directory.read_footers_ahead(&Vec::from_iter(checkpoint.manifest.iter_files()));
         let mut tables = DurableTables::new();
         for (&id, table) in &checkpoint.manifest.tables {
             let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record);
