@@ -96,7 +96,7 @@ impl Supervisor {
             match event {
                 Event::Command(command, reply) => self.handle_command(now, command, reply),
                 Event::Request(action, reply) => self.handle_request(now, action, reply),
-                Event::Term(peer, term) => self.handle_later_primary(now, &peer, term),
+                Event::Term(peer, term) => self.handle_primary(now, &peer, term),
             }
         }
         let deadline = self.poll_role(now);
@@ -201,11 +201,15 @@ impl Supervisor {
         }
     }
 
-    /// Handles a request from the primary of a `term` that was above this node's.
-    fn handle_later_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
+    /// Handles a request from the primary of `term`. A follower on an old disk may know neither
+    /// that node nor any current address, even if it has entered that term.
+    fn handle_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
         self.handle_term(now, primary, term);
-        // A follower on an old disk may know neither that node nor any current address.
-        if matches!(self.role_state, RoleState::Follow(_)) && term > self.node.get_record().term {
+        let own_term = self.node.get_record().term;
+        // A copy of the primary's directory has the same term, and must not divert a working stream.
+        let needs_primary =
+            term > own_term || (term == own_term && self.follower.get_contact_time().is_none());
+        if matches!(self.role_state, RoleState::Follow(_)) && needs_primary {
             self.node
                 .try_update_record(|record| record.primary = Some(primary.clone()));
             self.follower.follow_preferred_upstream(now);

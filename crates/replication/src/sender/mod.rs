@@ -228,7 +228,9 @@ impl Sender {
                     return fail(reason);
                 }
                 self.node.record_announcement(&sender);
-                if let Some(term) = primary_term.filter(|&term| term > record.term) {
+                let is_known = record.primary.as_ref() == Some(&sender);
+                let is_new = |&term: &u64| term > record.term || (term == record.term && !is_known);
+                if let Some(term) = primary_term.filter(is_new) {
                     self.node.post_event(Event::Term(sender, term));
                 }
                 self.start_answer(now, action);

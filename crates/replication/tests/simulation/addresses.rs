@@ -143,6 +143,28 @@ fn old_copy_of_a_follower_that_knows_neither_the_primary_nor_an_address_rejoins(
 }
 
 #[test]
+fn old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term() {
+    let mut cluster = Cluster::new();
+    let successor = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[successor].options.declines_vote = true;
+    cluster.start_node(successor).unwrap();
+    cluster.wait_for_convergence(successor);
+    let _promotion = cluster.get_node(successor).submit_command(PROMOTE);
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).term == 2);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    assert_eq!(
+        cluster.get_status(PRIMARY).membership.unwrap().voters.len(),
+        1
+    );
+    let indexes = [PRIMARY, successor];
+    wait_for_direct_followers(&mut cluster, &indexes);
+
+    cluster.restart_node(PRIMARY, Some(copy));
+    assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
+    assert_eq!(cluster.get_status(successor).term, 2);
+}
+
+#[test]
 fn followers_that_name_each_other_fall_back_to_the_primary() {
     let mut cluster = create_cluster(2, 0);
     for (index, upstream_index) in [(1, 2), (2, 1)] {
