@@ -17,6 +17,8 @@ enum Mode {
     Random,
     /// As `random`, with synchronous followers, promotions, membership changes and lost primaries.
     Failover,
+    /// As `failover`, under light load, with faults and backups just after changes of role or state.
+    Transitions,
     /// A kill, a power loss and an I/O error at every I/O step of a small scenario.
     DiskFaults,
     /// Every bit flip of a small data directory.
@@ -58,20 +60,23 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
     match options.mode {
         Mode::DiskFaults => run_sweeps(sweep_disk_faults),
         Mode::BitFlips => run_sweeps(sweep_bit_flips),
-        Mode::Random | Mode::Failover => run_cases(seeds, thread_count, |seed| {
-            let settings = match options.mode {
-                Mode::Failover => Settings::from_seed_with_failover(seed),
-                _ => Settings::from_seed(seed),
-            };
-            let settings = Settings {
-                prints_trace: options.trace,
-                ..settings
-            };
-            if options.trace {
-                println!("{settings:?}");
-            }
-            run_seed(settings).map(|report| report.counters)
-        }),
+        Mode::Random | Mode::Failover | Mode::Transitions => {
+            run_cases(seeds, thread_count, |seed| {
+                let settings = match options.mode {
+                    Mode::Failover => Settings::from_seed_with_failover(seed),
+                    Mode::Transitions => Settings::from_seed_with_transitions(seed),
+                    _ => Settings::from_seed(seed),
+                };
+                let settings = Settings {
+                    prints_trace: options.trace,
+                    ..settings
+                };
+                if options.trace {
+                    println!("{settings:?}");
+                }
+                run_seed(settings).map(|report| report.counters)
+            })
+        }
     }
 }
 

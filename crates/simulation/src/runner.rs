@@ -9,9 +9,6 @@ use parking_lot::Mutex;
 use crate::faults::{FaultInjector, choose_disk_fault};
 use crate::{Cluster, Counters, Report, Result, Settings, Violation};
 
-/// The number of random faults in one run.
-const FAULT_COUNT: usize = 40;
-
 thread_local! {
     static CURRENT_CASE: RefCell<Option<String>> = const { RefCell::new(None) };
 }
@@ -36,8 +33,11 @@ pub fn run_seed(settings: Settings) -> Result<Report> {
         }
     }
     let mut injector = FaultInjector::new(&mut cluster);
-    for _ in 0..FAULT_COUNT {
+    for _ in 0..cluster.world.settings.fault_count {
         injector.run_until_fault(&mut cluster)?;
+    }
+    if cluster.world.settings.targets_transitions {
+        injector.restore_backups(&mut cluster)?;
     }
     cluster.check_liveness()?;
     if cluster.world.settings.failover.is_none() {

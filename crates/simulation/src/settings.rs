@@ -50,6 +50,10 @@ pub struct Settings {
     pub max_network_delay: Duration,
     /// The mean number of steps between two random faults.
     pub fault_interval_steps: u32,
+    /// The number of random faults.
+    pub fault_count: u64,
+    /// Whether faults and backups closely follow the changes of a node's role, term or state.
+    pub targets_transitions: bool,
     /// Whether each event is printed to standard output.
     pub prints_trace: bool,
 }
@@ -98,6 +102,8 @@ impl Settings {
             } else {
                 0
             },
+            fault_count: 40,
+            targets_transitions: false,
             prints_trace: false,
         };
         // A few runs have files of several megabytes, which a seed sends in several chunks.
@@ -126,6 +132,27 @@ impl Settings {
             failover: Some(sync_follower_count),
             // A failover takes longer than a restart.
             fault_interval_steps: 2 * settings.fault_interval_steps,
+            ..settings
+        }
+    }
+
+    /// Derives the settings of a run with failover whose faults target transitions. Its load is
+    /// light, so that most of its time goes to elections, enrollments and restarts.
+    pub fn from_seed_with_transitions(seed: u64) -> Self {
+        let mut settings = Self::from_seed_with_failover(seed);
+        let random = &mut SmallRng::seed_from_u64(seed.rotate_left(32));
+        let database = &mut settings.database;
+        database.memory_limit_bytes = database.memory_limit_bytes.max(4 << 20);
+        Self {
+            client_count: 1,
+            importer_count: settings.importer_count / 3,
+            key_count: 8,
+            key_padding_bytes: 0,
+            max_value_bytes: 8,
+            chained_commit_interval: 1000,
+            fault_interval_steps: choose_log_uniform(random, 100..4000) as u32,
+            fault_count: choose_log_uniform(random, 4..40),
+            targets_transitions: true,
             ..settings
         }
     }

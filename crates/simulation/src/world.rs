@@ -13,9 +13,9 @@ use waybill_engine::Clock;
 use waybill_replication::NodeId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Settings;
 use crate::model::Model;
 use crate::network::Network;
+use crate::{NodeIndex, Settings};
 
 /// How often each kind of event occurred. Shows which paths a run has reached.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -67,6 +67,8 @@ pub(crate) struct World {
     pub outdated_primary_time: Option<Duration>,
     /// Whether a bit was flipped on the disk of a running node, which explains corruption errors.
     pub has_stored_damage: bool,
+    /// The last node that has changed its role, term or state, until the fault injector takes it.
+    pub changed_node_index: Option<NodeIndex>,
     time_us: Arc<AtomicU64>,
 }
 
@@ -83,6 +85,7 @@ impl World {
             primary_ids: BTreeMap::new(),
             outdated_primary_time: None,
             has_stored_damage: false,
+            changed_node_index: None,
             time_us: Arc::default(),
             settings,
         }

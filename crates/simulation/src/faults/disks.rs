@@ -98,6 +98,17 @@ impl FaultInjector {
         self.restore_backup(cluster, index)
     }
 
+    /// Rolls back one node after another, each with one further fault while it rejoins.
+    pub fn restore_backups(&mut self, cluster: &mut Cluster) -> Result {
+        for index in 0..self.backups.len() {
+            if self.backups[index].is_some() {
+                self.inject_disk_rollback(cluster, index)?;
+                self.run_until_fault(cluster)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn inject_empty_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
         let disk = create_disk(&mut cluster.world);
         if cluster.world.settings.failover.is_some() {

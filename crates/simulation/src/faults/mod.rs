@@ -83,12 +83,42 @@ impl FaultInjector {
     pub fn run_until_fault(&mut self, cluster: &mut Cluster) -> Result {
         let interval_steps = u64::from(cluster.world.settings.fault_interval_steps);
         let step_count = cluster.world.random.random_range(0..2 * interval_steps);
-        cluster.run_steps(step_count)?;
-        let index = cluster.world.random.random_range(0..cluster.machines.len());
+        let mut changed_index = None;
+        if cluster.world.settings.targets_transitions {
+            changed_index = self.run_until_transition(cluster, step_count)?;
+        } else {
+            cluster.run_steps(step_count)?;
+        }
+        let index = changed_index
+            .filter(|_| cluster.world.random.random())
+            .unwrap_or_else(|| cluster.world.random.random_range(0..cluster.machines.len()));
         let choice =
             (self.faults).choose_weighted(&mut cluster.world.random, |(_, weight)| *weight);
         let (inject_fault, _) = *choice.expect("the first weight is positive");
         inject_fault(self, cluster, index)
+    }
+
+    /// Runs `max_step_count` steps, or until shortly after a random transition, whose node it returns.
+    fn run_until_transition(
+        &mut self,
+        cluster: &mut Cluster,
+        max_step_count: u64,
+    ) -> Result<Option<NodeIndex>> {
+        for _ in 0..max_step_count {
+            cluster.run_steps(1)?;
+            let Some(index) = cluster.world.changed_node_index.take() else {
+                continue;
+            };
+            let delay_steps = cluster.world.choose_size(0..128);
+            cluster.run_steps(delay_steps)?;
+            if cluster.world.choose_one_in(4) {
+                self.take_backup(cluster, index)?;
+            }
+            if cluster.world.choose_one_in(4) {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
     }
 
     /// Flips a stored bit under a converged cluster, and keeps it running with restarts and seeds.

@@ -320,6 +320,7 @@ impl Observer {
                 ),
             );
             self.state = status.state;
+            world.changed_node_index = Some(index);
         }
         if status.state != State::Serving {
             return Ok(());
