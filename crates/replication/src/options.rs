@@ -44,7 +44,8 @@ pub struct ReplicationTimings {
     pub reconnect_interval: Duration,
     /// How long the configured upstream must be unavailable before its ancestors are tried.
     pub fallback_delay: Duration,
-    /// The time between two probes of the configured upstream while an ancestor replaces it.
+    /// The time between two probes of the configured upstream while an ancestor replaces it. A
+    /// follower of the primary uses `fallback_delay`.
     pub probe_interval: Duration,
     /// The silence after which a follower closes the connection to its upstream.
     pub upstream_timeout: Duration,

@@ -254,7 +254,13 @@ impl Follower {
 
     /// Takes the result of a probe. A failed connection counts as `false`.
     pub fn finish_probe(&mut self, now: Duration, can_resume: bool) {
-        self.next_probe_at = Some(now + self.node.options.timings.probe_interval);
+        let timings = &self.node.options.timings;
+        // Commits may be waiting for this node, whose syncs count only on a direct stream.
+        let interval = match self.node.follows_primary() {
+            true => timings.fallback_delay,
+            false => timings.probe_interval,
+        };
+        self.next_probe_at = Some(now + interval);
         if can_resume && self.is_streaming_from_fallback() {
             self.close_link(Some(CloseReason::Moved));
             self.selector.set_target(
@@ -268,7 +274,6 @@ impl Follower {
         !self.selector.is_on_preferred_upstream()
             && self.get_upstream().is_some()
             && self.seed.is_none()
-            && !self.node.follows_primary()
     }
 
     /// Returns whether `Hello` would describe everything that the follower has received.

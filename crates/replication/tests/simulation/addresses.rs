@@ -176,3 +176,31 @@ fn followers_that_name_each_other_fall_back_to_the_primary() {
         cluster.wait_for_convergence(index);
     }
 }
+
+#[test]
+fn voter_on_a_fallback_returns_to_the_primary() {
+    let mut cluster = create_cluster(2, 0);
+    let voter = 2;
+    let wait_for_upstream = |cluster: &mut Cluster, index: usize| {
+        let expected_address = Some(index.to_string());
+        cluster.wait_until(|cluster| cluster.get_status(voter).upstream_address == expected_address)
+    };
+    // The voter misses a promotion, so it streams from the first primary and learns a fallback.
+    cluster.crash_node(voter);
+    cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
+    wait_for_direct_followers(&mut cluster, &[PRIMARY, PROMOTED]);
+    cluster.set_reachable(PROMOTED, false);
+    cluster.start_node(voter).unwrap();
+    wait_for_upstream(&mut cluster, PRIMARY);
+    cluster.run_for(Duration::from_millis(100));
+    cluster.crash_node(voter);
+    cluster.set_reachable(PROMOTED, true);
+    cluster.run_admin_command(PRIMARY, PROMOTE).unwrap();
+    wait_for_direct_followers(&mut cluster, &[PRIMARY, PROMOTED]);
+
+    cluster.set_reachable(PRIMARY, false);
+    cluster.start_node(voter).unwrap();
+    wait_for_upstream(&mut cluster, PROMOTED);
+    cluster.set_reachable(PRIMARY, true);
+    wait_for_upstream(&mut cluster, PRIMARY);
+}
