@@ -20,6 +20,7 @@ pub(crate) struct StartupCheck {
     /// The address of the new upstream, until that node has answered.
     new_upstream: Option<String>,
     deadline: Option<Duration>,
+    last_poll_at: Duration,
 }
 
 impl StartupCheck {
@@ -33,7 +34,15 @@ impl StartupCheck {
         self.new_upstream = None;
     }
 
-    pub fn has_passed(&self, now: Duration) -> bool {
+    /// Extends the wait by the time since the last poll that exceeds `max_poll_interval`. The process
+    /// was paused for that long, and could not accept a follower.
+    fn record_poll(&mut self, now: Duration, max_poll_interval: Duration) {
+        let pause = now.saturating_sub(self.last_poll_at + max_poll_interval);
+        self.deadline = self.deadline.map(|deadline| deadline + pause);
+        self.last_poll_at = now;
+    }
+
+    fn has_passed(&self, now: Duration) -> bool {
         let has_all_reports = self.unreported.is_empty() && !self.expects_unknown_followers;
         self.new_upstream.is_none()
             && (has_all_reports || self.deadline.is_some_and(|deadline| now >= deadline))
@@ -65,10 +74,15 @@ impl StartupCheck {
 }
 
 impl NodeState {
-    /// Returns whether a recovered primary may start its epoch.
-    pub(crate) fn has_passed_startup_check(&self, now: Duration) -> bool {
-        let shared = self.shared.lock();
-        matches!((&shared.phase, &shared.halt), (Phase::WaitingForFollowers(check), None) if check.has_passed(now))
+    /// Returns whether a recovered primary may start its epoch. Call it at least once in each
+    /// heartbeat interval.
+    pub(crate) fn poll_startup_check(&self, now: Duration) -> bool {
+        let shared = &mut *self.shared.lock();
+        let (Phase::WaitingForFollowers(check), None) = (&mut shared.phase, &shared.halt) else {
+            return false;
+        };
+        check.record_poll(now, self.options.timings.heartbeat_interval);
+        check.has_passed(now)
     }
 
     pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {
@@ -90,6 +104,7 @@ impl NodeState {
             expects_unknown_followers,
             new_upstream,
             deadline: has_timeout.then_some(deadline),
+            last_poll_at: now,
         };
         if is_unbounded && !check.has_passed(now) {
             tracing::warn!("{}", check.describe_wait());

@@ -137,7 +137,7 @@ impl Leader {
     /// Returns the latest time of the next poll.
     pub fn poll(&mut self, now: Duration, survey: &mut Survey) -> Duration {
         let timings = self.node.options.timings;
-        if self.tracker.is_none() && self.node.has_passed_startup_check(now) {
+        if self.tracker.is_none() && self.node.poll_startup_check(now) {
             let mut membership = self.node.create_membership(&self.database);
             if let Some(count) = self.node.options.sync_follower_count {
                 membership.sync_follower_count = count;

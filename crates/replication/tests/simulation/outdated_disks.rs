@@ -47,6 +47,24 @@ fn restart_waits_only_until_followers_report_or_timeout() {
 }
 
 #[test]
+fn pause_of_a_starting_primary_does_not_count_toward_its_wait_for_followers() {
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+    cluster.crash_node(FOLLOWER);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.run_for(Duration::from_millis(100));
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.run_for(Duration::from_secs(5));
+    cluster.machines[PRIMARY].is_frozen = false;
+    cluster.run_for(Duration::from_millis(100));
+
+    cluster.start_node(FOLLOWER).unwrap();
+    cluster.wait_until(|cluster| {
+        assert!(cluster.get_node(PRIMARY).get_readable().is_err());
+        cluster.get_status(PRIMARY).state == State::Halted
+    });
+}
+
+#[test]
 fn rolled_back_primary_refuses_before_first_commit_and_follower_resumes_with_right_disk() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
     let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
