@@ -4,16 +4,15 @@
 //! carries the address of its sender, and an answer also those that the sender has learned. Nodes
 //! that can all reach one member thereby find each other.
 //!
-//! A candidate need not be a voter in this node's log, so an answer also has the addresses of those
-//! that its sender has voted for. One of them may be the primary, and a promotion may need them all.
+//! A candidate need not be a voter in this node's log, so each vote holds its candidate's address,
+//! and an answer has its sender's votes. A candidate may be the primary, and a promotion may need all.
 //!
 //! An address is only somewhere to ask. Votes and syncs count by node id, so a wrong one costs a call.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::voter::get_log_rank;
-use crate::node_file::NodeRecord;
-use crate::protocol::MemberState;
+use crate::protocol::{MemberState, Vote};
 use crate::{NodeId, NodeState, Peer};
 
 /// The new addresses of members, by node id.
@@ -35,32 +34,24 @@ impl MovedPeers {
     }
 }
 
-/// The nodes that got a vote from this node or from a peer, each with the term of its last one.
+/// The last vote for each candidate, by this node or by a peer.
 #[derive(Default)]
-pub(crate) struct Candidates(BTreeMap<NodeId, (u64, Peer)>);
+pub(crate) struct Candidates(BTreeMap<NodeId, Vote>);
 
 impl Candidates {
-    pub fn insert(&mut self, term: u64, peer: &Peer) {
-        if (self.0.get(&peer.node_id)).is_none_or(|(known_term, _)| *known_term <= term) {
-            self.0.insert(peer.node_id, (term, peer.clone()));
+    fn insert_votes(&mut self, votes: &[Vote]) {
+        for vote in votes {
+            let node_id = vote.candidate.node_id;
+            if (self.0.get(&node_id)).is_none_or(|known| known.term < vote.term) {
+                self.0.insert(node_id, vote.clone());
+            }
         }
-    }
-
-    /// Returns the candidates in the votes of `record`. Only the last one is known after a restart.
-    pub fn list_for_votes(&self, record: &NodeRecord) -> Vec<Peer> {
-        let find_peer = |node_id| {
-            (record.primary.as_ref())
-                .filter(|peer| peer.node_id == node_id)
-                .or_else(|| Some(&self.0.get(&node_id)?.1))
-        };
-        let node_ids = record.votes.iter().map(|vote| vote.candidate_id);
-        node_ids.filter_map(find_peer).cloned().collect()
     }
 
     /// Forgets the candidates through `log_term`, whose winner the log names. Returns the others.
     fn retain_after(&mut self, log_term: u64) -> Vec<Peer> {
-        self.0.retain(|_, (term, _)| *term > log_term);
-        self.0.values().map(|(_, peer)| peer.clone()).collect()
+        self.0.retain(|_, vote| vote.term > log_term);
+        self.0.values().map(|vote| vote.candidate.clone()).collect()
     }
 }
 
@@ -70,7 +61,9 @@ impl NodeState {
         let (record, memberships) = (self.get_record(), self.get_memberships());
         let voters = (memberships.iter()).flat_map(|logged| &logged.membership.voters);
         let log_term = (self.get_database()).map_or(0, |database| get_log_rank(&database).term);
-        let candidates = self.shared.lock().candidates.retain_after(log_term);
+        let mut shared = self.shared.lock();
+        shared.candidates.insert_votes(&record.votes);
+        let candidates = shared.candidates.retain_after(log_term);
         let peers = voters.chain(&record.primary).chain(&candidates);
         (peers.filter(|peer| peer.node_id != record.node_id).cloned()).collect()
     }
@@ -110,12 +103,7 @@ impl NodeState {
     pub(crate) fn record_addresses(&self, answer: &MemberState) {
         let members = self.list_members();
         let mut shared = self.shared.lock();
-        for peer in &answer.candidates {
-            let mut votes = answer.votes.iter();
-            if let Some(vote) = votes.find(|vote| vote.candidate_id == peer.node_id) {
-                shared.candidates.insert(vote.term, peer);
-            }
-        }
+        shared.candidates.insert_votes(&answer.votes);
         let moved_peers = &mut shared.moved_peers;
         update_address(&mut moved_peers.announced, &members, &answer.peer);
         for peer in &answer.moved_peers {

@@ -92,7 +92,7 @@ impl Support<'_> {
     fn includes_all_primaries(&self) -> bool {
         let votes = self.supporters.iter().flat_map(|state| &state.votes);
         let later_votes = votes.filter(|vote| vote.term > self.log_term);
-        (later_votes.map(|vote| vote.candidate_id))
+        (later_votes.map(|vote| vote.candidate.node_id))
             .chain(
                 self.memberships
                     .last()
@@ -160,7 +160,6 @@ pub(super) mod tests {
             is_serving: true,
             has_live_primary: false,
             moved_peers: Vec::new(),
-            candidates: Vec::new(),
         }
     }
 
@@ -242,7 +241,7 @@ pub(super) mod tests {
         );
         follower.votes.push(Vote {
             term: 2,
-            candidate_id: NodeId(2),
+            candidate: create_peer(2),
         });
         assert!(
             !Support {

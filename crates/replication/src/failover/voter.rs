@@ -97,7 +97,6 @@ impl NodeState {
             applied_lsn: shared.get_applied_lsn(),
             is_serving: shared.is_serving(),
             moved_peers: shared.moved_peers.list_announced(),
-            candidates: shared.candidates.list_for_votes(&record),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),
                 // A candidate gets a moment to win, but a split vote must not cost a whole timeout.
@@ -124,11 +123,12 @@ impl NodeState {
             if let Some(own_rank) = own_rank.filter(|&rank| rank <= ballot.log)
                 && (ballot.jump_lsn).is_none_or(|lsn| lsn >= record.jump_lsn + JUMP_LENGTH)
             {
-                (record.votes)
-                    .retain(|vote| vote.term > own_rank.term && vote.candidate_id != candidate_id);
+                (record.votes).retain(|vote| {
+                    vote.term > own_rank.term && vote.candidate.node_id != candidate_id
+                });
                 record.votes.push(Vote {
                     term: ballot.term,
-                    candidate_id,
+                    candidate: ballot.candidate.clone(),
                 });
                 record.jump_lsn = ballot.jump_lsn.unwrap_or(record.jump_lsn);
                 is_granted = true;
@@ -144,7 +144,6 @@ impl NodeState {
             self.update_shared(|shared| {
                 (shared.voted_at, shared.primary_contact_at) = (Some(now), None);
                 shared.ancestors = vec![ballot.candidate.clone()];
-                shared.candidates.insert(ballot.term, &ballot.candidate);
             });
         }
         Ok(())

@@ -2,7 +2,7 @@
 //! own, and each answer is the whole state of the answering node.
 
 use serde::{Deserialize, Serialize};
-use waybill_engine::{NodeId, Peer};
+use waybill_engine::Peer;
 use waybill_wal::Lsn;
 
 /// What a node is asked to do before it answers.
@@ -39,12 +39,12 @@ pub struct LogRank {
 }
 
 /// A vote that a node has cast.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     /// The term of the election.
     pub term: u64,
-    /// The node that got the vote.
-    pub candidate_id: NodeId,
+    /// The node that got the vote. No log may name it, so only this records its address.
+    pub candidate: Peer,
 }
 
 /// The role of a node, as far as others can rely on it.
@@ -84,6 +84,4 @@ pub struct MemberState {
     pub has_live_primary: bool,
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,
-    /// The candidates in `votes` whose addresses it knows.
-    pub candidates: Vec<Peer>,
 }

@@ -113,12 +113,17 @@ fn losing_candidate_finds_a_winner_that_its_log_does_not_name() {
 
 #[test]
 fn promotion_finds_earlier_candidates_that_are_not_voters() {
-    let mut cluster = create_cluster(1, 0);
-    let [first, second] = [(); 2].map(|()| cluster.add_follower(1));
-    cast_votes(&mut cluster, 2, first, &[first, PRIMARY, 1]);
-    cast_votes(&mut cluster, 3, second, &[second, PRIMARY, 1]);
-    let change = cluster.run_admin_command(second, PROMOTE).unwrap();
-    assert_eq!((change.term, change.may_lose_commits), (4, false));
+    for is_restarted in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        let [first, second] = [(); 2].map(|()| cluster.add_follower(1));
+        cast_votes(&mut cluster, 2, first, &[first, PRIMARY, 1]);
+        cast_votes(&mut cluster, 3, second, &[second, PRIMARY, 1]);
+        for index in (0..cluster.machines.len()).filter(|_| is_restarted) {
+            cluster.restart_node(index, None);
+        }
+        let change = cluster.run_admin_command(second, PROMOTE).unwrap();
+        assert_eq!((change.term, change.may_lose_commits), (4, false));
+    }
 }
 
 #[test]

@@ -283,7 +283,7 @@ impl Campaign {
     ) -> Result<Option<EpochStart>, AttemptError> {
         let vote = Vote {
             term: plan.term,
-            candidate_id: own.peer.node_id,
+            candidate: own.peer.clone(),
         };
         if own.term > plan.term || !own.votes.contains(&vote) {
             return Err(report_competing_candidate(own.term));

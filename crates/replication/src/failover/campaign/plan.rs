@@ -48,7 +48,7 @@ impl Campaign {
             state
                 .votes
                 .iter()
-                .any(|vote| vote.candidate_id == state.peer.node_id)
+                .any(|vote| vote.candidate.node_id == state.peer.node_id)
         };
         let others = answers
             .iter()
