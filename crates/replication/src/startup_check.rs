@@ -92,7 +92,7 @@ impl NodeState {
             (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
         let expects_unknown_followers = record.may_be_outdated && record.followers.is_empty();
         if expects_unknown_followers {
-            // A successor calls a voter only after it has not heard from it for this long.
+            // A successor that sees no connection close calls a voter only after this much silence.
             deadline += timings.election_timeout;
         }
         let is_trusted = !record.may_be_outdated || self.options.trust_copied_directory;

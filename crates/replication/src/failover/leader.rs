@@ -197,7 +197,13 @@ impl Leader {
             peers.extend_from_slice(&self.node.get_record().followers);
         }
         let node_id = self.node.get_record().node_id;
-        peers.retain(|peer| peer.node_id != node_id && !is_live(&self.followers, peer.node_id));
+        // A closed connection counts at once: the node may be restarting as a primary on an old disk.
+        let is_streaming = |node_id| {
+            is_live(&self.followers, node_id)
+                && (self.node.shared.lock().followers.values())
+                    .any(|follower| follower.peer.node_id == node_id)
+        };
+        peers.retain(|peer| peer.node_id != node_id && !is_streaming(peer.node_id));
         self.node.list_addresses(peers)
     }
 

@@ -348,10 +348,12 @@ fn copy_of_a_primary_from_before_its_first_follower_waits_for_the_call_of_a_succ
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
 
     cluster.restart_node(PRIMARY, Some(copy));
-    cluster.wait_until(|cluster| {
+    let elapsed = cluster.wait_until(|cluster| {
         assert!(cluster.get_node(PRIMARY).get_readable().is_err());
         cluster.get_status(PRIMARY).role == Role::Follower
     });
+    let timings = cluster.machines[successor].options.timings;
+    assert!(elapsed < 2 * timings.fallback_delay, "{elapsed:?}");
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
 }
 
