@@ -56,6 +56,17 @@ fn failovers_violate_no_check() {
 }
 
 #[test]
+fn faults_after_transitions_violate_no_check() {
+    let run_case =
+        |seed| run_seed(Settings::from_seed_with_transitions(seed)).map(|report| report.counters);
+    let counters =
+        run_cases(0..100, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
+    for name in ["old disks on a follower", "old disks on the primary"] {
+        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
+    }
+}
+
+#[test]
 fn seed_determines_trace() {
     let run = |seed| {
         run_seed(Settings::from_seed(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))
