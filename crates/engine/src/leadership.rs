@@ -28,7 +28,7 @@ pub struct EpochStart {
 
 /// The quorum.
 impl Database {
-    /// Returns the last committed membership and all later ones, oldest first.
+    /// Returns the last membership whose commit is stored, and all later ones, oldest first.
     pub fn get_memberships(&self) -> Arc<Vec<LoggedMembership>> {
         self.pipeline.gate.lock().memberships.clone()
     }
@@ -49,9 +49,8 @@ impl Database {
     pub fn advance_quorum_lsn(&self, lsn: Lsn) {
         let lsn = lsn.min(self.get_appended_position().lsn);
         let mut gate = self.pipeline.gate.lock();
-        let membership_count = gate.memberships.len();
         gate.advance(lsn);
-        if gate.memberships.len() < membership_count {
+        if gate.has_unstored_membership(lsn) {
             self.signals.witness.notify();
         }
         if self.pipeline.release_frames(&mut gate) {

@@ -274,13 +274,15 @@ impl Database {
         );
         let is_quorum_due = || {
             let recorded_lsn = witness.get_quorum_lsn();
+            let durable_lsn = self.log.get_durable_position().lsn;
             self.is_synchronous()
                 && recorded_lsn < self.get_quorum_lsn()
                 && (now >= *recorded_at + QUORUM_RECORD_DELAY
                     || self
-                        .get_memberships()
-                        .first()
-                        .is_some_and(|logged| logged.lsn > recorded_lsn))
+                        .pipeline
+                        .gate
+                        .lock()
+                        .has_unstored_membership(durable_lsn))
         };
         if groups.is_empty() && !is_quorum_due() {
             return Ok(false);
@@ -293,6 +295,10 @@ impl Database {
         }
         let position = witness.record_with_quorum(&groups, quorum_lsn)?;
         self.durable_lsn.send_replace(position.lsn);
+        let mut gate = self.pipeline.gate.lock();
+        gate.record_stored_quorum(witness.get_quorum_lsn());
+        // Retiring the last synchronous membership opens the gate.
+        self.pipeline.release_frames(&mut gate);
         Ok(true)
     }
 

@@ -16,20 +16,25 @@ use crate::{Epoch, LoggedMembership};
 pub(crate) struct QuorumGate {
     /// The epochs of all appended frames, oldest first.
     pub epochs: Arc<Vec<Epoch>>,
-    /// The last committed membership, and all later ones.
+    /// The last membership through `stored_quorum_lsn`, and all later ones. A crash therefore never
+    /// brings back a membership that was retired, whose voters may be gone by then.
     pub memberships: Arc<Vec<LoggedMembership>>,
     /// All frames through this LSN are committed. Not maintained while the gate is open.
     pub quorum_lsn: Lsn,
+    /// The quorum LSN that recovery would find.
+    stored_quorum_lsn: Lsn,
     held: VecDeque<FrameBatch>,
 }
 
 impl QuorumGate {
     /// Continues from a checkpoint, which holds only committed frames.
-    pub fn new(state: &ReplayState, quorum_lsn: Lsn) -> Self {
+    pub fn new(state: &ReplayState, stored_quorum_lsn: Lsn) -> Self {
+        let quorum_lsn = stored_quorum_lsn.max(state.position.lsn);
         Self {
             epochs: Arc::new(state.epochs.clone()),
             memberships: Arc::new(state.membership.iter().cloned().collect()),
-            quorum_lsn: quorum_lsn.max(state.position.lsn),
+            quorum_lsn,
+            stored_quorum_lsn: quorum_lsn,
             held: VecDeque::new(),
         }
     }
@@ -80,15 +85,26 @@ impl QuorumGate {
         }
         memberships.extend(logged);
         // Recovery can already know that the frame is committed.
-        self.advance(0);
+        self.record_stored_quorum(0);
     }
 
     /// Records that all frames through `lsn` are committed.
     pub fn advance(&mut self, lsn: Lsn) {
         self.quorum_lsn = self.quorum_lsn.max(lsn);
-        while (self.memberships.get(1)).is_some_and(|next| next.lsn <= self.quorum_lsn) {
+    }
+
+    /// Records that the witness holds the quorum LSN `lsn`.
+    pub fn record_stored_quorum(&mut self, lsn: Lsn) {
+        self.stored_quorum_lsn = self.stored_quorum_lsn.max(lsn);
+        while (self.memberships.get(1)).is_some_and(|next| next.lsn <= self.stored_quorum_lsn) {
             Arc::make_mut(&mut self.memberships).remove(0);
         }
+    }
+
+    /// Returns whether a membership through `lsn` is committed, but recovery would not know that.
+    pub fn has_unstored_membership(&self, lsn: Lsn) -> bool {
+        let unstored_lsns = self.stored_quorum_lsn + 1..=self.quorum_lsn.min(lsn);
+        (self.memberships.iter()).any(|logged| unstored_lsns.contains(&logged.lsn))
     }
 
     /// Takes the next synced frames.
@@ -111,7 +127,8 @@ impl QuorumGate {
     /// Returns the gate as it would be if the log ended at `lsn`, which must not be below the quorum
     /// LSN. `released` are the frames between `state` and the held ones; they are held again.
     pub fn rewind(&self, state: &ReplayState, released: &VecDeque<FrameBatch>, lsn: Lsn) -> Self {
-        let mut gate = Self::new(state, self.quorum_lsn);
+        let mut gate = Self::new(state, self.stored_quorum_lsn);
+        gate.advance(self.quorum_lsn);
         let batches = released.iter().chain(&self.held);
         for batch in batches.take_while(|batch| batch.get_previous().lsn < lsn) {
             let (kept, _) = batch.split_after(lsn);

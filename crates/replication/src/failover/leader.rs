@@ -351,7 +351,11 @@ impl Leader {
 
     fn finish_change(&mut self, now: Duration, is_serving: bool) {
         let is_applied = |pending: &PendingChange| {
-            is_serving && self.database.get_applied_lsn() >= pending.change.lsn
+            // The operator may stop the earlier voters next, so their membership must be retired.
+            is_serving
+                && self.database.get_applied_lsn() >= pending.change.lsn
+                && (self.database.get_memberships().first())
+                    .is_some_and(|logged| logged.lsn >= pending.change.lsn)
         };
         if let Some(pending) = self
             .pending

@@ -6,6 +6,7 @@ use waybill_replication::protocol::{Action, Ballot, LogRank};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::create_cluster;
+use crate::machine::run_stages;
 use crate::support::format_put;
 
 /// Returns a cluster whose last commit is on the primary and on follower 1, which is one follower
@@ -66,5 +67,25 @@ fn vote_goes_only_to_a_log_that_is_at_least_as_advanced() {
         let voter = cluster.call_node(1, candidate.clone(), Action::Vote(ballot));
         let has_voted = voter.votes.iter().any(|vote| vote.term == term);
         assert_eq!((voter.term, has_voted), (term, is_granted));
+    }
+}
+
+#[test]
+fn power_loss_brings_back_no_retired_membership() {
+    for runs_witness_stage in [false, true] {
+        let mut cluster = create_cluster(2, 1);
+        let database = cluster.get_database(PRIMARY);
+        let lsn = database.append_membership(&cluster.get_status(PRIMARY).membership.unwrap());
+        run_stages(&database);
+        database.advance_quorum_lsn(lsn);
+        if runs_witness_stage {
+            run_stages(&database);
+            assert_eq!(database.get_memberships().len(), 1);
+        }
+        let expected_memberships = database.get_memberships();
+        drop(database);
+        cluster.restart_node(PRIMARY, None);
+        let memberships = cluster.get_database(PRIMARY).get_memberships();
+        assert_eq!(memberships, expected_memberships);
     }
 }
