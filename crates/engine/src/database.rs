@@ -100,6 +100,11 @@ impl Database {
         Ok(Arc::new(database))
     }
 
+    /// Returns the file system that the database was opened on.
+    pub fn get_file_system(&self) -> &SharedFileSystem {
+        &self.file_system
+    }
+
     /// Returns the log.
     pub fn get_log(&self) -> &Arc<Log> {
         &self.log

@@ -31,7 +31,8 @@ impl SeedSource {
     pub fn new(node: &NodeState, database: &Database) -> Self {
         let pin = database.pin_checkpoint();
         Self {
-            file_system: node.file_system.clone(),
+            // Revoked when a re-seed replaces `database`, whose paths then name other files.
+            file_system: database.get_file_system().clone(),
             directory: node.options.data_directory.join(STORE_DIRECTORY_NAME),
             files: pin.checkpoint.get_files(),
             pin,

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use waybill_engine::Outcome;
-use waybill_replication::{State, Unavailable};
+use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
+use waybill_replication::{NodeId, Peer, Sender, State, Unavailable};
+use waybill_store::{Checkpoint, IoMode};
 
 use crate::cluster::{Cluster, PRIMARY};
+use crate::machine::transfer_output;
 use crate::support::{format_put, get_digest};
 
 /// Returns a cluster with a stopped follower whose next frame is no longer retained.
@@ -262,4 +265,46 @@ fn replaced_database_cannot_touch_files_of_new_one() {
     );
     drop((old_view, old_database));
     assert_eq!(cluster.machines[follower].disk.list_files(), files);
+}
+
+#[test]
+fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
+    let cluster = Cluster::new();
+    cluster.commit_rows("a", 10, 100);
+    cluster.take_checkpoint(PRIMARY);
+    let machine = &cluster.machines[PRIMARY];
+    let (node, now) = (machine.state.clone().unwrap(), machine.get_time());
+    let (mut sender, mut follower) = (Sender::new(node.clone(), now), Channel::for_follower());
+    let mut exchange_messages = |request: Message| {
+        follower.output.push_message(&request);
+        transfer_output(&mut follower, &mut sender.channel);
+        sender.poll(now, IoMode::Blocking);
+        transfer_output(&mut sender.channel, &mut follower);
+        std::iter::from_fn(|| follower.input.decode_message().unwrap()).collect::<Vec<_>>()
+    };
+    let answers = exchange_messages(Message::Hello(Hello {
+        follower: Peer {
+            node_id: NodeId(9),
+            address: "9".to_owned(),
+        },
+        sent_at: now.into(),
+        history: None,
+        purpose: Purpose::Stream,
+        adopted_epoch_id: None,
+    }));
+    let (_, manifest) = &answers[1];
+    let file_offsets = vec![0; Checkpoint::decode(manifest).unwrap().get_files().len()];
+
+    // These are the first steps of a relay's switch to a seed of its own.
+    node.close();
+    let file_system = machine.disk.to_shared();
+    file_system
+        .remove_directory("/data/store".as_ref())
+        .unwrap();
+    let answers = exchange_messages(Message::SeedRequest { file_offsets });
+    let (answer, _) = answers.last().unwrap();
+    assert!(
+        matches!(answer, Message::Close(CloseReason::Transient(_))),
+        "{answer:?}"
+    );
 }
