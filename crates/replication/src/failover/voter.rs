@@ -52,12 +52,14 @@ impl NodeState {
         // With the address of a voter, this node is that voter or is about to replace it.
         let is_this_node =
             |voter: &Peer| voter.node_id == peer.node_id || voter.address == peer.address;
+        // An earlier membership counts too: the commit of a change can need its voters' syncs.
         record.follows_primary
-            || self.get_memberships().last().is_some_and(
-                |LoggedMembership { membership, .. }| {
+            || self
+                .get_memberships()
+                .iter()
+                .any(|LoggedMembership { membership, .. }| {
                     membership.is_synchronous() && membership.voters.iter().any(is_this_node)
-                },
-            )
+                })
     }
 
     /// Returns the address that a follower tries first. The configured address stays in use while

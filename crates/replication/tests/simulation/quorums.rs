@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::AdminCommand;
 use waybill_replication::protocol::{Action, Ballot, LogRank};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -88,4 +90,30 @@ fn power_loss_brings_back_no_retired_membership() {
         let memberships = cluster.get_database(PRIMARY).get_memberships();
         assert_eq!(memberships, expected_memberships);
     }
+}
+
+#[test]
+fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed() {
+    let (mut cluster, voter) = (create_cluster(1, 1), 1);
+    let relay = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[relay].options.declines_vote = true;
+    cluster.start_node(relay).unwrap();
+    cluster.wait_for_convergence(relay);
+    let wait_for_membership_count = |cluster: &mut Cluster, index, count| {
+        cluster.wait_until(|cluster| cluster.get_database(index).get_memberships().len() == count)
+    };
+    // Of 3 voters, one of which is absent, the change needs both the primary and `voter`.
+    let absent_voter = cluster.add_follower(PRIMARY);
+    cluster.run_for(Duration::from_millis(200));
+    cluster.crash_node(absent_voter);
+    cluster.crash_node(voter);
+    let _change = (cluster.get_node(PRIMARY)).submit_command(AdminCommand::SetSyncFollowerCount(0));
+    wait_for_membership_count(&mut cluster, relay, 2);
+
+    cluster.set_reachable(PRIMARY, false);
+    cluster.machines[voter].options.follow = Some(relay.to_string());
+    cluster.start_node(voter).unwrap();
+    wait_for_membership_count(&mut cluster, voter, 2);
+    cluster.set_reachable(PRIMARY, true);
+    wait_for_membership_count(&mut cluster, PRIMARY, 1);
 }
