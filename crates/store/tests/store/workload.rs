@@ -164,6 +164,7 @@ impl Workload {
             merge_ratio: random.random_range(1.2..5.0),
             max_run_count: random.random_range(2..20),
             min_gap_length: 2 + seed % 5,
+            descriptor_limit: StoreOptions::default().descriptor_limit,
         };
         Self {
             fixture: Fixture::new(seed, options),
