@@ -429,3 +429,47 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
   and both of its other voters had lost their disks. A follower had replayed the new membership, but only followers learned commits from their peers.
 - **Fix:** the primary takes what an accepted follower has replayed as committed.
 - **Test:** a row in `earlier_terms_commit_only_with_a_frame_of_this_term_on_enough_voters`.
+
+## A copy of a follower ignored the primary of its own term
+
+- **Symptom:** `Convergence` in failover seed 5012433. The first primary, restored from a copy that was taken just after its vote, never connected to anyone.
+- **Cause:** a copy forgets its primary, its log named no other voter, and it had no `--follow`. The primary kept calling it, but it followed a caller only for a later term.
+- **Fix (55496f5):** a follower without an upstream also follows the primary of its own term.
+- **Test:** `old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term`.
+
+## Voters streamed from other followers while commits waited for them
+
+- **Symptoms:** `Convergence` in transitions seeds 42413007 and 47090499. Every node held the whole log, but only syncs on a direct stream count.
+- **Causes:** a node that follows the primary never probed it from a fallback. And a voter returned to its configured relay as soon as its last membership was
+  asynchronous, although the commit of that very change needed it.
+- **Fixes (ac3cd62, 5ef78d3):** every follower on a fallback probes. A voter of any membership that may be in force belongs under the primary.
+- **Tests:** `voter_on_a_fallback_returns_to_the_primary`, `voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed`.
+
+## A primary on an old disk ended its wait before anyone could reach it
+
+- **Symptom:** `FollowerPrefix` in six transitions seeds, all with k = 0 and a copy from before the first follower, among them 42110660 and 42300713.
+- **Causes:** a pause of the process counted toward the wait. And a successor called a voter only after an election timeout, even if its connection had closed.
+- **Fixes (955b484, d96dac5):** a pause extends the wait, and a closed connection counts at once.
+- **Limit:** a copy that is cut off for the whole wait still serves, as the docs say. It cannot be told from a restored single node, so only requiring
+  `--trust-copied-directory` for those would close this. The simulation does not exempt the case: transitions seed 45331285 reported it at 347d698.
+- **Tests:** `pause_of_a_starting_primary_does_not_count_toward_its_wait_for_followers`, and a bound on the virtual time in `..._waits_for_the_call_of_a_successor`.
+
+## A restart forgot the addresses of earlier candidates
+
+- **Symptom:** `Convergence` in transitions seed 42021253: after a power loss of all nodes, every lossless promotion with k = 0 was refused. This was a documented limit.
+- **Fix (c0b763a):** a vote holds its candidate's address, in the node file too. That also removed a field from each answer.
+- **Test:** `promotion_finds_earlier_candidates_that_are_not_voters`, now also with a restart.
+
+## A power loss brought back a retired membership
+
+- **Symptom:** `Convergence` in transitions seed 45381078. As in seed 44600536, the primary waited for two voters whose disks had been replaced.
+- **Cause:** the earlier fix needed a follower that remembered the commit. Here all nodes lost power between the commit and their next witness write.
+- **Fix (7e3479d):** a node retires a membership only when its witness holds the commit of the next one, and a change is answered only then.
+- **Test:** `power_loss_brings_back_no_retired_membership`.
+
+## A relay reported damage in a checkpoint that it had replaced
+
+- **Symptom:** `NoFalseError` in failover seed 46230054: "the checkpoint file is missing or short", with a sound disk. The downstream follower would halt until its restart.
+- **Cause:** the relay switched to a seed of its own while it sent one. The sender opened the old files by path, outside the file system that a switch revokes.
+- **Fix (541b57a):** it uses its database's file system, so the stream ends with a transient error.
+- **Test:** `seed_from_a_replaced_database_ends_without_a_report_of_damage`.

@@ -78,6 +78,30 @@ replication 81%. Most of the rest is threads, sockets and argument errors. It al
 a multi-level index, a seed file of several chunks or a commit of over 16 rows, so `533fab4` added long
 keys, large values and wide commits. Coverage was not measured again.
 
+## Faults after transitions
+
+One `failover` seed in 12,434 failed, so we expected four more failures from 50,000 seeds, and got none. Most of a seed's time goes to
+the store, and its faults come at random steps, whereas the remaining defects needed a backup or a crash within a millisecond of a vote.
+The mode `transitions` (d0a83c2) has the same checks under a light load. It takes backups and injects faults just after a node changes its role, term or state,
+and finally restores each backup. A seed costs a fifth to a quarter of a `failover` seed. The seeds of the other modes keep their traces.
+
+With the last three fixes reverted, 17 of 13,208 `transitions` seeds failed in 90 s on 10 cores. All had the symptom of 55496f5, which
+`failover` had shown once in 60,000 seeds. None showed the defects of de29f8d and 7c4f2a5, so the mode does not replace `failover`.
+
+| Code | First seed | `transitions` | `failover` | `random` | Violations, all in `bugs.md` |
+|---|---|---|---|---|---|
+| c4bda7a | 40000000 | | 47,600 | 5,230 | None |
+| With 55496f5 | 41000000, 42000000 | 184,813 | | | 6 `FollowerPrefix`, 2 `Convergence` |
+| With d96dac5 | 43000000 | 26,850 | | | None |
+| 347d698 | 45000000 | 96,775 | 19,390 | 9,740 | 1 `Convergence`; 1 `FollowerPrefix`, which is a documented limit |
+| 7e3479d | 46000000, 46200000 | 9,580 | 975 | | 1 `NoFalseError` |
+| 541b57a | 47000000 | 11,640 | | | 1 `Convergence` |
+| 9c34f56 | 48000000, 48200000 | 11,460 | 1,040 | | None |
+
+Each core ran consecutive seeds from its own multiple of 10,000. The last defects appeared once in about 100,000 seeds, so the last row does not show
+that none is left. The counts omit five batches of ten seeds that exceeded a time limit. The first passed when repeated: with 2 KB keys and 71 KiB of memory,
+seed 40241189 takes 136 s, mostly to encode manifests.
+
 ## Planted bugs
 
 `scripts/plant-bugs.sh` applies each patch to a temporary copy and runs only the simulation's quick tests.

@@ -455,7 +455,9 @@ for de29f8d and 7c4f2a5, only the failing seeds showed that.
 The peak was 31,000 to 148,000 commits/s, with a median of 87,000. On FUSE, a destruction cost at most 1,041 ms, and 1,371 ms in the first two passes. No pause exceeded 2 s in any pass,
 except by design: 4.7 to 4.9 s for a hung disk, and 3.3 to 3.8 s for the two faults that remove the quorum for 3 s.
 
-After the last fault of a `faults` round, all nodes were current within 0.3 to 10.5 s, but once after 36 s, in seed 23500. That seed took 12 and 5 s in the first two passes. The cause was not examined.
+After the last fault of a `faults` round, all nodes were current within 0.3 to 10.5 s, but once after 36 s, in seed 23500. That seed took 12 and 5 s in the first two passes. Only the summaries of those runs were kept. By their commit counts, the primary
+took the full 20,000 commits/s throughout the 36 s, so a follower was late, not the primary. The checker also needed 26, 25 and 16 µs per exchange on the VMs that took 36, 12 and 5 s.
+That fits a follower which catches up only with the CPU that the load leaves, but does not prove it.
 
 ### Separate machines
 
