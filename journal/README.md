@@ -14,6 +14,7 @@ current ones.
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
+| | [Import pacing](import-pacing.md) | How fast may an import run beside commits? |
 | Storage | [State store](state-store.md) | Our own files or RocksDB? |
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |

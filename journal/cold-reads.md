@@ -54,6 +54,22 @@ expected several times, not 20%; the rest was not profiled. At 15,000 files that
 above the target of 2 s. Opening files on first use would remove the cost, but a missing or swapped
 file would then no longer stop the start.
 
+### With as many files as 2 TB has
+
+We later built a store of 13,148 files of 80 KiB, 1.2 GB in 20 runs, and served it from 8 cores in a cgroup of 500 MB. Three alternating runs each.
+
+**The start.** Timers showed 500 to 660 ms in the pass that starts the footer reads, and only 90 to 150 ms in opening the files afterwards. That pass
+was itself synchronous: each `open` waits for a cold directory entry and inode. On eight threads (48464ed), the time to serving after dropping all
+caches fell from 756, 730 and 690 ms to 352, 332 and 346. Stores of under 1,024 files keep one thread, so the simulation stays deterministic.
+
+**The descriptors.** Only 4,096 files stayed open. A read of any other one had to reopen it and check its footer, on a blocking thread, so at 2 TB most cold reads
+would have bypassed the rings. The limit now follows that of the process.
+
+| Uniform tracking reads | Thousand reads/s | Their p99, ms | CPU seconds for 80,000 reads at 20,000/s |
+|---|---|---|---|
+| 4,096 files open | 79, 79, 79 | 49, 63, 59 | 18.4, 17.3, 18.1 |
+| **All open** | 109, 108, 126 | 25, 19, 18 | 11.6, 12.0, 10.8 |
+
 ## A regression that was none
 
 Build 86384d2 reached 86,000 to 90,000 cold reads/s, against 117,000 to 130,000 above and one `fio` run
@@ -175,6 +191,20 @@ We repeated that with 56 million shipments, and also bounded the cold work. Two 
 **Wrong belief:** that the rings cause the delay. The I/O threads used 2.7 cores against the rings' 2.9, and in a scheduler trace they
 waited longer behind each other (785 ms in waits above 1.5 ms) than behind rings (490). A closed loop of *cached* reads delays the same
 probe about as much: 3.4 to 4.6 ms against 3.9 to 5.8. Isolation would need fair queuing between the connections of a thread, which was not built.
+
+### With a slow disk
+
+The tests above saturate the cores, so they cannot tell whether a cached read ever waits for the disk. So we limited a follower to 5,000 disk
+reads/s with `blkio.throttle.read_iops_device`. A closed loop of cold reads then took 200 ms at the median. Beside it ran 20,000 reads/s, uniform over a hot set:
+
+| Hot set | Hot p50 alone, beside the cold reads, ms | Hot p99 alone | Beside the cold reads |
+|---|---|---|---|
+| 500 shipments | 0.19 to 0.22, 0.18 to 0.23 | 0.70, 0.36, 2.4 | 0.96, 0.94, 2.9 |
+| 10,000 shipments | 0.22, 0.21 to 0.23 | 0.48, 0.51, 0.57 | **171, 125, 113** |
+
+**Wrong guess:** that the second row showed an I/O thread blocking. Samples of their kernel stacks never found one waiting for the disk, and the process had no major fault.
+Our explanation is that the cold reads evict a few of the hot rows from a block cache of 114 MB. Replies keep their order, so one miss holds up 250 later reads of its connection, and
+four misses in 100,000 reads set the p99. We did not count those misses.
 
 ## The ledger load on aged data
 

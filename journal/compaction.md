@@ -56,11 +56,40 @@ The amplification covers the whole run. Disk reads follow the sawtooth of the la
 A ratio of 7.5 saves 30% of the writes and nearly doubles the runs, whose filters every commit and cold read probes.
 
 In the stand-in for 2 TB, a bulk load of 12 GB in flushes of 1 MB, the ratio made no difference: 4.7 at 3.5 and 4.5 at
-7.5, one load each, because the backlog widens the merges anyway. The rest, up to 6.9 at 7.5 as earlier at 3.5, is written by
-the idle node, which takes that bandwidth from nobody.
+7.5, one load each, because the backlog widens the merges anyway. The rest, up to 6.9 at 7.5 as earlier at 3.5, was written by
+[the idle node](#merges-of-an-idle-node).
 
 A better policy has little to gain. By our count of binomial schedules, at most 12 runs (10.5 on average) and 50,000
 flushes need about 6.5 writes per byte, against our simulated 7.2 at 10.0 runs. That is arithmetic, not a measurement.
+
+## Merges of an idle node
+
+The stand-in wrote a third of its bytes after the load had ended, and we had dismissed that as free. But an idle node merged at a ratio of 1.25, which is leveled
+compaction, and its test never paused. Simulating 2 TB with pauses showed what a ledger with quiet nights or periodic imports would pay.
+Each cell has the write amplification, and then the mean number of runs at the end of a pause:
+
+| An idle node also merges | A pause after every flush | Every 50 flushes, 2 GB | Every 1,100, 44 GB |
+|---|---|---|---|
+| At a ratio of 1.25, as before | 18.5; 4.5 | 13.9; 3.0 | 10.4; 1.8 |
+| At a ratio of 2 | 10.0; 7.5 | 8.8; 4.7 | 7.8; 3.0 |
+| At 1.25, up to 1 GiB | 10.4; 8.7 | 7.9; 8.8 | 7.4; 8.3 |
+| At 1.25, up to 128 MiB per removed run | 8.0; 9.8 | 7.4; 9.6 | 7.6; 8.6 |
+| **At 1.25, up to 512 MiB per removed run** (0f59173) | 10.2; 8.3 | 7.5; 7.6 | 7.2; 7.5 |
+| Nothing | 7.2; 10.0 | 7.2; 10.1 | 7.2; 10.3 |
+
+These are from a throwaway model; the test in `tiering.rs` gives 10.2, 7.6 and 7.5 for the chosen rule. It prices what the merge buys, and it is the only one of the cheap rules that still leaves
+a table of 2 GB in one run. A ratio of 2 leaves fewer runs, but would start a rewrite of a terabyte because a node was quiet for five seconds. The cost is that a large idle table keeps about eight runs in place of two to four.
+
+Measured on the stand-in, 12 GB, with old and new side by side:
+
+| | Before | After |
+|---|---|---|
+| One load | 7.1, 5.5, 5.5 | 6.2, 4.4, 4.4 |
+| 14 bursts | 7.3, 7.2 | 4.5, 4.5 |
+
+The 6.2 ended in a regular merge of the whole table: the figure is a sawtooth. The continuous load's 7.2 at 2 TB is unchanged.
+
+**Wrong guess:** that lowering the ratio at 32 runs wastes work, because the inputs of unfinished merges count towards those 32. Not counting them gave 4.5 and 4.6 against 4.4 and 4.4, and was not committed.
 
 ## Merges that fall behind (75c02f4)
 

@@ -193,6 +193,24 @@ them gave 99 and 106, groups every 40 ms gave 104 and 100, and those in one requ
 Slowing an import threefold at 125,000 commits/s, and doubling the followers' memtables again, changed nothing visible. In seven runs,
 p99 followed the steal time: 13 ms at 16 s, and 21 ms at 73 s. The larger memtables wrote 6% less.
 
+## Where a long run's writes go
+
+An earlier run of 300 s at 100,000 commits/s had fallen 2.2 s behind for an unknown reason. We repeated it for 280 s, logging every step above 4 ms and the device's counters
+for each second. The backlog did not recur: the slowest commit took 37 ms. But the disk was busy 95% of the time, and took 8 kB per commit, twice the figure of a short run.
+The slowest seconds were those in which the nodes wrote 1 GB/s or discarded several hundred MB.
+
+A backlog did occur in one of six later runs of 40 s at 110,000. There, log writes took up to 148 ms and witness writes 132, while sequencing and applying stayed under 8 ms and the
+pressure at 0.31, which throttles nothing. The host withheld 43 s of CPU time in that run, against 1 s in the other five. So that backlog came from the device; we infer the same for the first.
+
+In 100 s at 157,000 commits/s with imports, a follower wrote 9.0 GB of log, 7.4 of flushes and 8.1 of merges. Our attempts on the merges failed, and were not committed:
+
+| Variant | Result |
+|---|---|
+| Under heavy load, merge eight runs at once up to 512 MiB in place of 64 | 8 to 9% fewer merged bytes, which is 3% of all writes, and 20 to 22 runs in place of 8 to 15. One run of 100 s |
+| Also tolerate two thirds of garbage | No further gain |
+| Spread bulk I/O: an idle ratio of 3 | Commit p99 8.5 and 8.5 ms, against 8.2 and 8.3 |
+| A ratio of 2, and three times that for merges | 8.3 ms, and the run with the backlog |
+
 ## Not built
 
 - **Leaving values in the log** and flushing only keys would remove most of the 370 bytes per commit.

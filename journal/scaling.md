@@ -200,6 +200,18 @@ last three rows include the second:
 Probing the filters that are not pinned takes half a core. Doing it under the cache's lock, without the reference count, only moved that
 time to the load of the filter's line. A prefetch of that line is the next thing to try.
 
+### On 32 cores, and with more memory
+
+If eight cores were the limit, ten should pass. We ran a primary and one follower in their cgroups of 1,300 MiB on the 32-core VM, sharing its disk, with three more followers in memory. It
+**did not pass**. With 0.9 cores stolen, commit p99 was 7.2 to 13 ms per 5 s; with 2 to 6 stolen, 10 to 266 ms. A quarter of the recent shipments did not help. The primary's profile
+was flat: of its CPU time, 44% was on the I/O threads and 26% on the rings, and no function of ours had more than 5%.
+
+The two nodes made 18,000 to 33,000 disk reads/s, far more than 5% of their requests. That pointed to the stand-in itself. It has the real rates, but a 150th of the real memory, and
+of that the process takes over half. The 600 MB that remain for the page cache turn over in seconds, and the filters and indexes, 166 MB by our estimate, compete with everything else for them.
+
+So we kept the ratio and raised the size to what the disk holds: 44 GB in a cgroup of 4 GiB. That leaves room for only one node, so it took both a primary's commits and a follower's reads, with the
+default million recent shipments. It made 5,000 to 12,000 disk reads/s, and **passed all 27 windows**. The host was quiet then, and the node had 16 cores, of which it used 5, so three causes changed at once.
+
 ### The followers' reads
 
 The reads that fell 33 s behind recurred, on a VM that we had measured first: `fio` reached 39,000 to 48,000 reads/s there, against 113,000 or more on six others.
@@ -216,7 +228,7 @@ changed between 27 and 55 MB/s within a minute, so one sample of it can be off b
 
 ## Write amplification
 
-Not lowered; [compaction](compaction.md#why-the-ratio-stays) has the measured trade-off. A load of 12 GB in flushes of about 1 MB, as many as 2 TB takes with full memtables, gave
+[Compaction](compaction.md#merges-of-an-idle-node) has what lowered it later, and the trade-off. A load of 12 GB in flushes of about 1 MB, as many as 2 TB takes with full memtables, gave
 4.2 with 60 runs left, and 5.5 with 7. That is below the simulated 7.2 because the load outran compaction,
 which then merged many runs at once, so the sizing uses 7.2. Cold reads pay for each further run, which
 argues against a higher merge ratio. A later build gave 4.3 and 6.9, against 1.9 and 3.8 for a tenth of the
