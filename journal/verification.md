@@ -480,3 +480,70 @@ At 7c4f2a5, on a 32-core VM, with no violation. `large-log` ran beside the first
 | `lagging-follower`, 26002 | Catch-up from 2.4 million commits behind in 12.3 s; re-seed in 9.9 s; at most 2,499 MiB of 4 GiB. 4.5 million commits |
 | `large-log`, 26000 | 20.32 GB. Damage halted recovery within 14.0 s. Replay took 98 s and 294 MiB |
 | `faults` for 30 s at 512 MiB, 26003 | 64 faults. The peak was 418 MiB on the primary and 304 on a follower. The run at 4 GiB was not repeated |
+
+## Check of the failover fixes
+
+By a sixth model, which had written none of the code and changed none.
+
+### Review of c4bda7a to 9c34f56
+
+It read the eight failover fixes, the mode `transitions`, the merge policy, import pacing, the descriptor limit and the read-ahead at start.
+It found nothing that loses data or gives a wrong answer, and no weakened fault test or check. Every test that `docs/promises.md` names exists.
+That page lacked four promises and one limit, and now has them.
+
+- **Retiring a membership later (7e3479d) is safe.** A longer list of memberships only adds conditions to commits and elections, and keeps the gate closed
+  for longer. When the witness stage opens the gate, its worker wakes the apply stage.
+- **One path still retires early,** found by reading and not reproduced. `QuorumGate::rewind` passes the replayer's state to `new`, which takes its LSN for
+  stored, as that of a checkpoint is. A follower that cuts its log just after a change has committed can thus drop the earlier membership before its witness
+  holds the commit, for about 100 ms. The change is committed, so a power loss then only costs availability. It was left.
+- **c0b763a changed the encoding of a vote,** in the node file and between nodes, under the same version numbers. No version was released. The
+  fixture of format 1 holds no vote, so its test would not notice such a change.
+- **The store test that lost `run_count <= 2`** asserted the old policy, and no document promises that bound. It keeps its limits of 12 runs and a write
+  amplification of 3. Its replacement requires an exact run count, bounds the rewritten bytes and compares with the model, so it fails both if an idle
+  store merges nothing and if it merges everything.
+- **Gaps in coverage.** No fault run has the 1,024 files that start the parallel read-ahead, which only gives hints to the kernel, or the 4,096 that make the descriptor limit matter.
+
+### Runs at 9c34f56
+
+One pass with new seeds, on 8-core VMs, and no violation. Each core ran consecutive simulation seeds from its own multiple of 100,000,
+between 60000000 and 63900000 or between 70000000 and 77900000, until a time limit. Every batch that started also finished.
+
+| Command | Seeds | Result |
+|---|---|---|
+| `waybill-simulation random` | 20,300 | 760,843 crashes |
+| `waybill-simulation failover` | 35,970 | 839,947 crashes |
+| `waybill-simulation transitions` | 169,200 | 1,520,094 crashes |
+| `waybill-simulation disk-faults`; `bit-flips` | 60000000 | 2,778 cases and 6,788 crashes; 1,120,904 flips |
+| `faults --scale 0.5`, on FUSE | 5 rounds from 32000 and, at 4 GiB, 4 from 32100 | 1,130 faults, 226 of them power losses; 8.4 million commits, 3.3 million reads |
+| `failover --peak-load --no-fuse` | 7 rounds each from 31060, 31070 and 31080 | 105 destroyed primaries; 21.9 million commits, 493,313 with a lost reply; 2,361 imports |
+| `failover --scale 0.25`, all 18 kinds, on FUSE | 33000 | 18 faults, 474,000 commits |
+
+169,200 seeds miss a defect that appears once in 100,000 with a probability of 18%. None reached the documented limit that seed 45331285 had reported.
+
+| The primary and its disk are destroyed at peak load | Count | Pause in ms: least | Median | Most |
+|---|---|---|---|---|
+| Alone | 21 | 772 | 819 | 1,000 |
+| During an import | 21 | 782 | 821 | 876 |
+| With two lagging followers | 14 | 788 | 857 | 1,035 |
+| With an isolated follower | 7 | 975 | 988 | 1,019 |
+| After it was cut off with one follower | 14 | 935 | 980 | 1,108 |
+| As its paused predecessor resumes | 21 | 946 | 1,011 | 1,267 |
+| With three concurrent promotions | 7 | 178 | 363 | 967 |
+
+The peak was 27,000 to 110,000 commits/s, with a median of 74,000. On FUSE, no pause exceeded 1.3 s, except by design: 4.7 s for a hung disk,
+and 3.2 and 3.3 s for the two faults that remove the quorum for 3 s. After the last fault of a `faults` round, all nodes were current within 0.1 to 13.5 s.
+
+### Separate machines
+
+Five servers with only 2 cores each, and one client, which offered 15,000 commits/s, 4,000 reads/s and imports of up to 100 MB. Neither history had a violation, and no node logged an error.
+
+| Mode and seed | Faults | Commits | Longest pause |
+|---|---|---|---|
+| Asynchronous, 34001 | In 66 s: 3 power losses of the primary, 3 of a follower and 2 of all five; 3 partitions | 791,000, at 11,900/s | 2.1 s, for a power loss of the primary in a partition |
+| k = 2, 34000 | In 88 s: 3 power losses of the primary, 1 of a follower and 2 of all five; 4 partitions; 1 destroyed primary; 8 elections | 891,000, at 9,400/s | 1.3 s |
+
+**Six pauses had no election and no restart of the primary.** With k = 2, they took 772 and 275 ms just after a partition had healed, 211 ms after a power loss of all five, and
+1,217 and 278 ms while the destroyed node seeded. An asynchronous primary paused for 570 ms as it was cut off from its followers. Their causes were not examined.
+The last check had such pauses of at most 408 ms, on 8 cores, so this does not show whether the smaller machines or the removal of the fixed import rate (6c204d9) explain them.
+
+`scripts/plant-bugs.sh` was not repeated. Its 18 patches still apply.
