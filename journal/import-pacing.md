@@ -40,3 +40,7 @@ The fixed limit lengthens the import by up to three quarters, and shows no gain 
 
 If the pause before an import contained an overload, its p99 is high, and the import gets up to 256 MB/s whatever it does to the commits.
 The sequencer's window of 1.5 ms of staging work still applies. And a node whose p99 is 8 ms now lets an import raise that to 10.
+
+It does not guarantee an import of 3 s. The final code took 4.5, 4.6, 2.4 and 3.6 s beside 40,000 commits/s with a p99 of 7 to 9 ms, which is where the controller steers. Alone on its disk, a node took 1.4 to 1.7 s.
+
+With two cores per node and 15,000 commits/s, the import took 8.9, 6.5 and 6.9 s with both old limits, and 8.0, 9.0 and 10.4 with the new one. The slowest commit took 21 to 27 ms with either.

@@ -100,7 +100,24 @@ purpose: it now starts slowly, and yields when commits are slow. 7c4f2a5 took 2.
 Two earlier long runs show the same dependence on the host. At 80,000 commits/s for 390 s, d12b586 kept commit p99 in 38 of 39 windows. At 60,000
 for 480 s on a slower disk, 4af9af9 kept it in 27 of 48, and its worst window had 150 ms.
 
-At 100,000 commits/s on the busy host, 7c4f2a5 fell 2.2 s behind after 240 s and about 50 GB of new data. We did not trace it; it resembles the
-host's stalls in `disk-scheduling.md`.
+At 100,000 commits/s on the busy host, 7c4f2a5 fell 2.2 s behind after 240 s and about 50 GB of new data. We did not trace that run, but
+[a later one](disk-scheduling.md#where-a-long-runs-writes-go). On a quiet host it kept 80,000 for 350 s in 33 of 35 windows.
 
 A time limit ended the three rounds of 7c4f2a5 early, so its reads and three of its four runs with 16 in flight are from the busy host, at up to 8% steal time.
+They gave 429, 283, 256 and 247 thousand commits/s, and 100,000 passed two of three ledger runs.
+
+## The fourth series
+
+9c34f56 ran without the peers. Its first two rounds were slower than the published figures although the host withheld almost nothing; two durable writes took 1.0 to 1.2 ms.
+So we alternated it with the previous code, which `comparison.csv` calls `previous`:
+
+| | 7c4f2a5 | 9c34f56, from its second round on |
+|---|---|---|
+| Thousand commits/s, 16 in flight | 318, 287, 336 | 280, 310, 284 |
+| With 1 in flight | 86, 95, 112 | 90, 108, 99 |
+| Replay | 691, 562, 639 | 357, 652, 596 |
+| Commit p99 at 100,000 commits/s, ms | 23.4 (7.7% steal time), 10.6, 8.9 | 12.8, 8.3, 9.4 |
+| Import, s | 10.6 (3.5% steal time), 2.4, 2.6 | 4.6, 2.4, 3.6 |
+
+The ranges overlap in every row. But the means of the new code are 7% lower with 16 in flight and 15% lower in replay, and its imports were no faster while the host was quiet.
+Three runs cannot tell that from the host's drift.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use rand::Rng;
 use waybill_faultfs::{Fault, Operation};
-use waybill_store::ReadError;
+use waybill_store::{ReadError, StoreOptions};
 use waybill_vfs::FileSystem;
 
 use crate::fixture::*;
@@ -185,4 +185,29 @@ fn compaction_stops_at_corruption_keeps_files_and_merges_newer_runs() {
     }
     assert!(fixture.get_table_statistics().run_count <= 8);
     assert!(fixture.list_sorted_files().is_superset(&files));
+}
+
+#[test]
+fn store_with_more_files_than_descriptors_recovers_and_reports_a_missing_file() {
+    let options = StoreOptions {
+        file_bytes: 1,
+        descriptor_limit: 64,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    fixture.put_rows(0..1100);
+    fixture.complete_checkpoint();
+    let names = fixture.list_sorted_files();
+    // From this count on, several threads read the footers ahead.
+    assert!(names.len() >= 1024, "file_count={}", names.len());
+    fixture.recover(fixture.file_system.simulate_power_loss());
+
+    let disk = fixture.file_system.simulate_power_loss();
+    let path = Path::new(DIRECTORY).join(names.last().unwrap());
+    disk.remove_file(&path).unwrap();
+    assert!(
+        fixture
+            .reopen(disk)
+            .is_err_and(|error| error.is_corruption())
+    );
 }
