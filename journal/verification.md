@@ -501,7 +501,7 @@ That page lacked four promises and one limit, and now has them.
 - **The store test that lost `run_count <= 2`** asserted the old policy, and no document promises that bound. It keeps its limits of 12 runs and a write
   amplification of 3. Its replacement requires an exact run count, bounds the rewritten bytes and compares with the model, so it fails both if an idle
   store merges nothing and if it merges everything.
-- **Gaps in coverage.** No fault run has the 1,024 files that start the parallel read-ahead, which only gives hints to the kernel, or the 4,096 that make the descriptor limit matter.
+- **Gaps in coverage.** No fault run has the 1,024 files that start the parallel read-ahead, which only gives hints to the kernel, or the 4,096 that make the descriptor limit matter. A store test has since covered both.
 
 ### Runs at 9c34f56
 
@@ -546,4 +546,16 @@ Five servers with only 2 cores each, and one client, which offered 15,000 commit
 1,217 and 278 ms while the destroyed node seeded. An asynchronous primary paused for 570 ms as it was cut off from its followers. Their causes were not examined.
 The last check had such pauses of at most 408 ms, on 8 cores, so this does not show whether the smaller machines or the removal of the fixed import rate (6c204d9) explain them.
 
-`scripts/plant-bugs.sh` was not repeated. Its 18 patches still apply.
+Without faults, nodes with two cores each had no such pause with [either import limit](import-pacing.md#what-it-costs).
+
+### Full-size scenarios at 9c34f56
+
+The author of the store and import changes ran these on the 32-core VM, beside `large-log` and a build. All passed.
+
+| Command | Result |
+|---|---|
+| `chain-crash` | 2.8 million commits. The primary served again 0.3 to 1.9 s after each power loss |
+| `lagging-follower` | 5.5 million commits. Catching up took 22 s, and the re-seed 19 s |
+| `large-log` | 20.3 GB. Replay took 107 s and 326 MiB |
+| `faults --seed 35000` for 30 s, at 1 GiB and at 512 MiB | 42 and 40 faults. The primary peaked at 623 and 423 MiB |
+| `scripts/plant-bugs.sh` | All 18 were caught |

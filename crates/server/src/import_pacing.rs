@@ -6,7 +6,7 @@
 //!
 //! An import also needs cores: to be parsed, staged, spilled and sent. How many are spare depends on
 //! the machine and on the share of cold commits, so the rate follows the latency of the commits, as
-//! a congestion window follows losses. See `journal/scaling.md`.
+//! a congestion window follows losses. See `journal/import-pacing.md`.
 //!
 //! Commits never wait, and neither rule can stop an import.
 
