@@ -1,16 +1,25 @@
 //! The quick share of the simulation. The binary runs the same code for more seeds.
 
+use std::ops::Range;
+
 use waybill_simulation::{Settings, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults};
 
 const THREAD_COUNT: usize = 2;
 
+/// Asserts that `seeds` violate no check, and that each of `expected_events` occurs in them. A change
+/// that makes the runs miss one of those paths would leave it unchecked.
+fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected_events: &[&str]) {
+    let run_case = |seed| run_seed(create_settings(seed)).map(|report| report.counters);
+    let counters =
+        run_cases(seeds, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
+    for name in expected_events {
+        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
+    }
+}
+
 #[test]
 fn random_faults_violate_no_check() {
-    let run_case = |seed| run_seed(Settings::from_seed(seed)).map(|report| report.counters);
-    let counters =
-        run_cases(0..100, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
-    // A change that makes the runs miss one of these paths would leave it unchecked.
-    for name in [
+    let expected_events = [
         "cache hits from a newer view",
         "cache hits from an older view",
         "commits of an import",
@@ -30,18 +39,13 @@ fn random_faults_violate_no_check() {
         "steps failed by stored damage",
         "stream bit flips",
         "stream cuts",
-    ] {
-        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
-    }
+    ];
+    check_seeds(0..100, Settings::from_seed, &expected_events);
 }
 
 #[test]
 fn failovers_violate_no_check() {
-    let run_case =
-        |seed| run_seed(Settings::from_seed_with_failover(seed)).map(|report| report.counters);
-    let counters =
-        run_cases(0..200, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
-    for name in [
+    let expected_events = [
         "address changes",
         "barrier frames",
         "diverged suffixes saved",
@@ -50,20 +54,18 @@ fn failovers_violate_no_check() {
         "old disks on the primary",
         "partitions of the primary",
         "primaries destroyed",
-    ] {
-        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
-    }
+    ];
+    check_seeds(0..200, Settings::from_seed_with_failover, &expected_events);
 }
 
 #[test]
 fn faults_after_transitions_violate_no_check() {
-    let run_case =
-        |seed| run_seed(Settings::from_seed_with_transitions(seed)).map(|report| report.counters);
-    let counters =
-        run_cases(0..100, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
-    for name in ["old disks on a follower", "old disks on the primary"] {
-        assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
-    }
+    let expected_events = ["old disks on a follower", "old disks on the primary"];
+    check_seeds(
+        0..100,
+        Settings::from_seed_with_transitions,
+        &expected_events,
+    );
 }
 
 #[test]
