@@ -57,6 +57,15 @@ impl Cluster {
         (0..step_count).try_for_each(|_| self.run_step())
     }
 
+    /// Runs steps for `duration` of simulated time.
+    pub fn run_for(&mut self, duration: Duration) -> Result {
+        let deadline = self.world.get_time() + duration;
+        while self.world.get_time() < deadline {
+            self.run_steps(POLL_INTERVAL_STEPS)?;
+        }
+        Ok(())
+    }
+
     /// Runs steps until `condition` holds. `description` names it if it never does.
     pub fn run_until(
         &mut self,
@@ -77,6 +86,33 @@ impl Cluster {
             self.run_steps(POLL_INTERVAL_STEPS)?;
         }
         Ok(())
+    }
+
+    /// As [`Self::run_until`], while clients only complete their earlier requests.
+    pub fn run_without_load_until(
+        &mut self,
+        description: &str,
+        condition: impl FnMut(&Self) -> bool,
+    ) -> Result {
+        let was_under_load = std::mem::replace(&mut self.is_under_load, false);
+        self.run_until(description, condition)?;
+        self.is_under_load = was_under_load;
+        Ok(())
+    }
+
+    /// Runs steps until a commit after the present history is acknowledged.
+    pub fn wait_for_new_commit(&mut self) -> Result {
+        let initial_lsn = self.world.model.get_last_entry().position.lsn;
+        self.run_until("a new commit is acknowledged", |cluster| {
+            cluster.world.model.get_acknowledged_lsn(Duration::MAX) > initial_lsn
+        })
+    }
+
+    /// Lets each client give up its unanswered requests, and resend those that it can.
+    pub fn time_out_requests(&mut self) {
+        for client in &mut self.clients {
+            client.time_out_requests(&self.world);
+        }
     }
 
     /// Ends the process of a node at once.
@@ -101,8 +137,7 @@ impl Cluster {
 
     /// Stops the load, and waits until all requests are answered and all nodes serve all frames.
     pub fn wait_for_convergence(&mut self) -> Result {
-        let was_under_load = std::mem::replace(&mut self.is_under_load, false);
-        self.run_until("all nodes have converged", |cluster| {
+        self.run_without_load_until("all nodes have converged", |cluster| {
             let last = cluster.world.model.get_last_entry().position;
             cluster.clients.iter().all(Client::is_idle)
                 && cluster.importers.iter().all(Importer::is_idle)
@@ -113,19 +148,14 @@ impl Cluster {
                                 && database.get_applied_lsn() == last.lsn
                         })
                 })
-        })?;
-        self.is_under_load = was_under_load;
-        Ok(())
+        })
     }
 
     /// Ends all faults, and checks that the cluster commits again and converges on the model.
     pub fn check_liveness(&mut self) -> Result {
         self.world.network.heal();
         self.machines.iter_mut().for_each(Machine::clear_faults);
-        let initial_lsn = self.world.model.get_last_entry().position.lsn;
-        self.run_until("a new commit is acknowledged", |cluster| {
-            cluster.world.model.get_acknowledged_lsn(Duration::MAX) > initial_lsn
-        })?;
+        self.wait_for_new_commit()?;
         self.wait_for_convergence()?;
         let mut digests = Vec::new();
         for database in self.machines.iter().filter_map(Machine::get_database) {

@@ -11,6 +11,9 @@ use waybill_simulation::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The counter of the seeds that fail under `--keep-going`.
+const VIOLATIONS: &str = "violations";
+
 #[derive(Clone, Copy, ValueEnum)]
 enum Mode {
     /// A random cluster and workload under random faults.
@@ -19,6 +22,8 @@ enum Mode {
     Failover,
     /// As `failover`, under light load, with faults and backups just after changes of role or state.
     Transitions,
+    /// As `transitions`, with disks that are rolled back in place or cloned, and long quorum outages.
+    OldDisks,
     /// A kill, a power loss and an I/O error at every I/O step of a small scenario.
     DiskFaults,
     /// Every bit flip of a small data directory.
@@ -40,6 +45,9 @@ struct Options {
     /// The number of threads. The default is the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
+    /// Prints each violation of a random run and continues, to show how often each kind occurs.
+    #[arg(long)]
+    keep_going: bool,
     /// Prints the settings and every event of a random run.
     #[arg(long, conflicts_with = "seed_count")]
     trace: bool,
@@ -60,11 +68,12 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
     match options.mode {
         Mode::DiskFaults => run_sweeps(sweep_disk_faults),
         Mode::BitFlips => run_sweeps(sweep_bit_flips),
-        Mode::Random | Mode::Failover | Mode::Transitions => {
+        Mode::Random | Mode::Failover | Mode::Transitions | Mode::OldDisks => {
             run_cases(seeds, thread_count, |seed| {
                 let settings = match options.mode {
                     Mode::Failover => Settings::from_seed_with_failover(seed),
                     Mode::Transitions => Settings::from_seed_with_transitions(seed),
+                    Mode::OldDisks => Settings::from_seed_with_old_disks(seed),
                     _ => Settings::from_seed(seed),
                 };
                 let settings = Settings {
@@ -74,7 +83,15 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
                 if options.trace {
                     println!("{settings:?}");
                 }
-                run_seed(settings).map(|report| report.counters)
+                match run_seed(settings) {
+                    Err(violation) if options.keep_going => {
+                        eprintln!("case {seed}: {violation}");
+                        let mut counters = Counters::default();
+                        counters.add(VIOLATIONS, 1);
+                        Ok(counters)
+                    }
+                    result => result.map(|report| report.counters),
+                }
             })
         }
     }
@@ -83,6 +100,10 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
 fn main() -> ExitCode {
     let (options, start_time) = (Options::parse(), Instant::now());
     match run_simulations(&options) {
+        Ok(counters) if counters.get_count(VIOLATIONS) > 0 => {
+            print!("{counters}");
+            ExitCode::FAILURE
+        }
         Ok(counters) => {
             println!(
                 "{counters}no violation in {} seeds, {:.1?}",

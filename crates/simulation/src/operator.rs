@@ -108,7 +108,7 @@ impl Cluster {
 
     /// Returns the primary, and whether it is synchronous, if all nodes serve in its term and know
     /// that they all are voters.
-    fn find_intact_primary(&self) -> Option<(NodeIndex, bool)> {
+    pub(crate) fn find_intact_primary(&self) -> Option<(NodeIndex, bool)> {
         let statuses: Vec<_> = self
             .machines
             .iter()
@@ -139,7 +139,7 @@ impl Cluster {
         })
     }
 
-    fn submit_to_primary(&mut self, command: AdminCommand) {
+    pub(crate) fn submit_to_primary(&mut self, command: AdminCommand) {
         if let Some(index) = self.find_primary() {
             self.submit_command(index, command);
         }

@@ -33,10 +33,19 @@ pub fn run_seed(settings: Settings) -> Result<Report> {
         }
     }
     let mut injector = FaultInjector::new(&mut cluster);
+    let has_old_disks = cluster.world.settings.has_old_disks;
+    if has_old_disks {
+        // The rollback of a disk that was saved before the first follower is undetectable.
+        cluster.check_liveness()?;
+    }
     for _ in 0..cluster.world.settings.fault_count {
         injector.run_until_fault(&mut cluster)?;
+        if has_old_disks {
+            injector.run_until_fault(&mut cluster)?;
+            injector.run_old_disk_scenario(&mut cluster)?;
+        }
     }
-    if cluster.world.settings.targets_transitions {
+    if cluster.world.settings.targets_transitions && !has_old_disks {
         injector.restore_backups(&mut cluster)?;
     }
     cluster.check_liveness()?;

@@ -25,6 +25,8 @@ pub struct Settings {
     pub upstreams: Vec<Option<NodeIndex>>,
     /// Counts the moves of the whole cluster to new addresses.
     pub address_generation: u64,
+    /// A node and its clone, which has taken its address.
+    pub shared_address: Option<(NodeIndex, NodeIndex)>,
     /// The initial `--sync-followers` of a run with promotions, membership changes and lost
     /// primaries. `None` keeps the first primary.
     pub failover: Option<usize>,
@@ -54,6 +56,8 @@ pub struct Settings {
     pub fault_count: u64,
     /// Whether faults and backups closely follow the changes of a node's role, term or state.
     pub targets_transitions: bool,
+    /// Whether scenarios with an old, cloned or emptied disk alternate with the random faults.
+    pub has_old_disks: bool,
     /// Whether each event is printed to standard output.
     pub prints_trace: bool,
 }
@@ -87,6 +91,7 @@ impl Settings {
             seed,
             upstreams,
             address_generation: 0,
+            shared_address: None,
             failover: None,
             database,
             client_count: choose_size(1..6) as usize,
@@ -105,6 +110,7 @@ impl Settings {
             },
             fault_count: 40,
             targets_transitions: false,
+            has_old_disks: false,
             prints_trace: false,
         };
         // A few runs have files of several megabytes, which a seed sends in several chunks.
@@ -158,17 +164,48 @@ impl Settings {
         }
     }
 
+    /// Derives the settings of a run in which disks are rolled back in place or cloned.
+    pub fn from_seed_with_old_disks(seed: u64) -> Self {
+        let mut settings = Self::from_seed_with_transitions(seed);
+        let random = &mut SmallRng::seed_from_u64(seed.rotate_left(16));
+        let node_count = random.random_range(2..=5);
+        let sync_follower_count = if random.random_ratio(1, 3) {
+            0
+        } else {
+            random.random_range(1..(node_count - 1).max(2))
+        };
+        let mut upstreams = vec![Some(0); node_count];
+        upstreams[0] = None;
+        if node_count < 5 && random.random_ratio(1, 4) {
+            upstreams.push(Some(1));
+        }
+        settings.database.commit_id_retention = Duration::from_secs(random.random_range(4..60));
+        Self {
+            upstreams,
+            failover: Some(sync_follower_count),
+            allows_stale_reads: false,
+            max_step_time: Duration::from_micros(random.random_range(500..1000)),
+            fault_count: random.random_range(1..6),
+            has_old_disks: true,
+            ..settings
+        }
+    }
+
     pub(crate) fn get_database_id(&self) -> DatabaseId {
         DatabaseId(u128::from(self.seed) + 1)
     }
 
     pub(crate) fn format_address(&self, index: NodeIndex) -> String {
+        let index = match self.shared_address {
+            Some((original_index, clone_index)) if index == clone_index => original_index,
+            _ => index,
+        };
         format!("node-{index}:{}", self.address_generation)
     }
 
     /// Returns the node that has `address` at present.
     pub(crate) fn resolve_address(&self, address: &str) -> Option<NodeIndex> {
-        (0..self.upstreams.len()).find(|&index| self.format_address(index) == address)
+        (0..self.upstreams.len()).rfind(|&index| self.format_address(index) == address)
     }
 
     pub(crate) fn get_node_options(&self, index: NodeIndex) -> NodeOptions {

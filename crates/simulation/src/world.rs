@@ -27,7 +27,8 @@ impl Counters {
         self.0.get(name).copied().unwrap_or(0)
     }
 
-    pub(crate) fn add(&mut self, name: &'static str, count: u64) {
+    /// Adds `count` events called `name`.
+    pub fn add(&mut self, name: &'static str, count: u64) {
         *self.0.entry(name).or_default() += count;
     }
 
@@ -65,6 +66,8 @@ pub(crate) struct World {
     pub primary_ids: BTreeMap<u64, NodeId>,
     /// The last time at which the primary ran on an outdated disk; `MAX` while it does.
     pub outdated_primary_time: Option<Duration>,
+    /// A running clone and its original, either of which may be refused and halt.
+    pub cloned_indexes: Vec<NodeIndex>,
     /// Whether a bit was flipped on the disk of a running node, which explains corruption errors.
     pub has_stored_damage: bool,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
@@ -84,6 +87,7 @@ impl World {
             },
             primary_ids: BTreeMap::new(),
             outdated_primary_time: None,
+            cloned_indexes: Vec::new(),
             has_stored_damage: false,
             changed_node_index: None,
             time_us: Arc::default(),

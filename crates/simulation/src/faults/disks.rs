@@ -138,9 +138,10 @@ impl Cluster {
         machine.disk.set_capacity(None);
         self.world
             .record_event(event_name, format_args!("node {index}"));
+        let progress = machine.progress.forget_disk();
         Ok((
             std::mem::replace(&mut machine.disk, disk),
-            std::mem::take(&mut machine.progress),
+            std::mem::replace(&mut machine.progress, progress),
         ))
     }
 }

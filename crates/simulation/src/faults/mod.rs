@@ -1,12 +1,13 @@
 //! Injects random faults into a cluster.
 
 mod disks;
+mod old_disks;
 
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use waybill_faultfs::Operation;
+use waybill_faultfs::{FaultFileSystem, Operation};
 
 use crate::bit_flips::choose_bit;
 use crate::network::StreamFault;
@@ -60,6 +61,8 @@ pub struct FaultInjector {
     /// Each kind of fault with its weight in this run.
     faults: Vec<(InjectFault, u64)>,
     backups: Vec<Option<Backup>>,
+    /// The block-level snapshots of each node's disk, all taken after the first follower joined.
+    snapshots: Vec<Vec<FaultFileSystem>>,
 }
 
 impl FaultInjector {
@@ -76,6 +79,7 @@ impl FaultInjector {
         Self {
             faults,
             backups: cluster.machines.iter().map(|_| None).collect(),
+            snapshots: vec![Vec::new(); cluster.machines.len()],
         }
     }
 
@@ -92,6 +96,9 @@ impl FaultInjector {
         let index = changed_index
             .filter(|_| cluster.world.random.random())
             .unwrap_or_else(|| cluster.world.random.random_range(0..cluster.machines.len()));
+        if cluster.world.settings.has_old_disks && cluster.world.random.random() {
+            self.take_snapshot(cluster, index);
+        }
         let choice =
             (self.faults).choose_weighted(&mut cluster.world.random, |(_, weight)| *weight);
         let (inject_fault, _) = *choice.expect("the first weight is positive");
@@ -190,18 +197,10 @@ impl FaultInjector {
             1 => self.inject_pause(cluster, primary_index),
             2 => self.inject_crash(cluster, primary_index),
             _ => {
-                let (world, side) = (&mut cluster.world, [primary_index, index]);
-                let deadline = world.choose_deadline(3000) + Duration::from_millis(100);
-                for other in (0..cluster.machines.len()).filter(|other| !side.contains(other)) {
-                    for member in side {
-                        world.network.block_route(member, other, deadline);
-                        world.network.block_route(other, member, deadline);
-                    }
-                }
-                world.record_event(
-                    "partitions of the primary",
-                    format_args!("nodes {side:?} until {deadline:?}"),
-                );
+                let deadline = cluster.world.choose_deadline(3000) + Duration::from_millis(100);
+                cluster.isolate_nodes(&[primary_index, index], deadline);
+                let counters = &mut cluster.world.report.counters;
+                counters.add("partitions of the primary", 1);
                 Ok(())
             }
         }
@@ -304,6 +303,22 @@ impl FaultInjector {
             .world
             .record_event("time jumps", format_args!("{duration:?}"));
         Ok(())
+    }
+}
+
+impl Cluster {
+    /// Blocks all routes between `side` and the other nodes until `deadline`.
+    fn isolate_nodes(&mut self, side: &[NodeIndex], deadline: Duration) {
+        for other in (0..self.machines.len()).filter(|other| !side.contains(other)) {
+            for &member in side {
+                self.world.network.block_route(member, other, deadline);
+                self.world.network.block_route(other, member, deadline);
+            }
+        }
+        self.world.record_event(
+            "network splits",
+            format_args!("nodes {side:?} until {deadline:?}"),
+        );
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Model {
     /// Each time at which the highest acknowledged LSN rose, and that LSN.
     acknowledgements: Vec<(Duration, Lsn)>,
     commit_id_retention: Duration,
+    /// The times without a quorum, which do not count toward `commit_id_retention`.
+    outages: Vec<Range<Duration>>,
     epochs: Vec<Epoch>,
     /// The frames that committed only with the epoch frame of a later term, which ends each range.
     inherited_lsns: Vec<Range<Lsn>>,
@@ -76,6 +78,7 @@ impl Model {
             first_chunk_lsn: None,
             requests: Vec::new(),
             acknowledgements: Vec::new(),
+            outages: Vec::new(),
             epochs: Vec::new(),
             inherited_lsns: Vec::new(),
             commit_id_retention: settings.database.commit_id_retention,
@@ -134,6 +137,11 @@ impl Model {
         self.acknowledgements[..count]
             .last()
             .map_or(0, |entry| entry.1)
+    }
+
+    /// Records a time in which no commit could take effect.
+    pub fn record_outage(&mut self, outage: Range<Duration>) {
+        self.outages.push(outage);
     }
 
     /// Returns the index that the next added request gets.
@@ -258,10 +266,17 @@ impl Model {
     /// Returns whether the database need not recognize the request as one that it has logged.
     fn may_repeat(&self, index: RequestIndex, now: Duration) -> bool {
         let record = &self.requests[index];
-        match record.request.has_id() {
-            // Uptime, by which ids expire, is counted in whole milliseconds.
-            true => now + Duration::from_millis(1) > record.created_at + self.commit_id_retention,
-            false => record.request.can_resend(),
+        if !record.request.has_id() {
+            return record.request.can_resend();
         }
+        let outage_time: Duration = (self.outages.iter())
+            .map(|outage| {
+                outage
+                    .end
+                    .saturating_sub(outage.start.max(record.created_at))
+            })
+            .sum();
+        // Uptime, by which ids expire, is counted in whole milliseconds.
+        now + Duration::from_millis(1) > record.created_at + outage_time + self.commit_id_retention
     }
 }

@@ -64,6 +64,9 @@ pub(crate) struct Machine {
     pub progress: Progress,
     /// Whether the disk is an outdated one of the primary, from which the node must not serve.
     pub must_refuse_service: bool,
+    /// Whether the disk is a snapshot, whose unsynced frames its original may have lost. The node
+    /// may keep them until it serves.
+    pub may_hold_fork: bool,
     /// Each start takes one of these faults.
     pub planned_faults: VecDeque<DiskFault>,
     /// The machine takes no step before this time.
@@ -82,8 +85,16 @@ pub(crate) struct Machine {
 impl Machine {
     pub fn new(world: &mut World, index: NodeIndex) -> Self {
         Self {
+            needs_initialization: world.settings.upstreams[index].is_none(),
+            ..Self::with_disk(index, create_disk(world))
+        }
+    }
+
+    pub fn with_disk(index: NodeIndex, disk: FaultFileSystem) -> Self {
+        Self {
             index,
-            disk: create_disk(world),
+            disk,
+            may_hold_fork: false,
             progress: Progress::default(),
             must_refuse_service: false,
             planned_faults: VecDeque::new(),
@@ -92,7 +103,7 @@ impl Machine {
             has_seen_full_disk: false,
             running: None,
             crash_point: None,
-            needs_initialization: world.settings.upstreams[index].is_none(),
+            needs_initialization: false,
         }
     }
 
@@ -268,6 +279,26 @@ impl Machine {
                     "the primary serves from an old disk"
                 );
                 break;
+            }
+            if let Ok(database) = node.get_readable() {
+                self.may_hold_fork = false;
+                let lsn = database.load_view().get_lsn();
+                ensure!(
+                    lsn >= self.progress.served_lsn || !world.settings.has_old_disks,
+                    Freshness,
+                    "node {} serves at LSN {lsn} after LSN {}",
+                    self.index,
+                    self.progress.served_lsn
+                );
+                self.progress.served_lsn = lsn;
+            }
+            if self.may_hold_fork {
+                let position =
+                    (node.get_database()).map(|database| database.get_log().get_durable_position());
+                if !position.is_some_and(|position| world.model.contains_position(position)) {
+                    break;
+                }
+                self.may_hold_fork = false;
             }
             let result = node.get_database().map_or(Ok(()), |database| {
                 observer.check_database(world, &database, node.get_role(), &mut self.progress)

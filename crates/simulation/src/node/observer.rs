@@ -28,9 +28,19 @@ pub struct Progress {
     log_end: Option<(u64, Lsn)>,
     applied_lsn: Lsn,
     term: u64,
+    /// The highest LSN that a read at this node's address could have reported, on any disk.
+    pub served_lsn: Lsn,
 }
 
 impl Progress {
+    /// Returns what remains true when the node gets another disk.
+    pub fn forget_disk(&self) -> Self {
+        Self {
+            served_lsn: self.served_lsn,
+            ..Self::default()
+        }
+    }
+
     /// Requires the node to keep those of its frames that have committed by now. A later primary
     /// may remove the others.
     fn require_committed_frames(&mut self, model: &Model) {
@@ -268,8 +278,9 @@ impl Observer {
         );
         progress.term = status.term;
         // A follower that is ahead of an outdated primary halts until it meets the current one.
-        let may_halt =
-            world.outdated_primary_time >= Some(self.start_time) || world.has_stored_damage;
+        let may_halt = world.outdated_primary_time >= Some(self.start_time)
+            || world.has_stored_damage
+            || world.cloned_indexes.contains(&index);
         ensure!(
             status.state != State::Halted || may_halt,
             NoFalseError,

@@ -45,6 +45,16 @@ impl Client {
         self.queue.push_back(index);
     }
 
+    /// Gives up the unanswered requests, and queues those that can be resent.
+    pub fn time_out_requests(&mut self, world: &World) {
+        for attempt in self.pending.drain(..).flat_map(|(attempts, _)| attempts) {
+            let can_resend = world.model.get_request(attempt.index).can_resend();
+            if can_resend && !self.queue.contains(&attempt.index) {
+                self.queue.push_back(attempt.index);
+            }
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.unsubmitted.is_none() && self.pending.is_empty()
     }
