@@ -84,7 +84,8 @@ impl Cluster {
             return Ok(());
         };
         let name = match (index == primary_index, is_copy) {
-            (true, _) if !is_synchronous => return Ok(()),
+            // One of two voters cannot elect itself.
+            (true, _) if !is_synchronous || self.machines.len() == 2 => return Ok(()),
             (true, false) => "primaries destroyed",
             (true, true) => "old disks on the primary",
             (false, false) => "empty disks on a follower",
