@@ -87,6 +87,13 @@ pub enum Command<'a> {
     Echo(&'a [u8]),
     Quit,
     SetClientAttribute,
+    DisableReplies,
+    BeginMulti,
+    ExecuteMulti,
+    DiscardMulti,
+    SelectDatabase {
+        is_default: bool,
+    },
     DescribeCommands,
     Replicate,
     Promote {
@@ -171,8 +178,23 @@ impl<'a> Command<'a> {
                 let subcommand = arguments.take_keyword("subcommand")?;
                 return match subcommand.as_bytes() {
                     b"SETNAME" | b"SETINFO" => Ok(Self::SetClientAttribute),
+                    b"REPLY" if arguments.take_if_keyword("ON") => Ok(Self::SetClientAttribute),
+                    b"REPLY" => Ok(Self::DisableReplies),
                     _ => Err(subcommand.reject("CLIENT SETNAME or CLIENT SETINFO")),
                 };
+            }
+            // These take effect whatever their arguments, as the client pipelines requests after them.
+            b"MULTI" => return Ok(Self::BeginMulti),
+            b"SELECT" => {
+                let is_default = arguments.eq([b"0"]);
+                return Ok(Self::SelectDatabase { is_default });
+            }
+            b"EXEC" => Self::ExecuteMulti,
+            b"DISCARD" => Self::DiscardMulti,
+            b"WATCH" => {
+                return Err(Error::invalid(
+                    "WATCH is not supported; use CHECK table key version in the COMMIT",
+                ));
             }
             b"HELLO" => Self::Hello(arguments.take_hello()?),
             b"AUTH" => {

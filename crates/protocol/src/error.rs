@@ -31,6 +31,8 @@ pub enum ErrorCode {
     WrongPassword,
     /// The role of the connection does not allow the command.
     NoPermission,
+    /// `EXEC` has executed nothing, as `MULTI` is not supported.
+    ExecAbort,
 }
 
 impl ErrorCode {
@@ -66,6 +68,7 @@ impl ErrorCode {
             Self::NoAuth => "NOAUTH",
             Self::WrongPassword => "WRONGPASS",
             Self::NoPermission => "NOPERM",
+            Self::ExecAbort => "EXECABORT",
         }
     }
 }

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use strum::VariantArray;
 
 use crate::arguments::Keyword;
-use crate::{Arguments, Error};
+use crate::{Arguments, Error, Quoted};
 
 /// One operation, with names and values as the client sent them.
 #[derive(Debug)]
@@ -153,6 +153,11 @@ impl<'a> Arguments<'a> {
             .take_key("key")
             .map_err(|error| error.at_operation(index))?;
         let action = take_action(self).map_err(|error| error.at_row(index, table, key))?;
+        if let RowAction::DeleteRange(before) = action
+            && (before < key || before.is_empty())
+        {
+            return Err(reject_range_end(before).at_row(index, table, key));
+        }
         Ok(Operation { table, key, action })
     }
 
@@ -186,4 +191,12 @@ fn reject_operation(keyword: &Keyword<'_>, index: usize) -> Error {
         _ => "check the argument count of the previous operation",
     };
     Error::invalid(format_args!("{}; {hint}", error.message)).at_operation(index)
+}
+
+#[cold]
+fn reject_range_end(before: &[u8]) -> Error {
+    Error::invalid(format_args!(
+        "DELETERANGE needs a non-empty end that is not below its start in byte order, got {}",
+        Quoted(before)
+    ))
 }

@@ -29,7 +29,7 @@ const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\
 /// Serves a client until it disconnects, or hands the stream over to replication.
 pub async fn serve_connection(socket: TcpStream, context: &Arc<ServerContext>) -> io::Result<()> {
     let is_admitted =
-        context.connection_count.fetch_add(1, Relaxed) < context.options.max_connections;
+        context.connection_count.fetch_add(1, Relaxed) < context.limits.descriptors.client_count;
     let result = run_session(socket, context, is_admitted).await;
     context.connection_count.fetch_sub(1, Relaxed);
     let (transport, disposition) = result?;
@@ -52,7 +52,7 @@ async fn run_session(
     let mut session = Session::new(context, Transport::new(stream, context.budget.clone()));
     let mut input = BytesMut::new();
     let disposition = if !is_admitted {
-        let limit = context.options.max_connections;
+        let limit = context.limits.descriptors.client_count;
         let error = Error::new(
             ErrorCode::TryAgain,
             format_args!("the limit of {limit} connections is reached"),

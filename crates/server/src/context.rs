@@ -14,6 +14,7 @@ use crate::ServeOptions;
 use crate::budget::MemoryBudget;
 use crate::cold_reads::ColdReader;
 use crate::import_pacing::ImportPacer;
+use crate::resources::ResourceLimits;
 use crate::security::Security;
 use crate::snapshots::Snapshots;
 
@@ -25,6 +26,7 @@ pub struct ServerContext {
     pub node: Arc<Node>,
     pub options: ServeOptions,
     pub security: Security,
+    pub limits: ResourceLimits,
     pub budget: Arc<MemoryBudget>,
     pub cold_reader: ColdReader,
     pub import_pacer: ImportPacer,
@@ -45,6 +47,7 @@ impl ServerContext {
         node: Arc<Node>,
         options: ServeOptions,
         security: Security,
+        limits: ResourceLimits,
         budget_bytes: u64,
     ) -> Self {
         Self {
@@ -52,6 +55,7 @@ impl ServerContext {
             node,
             options,
             security,
+            limits,
             budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
             import_pacer: ImportPacer::new(),
             snapshots: Snapshots::default(),
@@ -80,7 +84,7 @@ impl ServerContext {
                 let database = self.node.get_database();
                 database.is_some_and(|database| {
                     database.get_store_statistics().memtable_bytes
-                        > self.options.get_memory_limit_bytes() / 8 * 3
+                        > self.limits.memory_bytes / 8 * 3
                 })
             };
             self.snapshots

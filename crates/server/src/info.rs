@@ -30,6 +30,11 @@ pub fn list_info_fields(context: &ServerContext, status: &NodeStatus) -> Vec<(St
             "connection_buffer_bytes",
             context.budget.get_used_bytes() as u64,
         ),
+        (
+            "max_connections",
+            context.limits.descriptors.client_count as u64,
+        ),
+        ("memory_limit_bytes", context.limits.memory_bytes),
         ("snapshot_count", context.snapshots.get_count() as u64),
     ];
     let database_fields = list_database_fields(context.node.get_database().as_deref());

@@ -18,6 +18,7 @@ mod memory_governor;
 mod options;
 mod read;
 mod reply_queue;
+mod resources;
 mod security;
 mod session;
 mod snapshots;
@@ -37,6 +38,7 @@ use context::ServerContext;
 pub use http::HttpOptions;
 use memory_governor::govern_memory;
 pub use options::ServeOptions;
+use resources::ResourceLimits;
 use security::Security;
 pub use security::SecurityOptions;
 
@@ -75,6 +77,14 @@ pub enum ServerError {
     /// A password would grant more than one of its holders should have.
     #[error("two roles have the same password; each role needs its own")]
     SharedPassword,
+    /// The process may open too few files.
+    #[error("the limit on open files is {limit}; raise it to at least {min_limit} (ulimit -Hn)")]
+    DescriptorLimit {
+        /// The limit of the process.
+        limit: usize,
+        /// The lowest limit that a node with these options accepts.
+        min_limit: usize,
+    },
     /// A thread or a signal handler could not be created.
     #[error("cannot start the server: {0}")]
     Runtime(#[from] io::Error),
@@ -92,8 +102,7 @@ impl ServerError {
 /// Periodically, and near the memory limit, it calls `release_free_heap`, which should make the
 /// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
-    let database_options = options.get_database_options();
-    memory_governor::prepare_process(&database_options);
+    let limits = ResourceLimits::detect(&options)?;
     let security = Security::load(&options.security)?;
     let connector = options.security.load_connector()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -113,7 +122,9 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     if address.ip().is_unspecified() && options.advertise.is_none() {
         tracing::warn!(%address, "other machines cannot use this address; set --advertise");
     }
-    let node_options = options.get_node_options(address, connector);
+    let node_options = options.get_node_options(address, connector, &limits);
+    let database_options = node_options.database.clone();
+    memory_governor::prepare_process(&database_options);
     options.advertise = Some(node_options.advertise_address.clone());
     let budget_bytes = database_options.get_connection_budget_bytes();
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
@@ -126,6 +137,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
         node.clone(),
         options,
         security,
+        limits,
         budget_bytes,
     ));
     // Before the line that scripts wait for, after which they may close the pipe.

@@ -5,20 +5,14 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use waybill_engine::DatabaseOptions;
 use waybill_net::{Connector, parse_address};
 use waybill_replication::{NodeOptions, ReplicationTimings};
 
+use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::{HttpOptions, SecurityOptions};
 
-/// A busy node exceeds a lower limit; see `journal/scaling.md`.
-const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 const MIN_TEST_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
-/// Enough for 8 TB.
-const MAX_OPEN_TABLE_FILE_COUNT: u64 = 65_536;
-/// For log segments, peers, HTTP clients, and the files that are being written or copied.
-const OTHER_DESCRIPTOR_COUNT: u64 = 2048;
 /// Five heartbeats.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -53,9 +47,10 @@ pub struct ServeOptions {
     /// Start a primary from a copied directory although a known follower is unreachable
     #[arg(long, conflicts_with = "follow")]
     pub trust_copied_directory: bool,
-    /// Memory of the process, without the page cache; at least 512MiB
-    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_memory_limit::<MIN_MEMORY_LIMIT_BYTES>)]
-    memory_limit: u64,
+    /// Memory of the process, without the page cache; at least 512MiB [default: half of the memory of
+    /// the cgroup or the machine, at most 4GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_MEMORY_LIMIT_BYTES>)]
+    memory_limit: Option<u64>,
     /// Replaces `--memory-limit` with one that need not be kept, so that tests reach spills,
     /// flushes and full buffers with little data
     #[arg(long, hide = true, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_TEST_MEMORY_LIMIT_BYTES>)]
@@ -86,7 +81,7 @@ pub struct ServeOptions {
     /// Pause between two verifications of all stored files
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     pub scrub_interval: Duration,
-    /// Maximum number of client connections
+    /// Maximum number of client connections. It is lowered to fit the limit on open files
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     pub max_connections: usize,
     /// Threads that serve connections [default: the number of cores, at most 8]
@@ -105,6 +100,7 @@ impl ServeOptions {
         &self,
         bound_address: SocketAddr,
         connector: Connector,
+        limits: &ResourceLimits,
     ) -> NodeOptions {
         NodeOptions {
             data_directory: self.data_dir.clone(),
@@ -118,7 +114,7 @@ impl ServeOptions {
             allow_stale_reads: self.allow_stale_reads,
             trust_copied_directory: self.trust_copied_directory,
             connector,
-            database: self.get_database_options(),
+            database: self.get_database_options(limits),
             timings: ReplicationTimings {
                 election_timeout: self.election_timeout,
                 ..ReplicationTimings::default()
@@ -126,12 +122,11 @@ impl ServeOptions {
         }
     }
 
-    pub(crate) fn get_database_options(&self) -> DatabaseOptions {
+    fn get_database_options(&self, limits: &ResourceLimits) -> DatabaseOptions {
         let defaults = DatabaseOptions::default();
         DatabaseOptions {
-            memory_limit_bytes: self.get_memory_limit_bytes(),
-            descriptor_limit: (self.count_spare_descriptors())
-                .clamp(defaults.descriptor_limit, MAX_OPEN_TABLE_FILE_COUNT),
+            memory_limit_bytes: limits.memory_bytes,
+            descriptor_limit: limits.descriptors.table_file_count as u64,
             log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
             leaf_log_retention_bytes: self
                 .log_retention
@@ -151,14 +146,8 @@ impl ServeOptions {
         }
     }
 
-    /// Returns how many descriptors of the process are left for table files.
-    fn count_spare_descriptors(&self) -> u64 {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        (limit.saturating_sub(self.max_connections as u64)).saturating_sub(OTHER_DESCRIPTOR_COUNT)
-    }
-
-    pub(crate) fn get_memory_limit_bytes(&self) -> u64 {
-        self.test_memory_limit.unwrap_or(self.memory_limit)
+    pub(crate) fn get_memory_limit_bytes(&self) -> Option<u64> {
+        self.test_memory_limit.or(self.memory_limit)
     }
 
     pub(crate) fn get_io_thread_count(&self) -> usize {
@@ -171,8 +160,14 @@ impl ServeOptions {
     }
 }
 
+/// A bare number could be in any unit, and `30m` reads as a duration.
 fn parse_size(text: &str) -> Result<u64, String> {
-    parse_size::parse_size(text).map_err(|error| format!("{error}; expected a size such as 512MiB"))
+    const EXPECTED: &str = "expected a size whose unit ends in B, such as 512MiB";
+    let text = text.trim();
+    if text != "0" && !text.ends_with(['B', 'b']) {
+        return Err(EXPECTED.to_owned());
+    }
+    parse_size::parse_size(text).map_err(|error| format!("{error}; {EXPECTED}"))
 }
 
 fn parse_election_timeout(text: &str) -> Result<Duration, String> {

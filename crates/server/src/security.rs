@@ -67,7 +67,10 @@ impl Role {
     )]
     pub fn get_required(command: &Command<'_>) -> Self {
         match command {
-            Command::Authenticate(_) | Command::Hello(_) | Command::Quit => Self::Unauthenticated,
+            Command::Authenticate(_)
+            | Command::Hello(_)
+            | Command::Quit
+            | Command::DisableReplies => Self::Unauthenticated,
             Command::Read { .. }
             | Command::ReadFeed(_)
             | Command::ListTables
@@ -77,6 +80,10 @@ impl Role {
             | Command::Ping(_)
             | Command::Echo(_)
             | Command::SetClientAttribute
+            | Command::BeginMulti
+            | Command::ExecuteMulti
+            | Command::DiscardMulti
+            | Command::SelectDatabase { .. }
             | Command::DescribeCommands => Self::Read,
             Command::Commit { .. }
             | Command::ResolveCommit { .. }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use waybill_engine::{Database, View};
@@ -15,6 +15,11 @@ struct Snapshot {
     /// A re-seed replaces the database and removes the files of its views.
     database: Weak<Database>,
     last_use_time: Instant,
+    open_time: Instant,
+    /// Unlike `open_time`, this clock runs while the machine is suspended.
+    open_wall_time: SystemTime,
+    /// The lag of the node just before it provided `view`.
+    initial_lag: Duration,
 }
 
 #[derive(Default)]
@@ -23,7 +28,12 @@ pub struct Snapshots(Mutex<HashMap<u64, Snapshot>>);
 impl Snapshots {
     /// Returns the id of a new snapshot. Ids are random, so that one from another node or from
     /// before a restart is refused.
-    pub fn open(&self, view: Arc<View>, database: &Arc<Database>) -> Result<u64, Error> {
+    pub fn open(
+        &self,
+        view: Arc<View>,
+        database: &Arc<Database>,
+        initial_lag: Duration,
+    ) -> Result<u64, Error> {
         let mut snapshots = self.0.lock();
         if snapshots.len() == MAX_SNAPSHOT_COUNT {
             let message =
@@ -37,19 +47,32 @@ impl Snapshots {
                 view,
                 database: Arc::downgrade(database),
                 last_use_time: Instant::now(),
+                open_time: Instant::now(),
+                open_wall_time: SystemTime::now(),
+                initial_lag,
             },
         );
         Ok(id)
     }
 
-    pub fn get_view(&self, id: u64, database: &Arc<Database>) -> Result<Arc<View>, Error> {
+    /// Returns the view of a snapshot, and an upper bound on the age of its state.
+    pub fn get_view(
+        &self,
+        id: u64,
+        database: &Arc<Database>,
+    ) -> Result<(Arc<View>, Duration), Error> {
         let mut snapshots = self.0.lock();
         let snapshot = snapshots
             .get_mut(&id)
             .filter(|snapshot| snapshot.database.as_ptr() == Arc::as_ptr(database));
         let snapshot = snapshot.ok_or_else(|| reject_unknown_snapshot(id))?;
         snapshot.last_use_time = Instant::now();
-        Ok(snapshot.view.clone())
+        let wall_age = snapshot.open_wall_time.elapsed().unwrap_or_default();
+        let age = snapshot.open_time.elapsed().max(wall_age);
+        Ok((
+            snapshot.view.clone(),
+            snapshot.initial_lag.saturating_add(age),
+        ))
     }
 
     pub fn close(&self, id: u64) -> Result<(), Error> {

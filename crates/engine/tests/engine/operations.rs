@@ -15,7 +15,7 @@ fn operations_apply_in_order_and_see_each_other() {
             "PUT t b 0 PUT t c 0 DELETERANGE t a c INCR t a n 1",
             &["a=1", "c="],
         ),
-        ("DELETERANGE t b a", &["a=5,x"]),
+        ("DELETERANGE t a a", &["a=5,x"]),
         (
             "IF t a n GT 5 1 DELETE t a IF t a s EQ x 1 PUT t b 0",
             &["a=5,x", "b="],

@@ -11,7 +11,7 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The name, the `INFO` field and the description of each metric that repeats such a field.
 #[rustfmt::skip]
-const INFO_METRICS: [(&str, &str, &str); 23] = [
+const INFO_METRICS: [(&str, &str, &str); 25] = [
     ("term", "term", "The highest term that the node has seen."),
     ("applied_lsn", "applied_lsn", "The last frame that reads reflect."),
     ("durable_lsn", "durable_lsn", "The last frame that is synced and witnessed."),
@@ -26,6 +26,8 @@ const INFO_METRICS: [(&str, &str, &str); 23] = [
     ("open_imports", "open_import_count", "Imports that are neither committed nor aborted."),
     ("open_snapshots", "snapshot_count", "Snapshots that clients hold."),
     ("connections", "connection_count", "Client connections."),
+    ("max_connections", "max_connections", "The limit on client connections."),
+    ("memory_limit_bytes", "memory_limit_bytes", "The limit on the memory of the process."),
     ("connection_buffer_bytes", "connection_buffer_bytes", "Memory of large requests and replies."),
     ("log_retained_bytes", "log_retained_bytes", "Size of the log on disk."),
     ("log_written_bytes_total", "log_written_bytes", "Bytes written to the log."),
@@ -71,8 +73,6 @@ fn write_node_metrics(writer: &mut MetricWriter, observation: &Observation<'_>) 
         false => "+Inf".to_owned(),
     };
     writer.write_metric("lag_seconds", "Upper bound on the age of the state.", lag);
-    let limit = options.max_connections;
-    writer.write_metric("max_connections", "The value of --max-connections.", limit);
     let reserve = options.disk_reserve;
     writer.write_metric(
         "disk_reserve_bytes",

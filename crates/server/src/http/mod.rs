@@ -27,8 +27,6 @@ use crate::context::ServerContext;
 use crate::listener::accept_socket;
 use observation::Observation;
 
-/// Further connections wait in the kernel's backlog.
-const MAX_CONNECTION_COUNT: usize = 256;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Bounds a whole connection, which carries one request.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,7 +60,8 @@ pub async fn serve_http(listener: Option<TcpListener>, context: &Arc<ServerConte
     let Some(listener) = listener else {
         return std::future::pending().await;
     };
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    // Further connections wait in the kernel's backlog.
+    let permits = Arc::new(Semaphore::new(context.limits.descriptors.http_count));
     loop {
         let permit = permits.clone().acquire_owned().await;
         let (socket, context) = (accept_socket(&listener).await, context.clone());

@@ -6,6 +6,7 @@
 
 mod authentication;
 mod cluster;
+mod compatibility;
 mod feed;
 mod reads;
 mod writes;
@@ -18,6 +19,7 @@ use waybill_engine::{CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
+use self::compatibility::UnsupportedModes;
 use crate::command_docs::write_command_docs;
 use crate::context::ServerContext;
 use crate::counters;
@@ -57,6 +59,7 @@ pub struct Session<'a> {
     context: &'a Arc<ServerContext>,
     pub transport: Transport,
     role: Role,
+    modes: UnsupportedModes,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
     commits: Option<(Arc<Database>, CommitBatch)>,
     /// The queries of reads that are parsed but not answered. The same holds for them.
@@ -71,6 +74,7 @@ impl<'a> Session<'a> {
             context,
             transport,
             role: context.security.get_initial_role(),
+            modes: UnsupportedModes::default(),
             commits: None,
             reads: Vec::new(),
             readable: None,
@@ -88,6 +92,7 @@ impl<'a> Session<'a> {
             self.answer_reads().await?;
         }
         let result = match command {
+            Ok(command) if let Err(error) = self.modes.check_command(&command) => Err(error.into()),
             Ok(command) if let Err(error) = self.authorize(&command) => Err(error.into()),
             Ok(Command::Commit { id, operations }) => self
                 .commit(id, operations)
@@ -190,7 +195,17 @@ impl<'a> Session<'a> {
                 self.get_writer().write_bytes(message)
             }
             Command::DescribeCommands => write_command_docs(&mut self.get_writer()),
-            Command::SetClientAttribute => self.get_writer().write_status("OK"),
+            Command::SetClientAttribute
+            | Command::BeginMulti
+            | Command::DiscardMulti
+            | Command::SelectDatabase { .. } => self.get_writer().write_status("OK"),
+            Command::ExecuteMulti => unreachable!("UnsupportedModes refuses every EXEC"),
+            // The client would take each later reply for that of another request.
+            Command::DisableReplies => {
+                let message = "CLIENT REPLY OFF and SKIP are not supported; closing the connection";
+                self.reject(&Error::invalid(message)).await?;
+                return Ok(Disposition::Close);
+            }
             Command::Quit => {
                 self.get_writer().write_status("OK");
                 return Ok(Disposition::Close);

@@ -139,7 +139,7 @@ impl Session<'_> {
             .transpose()?;
         if let Some(lsn) = snapshot
             .as_ref()
-            .map(|view| view.get_lsn())
+            .map(|(view, _)| view.get_lsn())
             .filter(|&lsn| lsn < min_lsn)
         {
             return Err(Error::invalid(format_args!(
@@ -162,25 +162,31 @@ impl Session<'_> {
         if min_lsn > 0 {
             database.check_lsn_is_in_history(min_lsn)?;
         }
-        if let Some(max_lag) = max_lag
-            && let lag = self.context.node.get_lag()
-            && lag > max_lag
-        {
-            let message = format_args!(
-                "the lag is {} ms, above MAXLAG {}",
-                lag.as_millis(),
-                max_lag.as_millis()
-            );
-            return Err(Error::new(ErrorCode::TryAgain, message).into());
+        if let Some(max_lag) = max_lag {
+            let lag = self.context.node.get_lag();
+            // The node's lag bounds the age only of a view that is loaded after it.
+            match &snapshot {
+                Some((view, age)) if view.get_lsn() < database.load_view().get_lsn() => {
+                    check_lag("the age of the snapshot", *age, max_lag)?;
+                }
+                _ => check_lag("the lag", lag, max_lag)?,
+            }
         }
-        Ok(snapshot.unwrap_or_else(|| database.get_view()))
+        Ok(snapshot.map_or_else(|| database.get_view(), |(view, _)| view))
     }
 
     pub(super) async fn open_snapshot(&mut self, options: ReadOptions) -> Result<(), Failure> {
         let database = self.get_database().await?;
-        let view = self.get_view(options).await?;
+        self.get_view(options).await?;
+        let (view, lag) = match options.snapshot_id {
+            Some(id) => self.context.snapshots.get_view(id, &database)?,
+            None => {
+                let lag = self.context.node.get_lag();
+                (database.get_view(), lag)
+            }
+        };
         let lsn = view.get_lsn();
-        let snapshot_id = self.context.snapshots.open(view, &database)?;
+        let snapshot_id = self.context.snapshots.open(view, &database, lag)?;
         let mut writer = self.get_writer();
         writer.begin_array(2);
         writer.write_integer(lsn);
@@ -280,6 +286,18 @@ async fn complete_read(
         (output, reservation)
     });
     task.await.expect("a read has panicked")
+}
+
+fn check_lag(description: &str, lag: Duration, max_lag: Duration) -> Result<(), Error> {
+    if lag <= max_lag {
+        return Ok(());
+    }
+    let message = format_args!(
+        "{description} is {} ms, above MAXLAG {}",
+        lag.as_millis(),
+        max_lag.as_millis()
+    );
+    Err(Error::new(ErrorCode::TryAgain, message))
 }
 
 fn reject_unreached_lsn(database: &Database, lsn: u64, timeout: Duration) -> Error {

@@ -105,7 +105,7 @@ pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operati
             5..13 => Action::Increment(world.random.random_range(-20..50)),
             13..17 => Action::Delete,
             17 => Action::DeleteRange {
-                before: generate_key(world),
+                before: generate_key(world).max(key.clone()),
             },
             18 => Action::Check(None),
             19..21 => Action::Check(Some(read_version(view, &world.model, &table, &key)?)),

@@ -10,7 +10,7 @@ const MEMORY_LIMIT_BYTES: u64 = 128 << 20;
 /// Opens `client_count` connections that send `bytes`, and then neither send nor read. Other
 /// clients must be served, and the buffers must stay bounded and finally be released.
 fn check_stalled_clients(client_count: usize, bytes: &[u8]) {
-    let primary = Node::create_primary(&format!("--test-memory-limit {MEMORY_LIMIT_BYTES}"));
+    let primary = Node::create_primary(&format!("--test-memory-limit {MEMORY_LIMIT_BYTES}B"));
     let budget_bytes = MEMORY_LIMIT_BYTES / 8;
     let mut client = primary.connect();
     client.put_rows("a", 1000);

@@ -1,6 +1,8 @@
 //! The commands as a client sees them.
 
-use crate::harness::{Node, generate_puts};
+use std::time::Duration;
+
+use crate::harness::{Node, assert_contains, generate_puts};
 
 #[test]
 fn repeated_reads_follow_every_kind_of_write_and_keep_their_snapshot() {
@@ -248,5 +250,79 @@ fn client_may_send_a_long_pipeline_before_it_reads_any_reply() {
     }
     for _ in 0..15_000 {
         assert_eq!(client.receive(), echo[5..]);
+    }
+}
+
+#[test]
+fn nothing_runs_in_a_mode_that_the_client_only_believes_to_be_in() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    let commit = "COMMIT - INCR t a n 1";
+    let exchanges = [
+        ("WATCH a", "ERR WATCH is not supported"),
+        ("MULTI", "OK"),
+        (commit, "ERR no command is executed between"),
+        ("SELECT 0", "ERR no command is executed between"),
+        ("multi again", "OK"),
+        ("TABLE.DROP - t", "ERR no command is executed between"),
+        ("EXEC", "EXECABORT"),
+        ("EXEC", "ERR EXEC or DISCARD without MULTI"),
+        ("MULTI", "OK"),
+        ("IMPORT.BEGIN", "ERR no command is executed between"),
+        ("DISCARD", "OK"),
+        ("SELECT 1", "ERR only database 0"),
+        (commit, "ERR only database 0"),
+        ("READ GET t a", "ERR only database 0"),
+        ("SELECT 0", "OK"),
+        ("CLIENT REPLY ON", "OK"),
+        (commit, "3"),
+        ("CLIENT REPLY SKIP", "ERR CLIENT REPLY OFF and SKIP"),
+        (commit, "EOF"),
+    ];
+
+    client.send(&exchanges.map(|(request, _)| request));
+
+    for (request, expected) in exchanges {
+        let reply = client.receive();
+        assert!(reply.starts_with(expected), "{request}: {reply}");
+    }
+    assert_eq!(
+        primary.connect().execute("READ GET t a"),
+        "[3 [[a 3 [n 1]]]]"
+    );
+}
+
+#[test]
+fn delete_range_with_reversed_bounds_or_an_empty_end_fails_its_commit() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    for bounds in ["SP9 SP10", "a ", " "] {
+        let reply = client.execute(&format!("COMMIT - PUT t a 0 DELETERANGE t {bounds}"));
+        assert!(reply.starts_with("ERR operation=1 table=t"), "{reply}");
+        assert_contains(&reply, "not below its start");
+    }
+    assert_eq!(client.count_rows("a"), 0);
+}
+
+#[test]
+fn max_lag_applies_to_the_age_of_an_outdated_snapshot() {
+    let primary = Node::create_primary("");
+    let mut client = primary.connect();
+    let open_snapshot = |options: &str| {
+        let reply = primary
+            .connect()
+            .execute(&format!("SNAPSHOT.OPEN{options}"));
+        reply[3..].trim_end_matches(']').to_owned()
+    };
+    let snapshot_id = open_snapshot("");
+    client.execute("COMMIT - PUT t a 0");
+    std::thread::sleep(Duration::from_millis(300));
+    let copy_id = open_snapshot(&format!(" SNAPSHOT {snapshot_id}"));
+
+    for id in [snapshot_id, copy_id] {
+        let reply = client.execute(&format!("READ MAXLAG 200 SNAPSHOT {id} GET t a"));
+        assert_contains(&reply, "TRYAGAIN the age of the snapshot");
+        let reply = client.execute(&format!("READ MAXLAG 600000 SNAPSHOT {id} GET t a"));
+        assert_eq!(reply, "[2 [null]]");
     }
 }

@@ -50,6 +50,11 @@ assert str(get_error(primary, "COMMIT", "-", "INSERT", "t", key, 0)).startswith(
 assert isinstance(get_error(follower, *commit), redis.ReadOnlyError)
 
 # The default pipeline sends MULTI, which Waybill lacks: one COMMIT is the transaction.
+try:
+    primary.pipeline().execute_command("COMMIT", "-", "INCR", "t", "counter", "n", 1).execute()
+except redis.ResponseError as error:
+    assert "without MULTI" in str(error), error
+assert primary.execute_command("READ", "GET", "t", "counter") == [lsn, [None]]
 pipeline = primary.pipeline(transaction=False)
 for index in range(100):
     pipeline.execute_command("COMMIT", f"count-{index}", "INCR", "t", "counter", "n", 1)

@@ -1,0 +1,153 @@
+//! Fits the node to the memory and the descriptors that the process may use.
+
+use std::io;
+
+use rustix::process::{Resource, getrlimit};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
+use waybill_engine::DatabaseOptions;
+
+use crate::{ServeOptions, ServerError};
+
+/// A busy node exceeds a lower limit; see `journal/scaling.md`.
+pub const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
+const MAX_DEFAULT_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
+/// Enough for 8 TB.
+const MAX_OPEN_TABLE_FILE_COUNT: usize = 65_536;
+/// The runtime and the read ring of an I/O thread.
+const DESCRIPTORS_PER_IO_THREAD: usize = 8;
+/// The socket of a peer, and the file that is sent to it.
+const DESCRIPTORS_PER_PEER: usize = 2;
+const MIN_DESCRIPTOR_LIMIT: usize = 256;
+
+/// The limits that the node keeps, which can be lower than its options.
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceLimits {
+    pub memory_bytes: u64,
+    pub descriptors: DescriptorPlan,
+}
+
+/// The shares of the descriptor limit. No share can take from another, and what they leave belongs
+/// to the log and to the files that are being written.
+#[derive(Clone, Copy, Debug)]
+#[allow(dead_code, reason = "admission does not use the reserve yet")]
+pub struct DescriptorPlan {
+    pub client_count: usize,
+    /// Connections beyond `client_count`, which may only administer the node or become peers.
+    pub reserve_count: usize,
+    /// Connections that carry the protocol between nodes.
+    pub peer_count: usize,
+    pub http_count: usize,
+    pub table_file_count: usize,
+}
+
+impl ResourceLimits {
+    /// Reads the limits of the process, and warns of each option that exceeds them.
+    pub fn detect(options: &ServeOptions) -> Result<Self, ServerError> {
+        let available_bytes = read_available_memory_bytes().map_err(io::Error::other)?;
+        let memory_bytes = options
+            .get_memory_limit_bytes()
+            .unwrap_or_else(|| choose_memory_limit_bytes(available_bytes));
+        if memory_bytes > available_bytes {
+            tracing::warn!(
+                memory_limit_bytes = memory_bytes,
+                available_bytes,
+                "--memory-limit exceeds the memory of the cgroup or the machine"
+            );
+        }
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+        let descriptors = DescriptorPlan::divide_limit(
+            descriptor_limit,
+            options.max_connections,
+            options.get_io_thread_count(),
+        )?;
+        if descriptors.client_count < options.max_connections {
+            tracing::warn!(
+                descriptor_limit,
+                max_connections = descriptors.client_count,
+                "--max-connections is lowered to fit the limit on open files"
+            );
+        }
+        Ok(Self {
+            memory_bytes,
+            descriptors,
+        })
+    }
+}
+
+impl DescriptorPlan {
+    fn divide_limit(
+        limit: usize,
+        max_connections: usize,
+        io_thread_count: usize,
+    ) -> Result<Self, ServerError> {
+        let thread_descriptor_count = io_thread_count * DESCRIPTORS_PER_IO_THREAD;
+        let min_limit = MIN_DESCRIPTOR_LIMIT + thread_descriptor_count;
+        if limit < min_limit {
+            return Err(ServerError::DescriptorLimit { limit, min_limit });
+        }
+        let shared_count = limit - thread_descriptor_count;
+        let file_count = (shared_count / 4).min(1024);
+        let reserve_count = (shared_count / 16).min(512);
+        let peer_count = (shared_count / 16).min(512);
+        let http_count = (shared_count / 32).min(256);
+        let remaining_count = shared_count
+            - (file_count + reserve_count + peer_count * DESCRIPTORS_PER_PEER + http_count);
+        let min_table_file_count =
+            (remaining_count / 4).min(DatabaseOptions::default().descriptor_limit as usize);
+        let client_count = max_connections.min(remaining_count - min_table_file_count);
+        Ok(Self {
+            client_count,
+            reserve_count,
+            peer_count,
+            http_count,
+            table_file_count: (remaining_count - client_count).min(MAX_OPEN_TABLE_FILE_COUNT),
+        })
+    }
+}
+
+/// Leaves half of the memory to the page cache and the sockets, which a cgroup also counts.
+fn choose_memory_limit_bytes(available_bytes: u64) -> u64 {
+    (available_bytes / 2).clamp(MIN_MEMORY_LIMIT_BYTES, MAX_DEFAULT_MEMORY_LIMIT_BYTES)
+}
+
+/// Returns the memory of the machine, or the lower limit of the process's cgroup or its ancestors.
+fn read_available_memory_bytes() -> Result<u64, sysinfo::Error> {
+    let pid = Pid::from_u32(std::process::id());
+    let mut system = System::new()?;
+    system.refresh_memory();
+    let refresh_kind = ProcessRefreshKind::nothing();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, refresh_kind);
+    let limits = system.process(pid).and_then(Process::cgroup_limits);
+    Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_memory_limit_is_half_of_the_available_memory_within_bounds() {
+        let limits_mib = [256, 1024, 3000, 1 << 20]
+            .map(|available_mib| choose_memory_limit_bytes(available_mib << 20) >> 20);
+        assert_eq!(limits_mib, [512, 512, 1500, 4096]);
+    }
+
+    #[test]
+    fn shares_leave_descriptors_for_the_log_at_every_limit() {
+        for limit in (320..70_000).chain([1 << 20, usize::MAX]) {
+            let plan = DescriptorPlan::divide_limit(limit, 10_000, 8).unwrap();
+            let shares = [
+                plan.client_count,
+                plan.reserve_count,
+                plan.peer_count * DESCRIPTORS_PER_PEER,
+                plan.http_count,
+                plan.table_file_count,
+                8 * DESCRIPTORS_PER_IO_THREAD,
+            ];
+            assert!(shares.iter().all(|&count| count >= 8), "{plan:?}");
+            assert!(shares.iter().sum::<usize>() + 64 <= limit, "{plan:?}");
+            assert!(limit < 17_000 || plan.client_count == 10_000, "{plan:?}");
+        }
+        assert!(DescriptorPlan::divide_limit(319, 10_000, 8).is_err());
+    }
+}
