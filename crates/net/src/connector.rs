@@ -1,26 +1,35 @@
-//! The client's side of a connection: TCP, then TLS, then `AUTH`.
+//! The client's side of a connection: name resolution, TCP, then TLS, then `AUTH`.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use waybill_protocol::encode_request;
 
+use crate::resolver::Resolver;
 use crate::tls::{add_receive_buffer, load_client_config};
-use crate::{LoadError, Password, Stream, create_closed_error, get_host};
+use crate::{LoadError, Password, Stream, create_closed_error, create_timeout_error, get_host};
 
 const MAX_STATUS_BYTES: usize = 512;
+/// An address of a name gets this long before the next one is tried beside it, as in RFC 8305.
+const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(50);
 
-/// How to connect to a node. The default is plain TCP without a password.
+/// How to connect to a node. The default is plain TCP without a password. Clones share the
+/// addresses that names have resolved to.
 #[derive(Clone, Debug, Default)]
 pub struct Connector {
     password: Option<Password>,
     tls: Option<Arc<ClientConfig>>,
+    resolver: Arc<Resolver>,
 }
 
 /// The reply of a node that did not answer `+OK`, without its type byte. It is the inner error of
@@ -46,8 +55,34 @@ impl Connector {
     /// Opens a connection to `address`, given as `HOST:PORT`. The password is sent only after the
     /// certificate has been verified.
     pub async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let socket = TcpStream::connect(address).await?;
+        self.run_steps(address, &mut "").await
+    }
+
+    /// As [`Self::connect`], within `limit`. The error of a timeout names the unfinished step. A
+    /// lookup continues after the timeout, and a later call uses its result.
+    pub async fn connect_with_timeout(
+        &self,
+        address: &str,
+        limit: Duration,
+    ) -> io::Result<Box<dyn Stream>> {
+        let mut step = "";
+        let result = timeout(limit, self.run_steps(address, &mut step)).await;
+        result.unwrap_or_else(|_| Err(create_timeout_error(step, limit)))
+    }
+
+    /// Returns the socket addresses of `address`. Only the first successful lookup of a name can
+    /// be slow, so a call in advance keeps a silent name server from delaying a connection.
+    pub async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+        self.resolver.resolve(address).await
+    }
+
+    async fn run_steps(&self, address: &str, step: &mut &str) -> io::Result<Box<dyn Stream>> {
+        *step = "name resolution";
+        let socket_addresses = self.resolve(address).await?;
+        *step = "the TCP handshake";
+        let socket = connect_to_any(socket_addresses).await?;
         socket.set_nodelay(true)?;
+        *step = "the TLS handshake";
         let mut stream: Box<dyn Stream> = match &self.tls {
             None => Box::new(socket),
             Some(config) => {
@@ -57,6 +92,7 @@ impl Connector {
             }
         };
         if let Some(request) = self.encode_auth_request() {
+            *step = "authentication";
             request_status(&mut stream, &request).await?;
         }
         Ok(stream)
@@ -74,6 +110,25 @@ impl Connector {
     pub fn encode_auth_request(&self) -> Option<Vec<u8>> {
         let secret = self.password.as_ref()?.expose_secret();
         Some(encode_request(&[b"AUTH", secret]))
+    }
+}
+
+/// Returns the first connection to one of `addresses` that succeeds, or the last error.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut addresses = addresses.into_iter();
+    let mut attempts = JoinSet::new();
+    loop {
+        if let Some(address) = addresses.next() {
+            attempts.spawn(TcpStream::connect(address));
+        }
+        let has_next_address = addresses.len() > 0;
+        tokio::select! {
+            Some(result) = attempts.join_next() => match result? {
+                Err(_) if has_next_address || !attempts.is_empty() => {}
+                result => return result,
+            },
+            () = sleep(ADDRESS_ATTEMPT_DELAY), if has_next_address => {}
+        }
     }
 }
 
@@ -110,4 +165,68 @@ fn explain_handshake_error(error: io::Error) -> io::Error {
         error.kind(),
         format!("the TLS handshake failed: {error}{hint}"),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+    use crate::resolver::tests::create_mock_resolver;
+
+    const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+
+    /// Returns a listener whose queue is full, so that the kernel ignores further handshakes.
+    async fn create_silent_listener() -> (TcpListener, Vec<TcpStream>) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(1).unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut queue = Vec::new();
+        while let Ok(stream) = timeout(SHORT_TIMEOUT, TcpStream::connect(address)).await {
+            queue.push(stream.unwrap());
+        }
+        (listener, queue)
+    }
+
+    #[tokio::test]
+    async fn connects_past_a_silent_and_a_refusing_address() {
+        let (silent, _queue) = create_silent_listener().await;
+        let refusing = TcpSocket::new_v4().unwrap();
+        refusing.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let working = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [
+            silent.local_addr(),
+            refusing.local_addr(),
+            working.local_addr(),
+        ];
+
+        let attempt = connect_to_any(addresses.map(Result::unwrap).into());
+        let socket = timeout(Duration::from_secs(60), attempt).await.unwrap();
+
+        assert_eq!(
+            socket.unwrap().peer_addr().unwrap(),
+            working.local_addr().unwrap()
+        );
+    }
+
+    #[tokio::test]
+    async fn timeout_names_the_unfinished_step() {
+        let (silent, _queue) = create_silent_listener().await;
+        let (resolver, results) = create_mock_resolver();
+        let connector = Connector {
+            resolver: Arc::new(resolver),
+            ..Connector::default()
+        };
+        let get_error = async || {
+            let result = connector.connect_with_timeout("db:1", SHORT_TIMEOUT).await;
+            result.err().unwrap().to_string()
+        };
+        assert_eq!(get_error().await, "name resolution timed out after 200ms");
+        results
+            .send(Ok(vec![silent.local_addr().unwrap()]))
+            .unwrap();
+        connector.resolve("db:1").await.unwrap();
+        assert_eq!(get_error().await, "the TCP handshake timed out after 200ms");
+    }
 }

@@ -5,12 +5,14 @@
 
 mod connector;
 mod password;
+mod resolver;
 mod tls;
 
 use std::any::Any;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -80,6 +82,12 @@ pub fn create_closed_error() -> io::Error {
         io::ErrorKind::UnexpectedEof,
         "the peer closed the connection",
     )
+}
+
+/// Returns the error for a `step` that has not finished within `limit`.
+pub fn create_timeout_error(step: &str, limit: Duration) -> io::Error {
+    let message = format!("{step} timed out after {limit:?}");
+    io::Error::new(io::ErrorKind::TimedOut, message)
 }
 
 #[cfg(test)]

@@ -23,6 +23,8 @@ pub enum ErrorCode {
     Corrupt,
     /// The write may or may not have been applied.
     Unknown,
+    /// The commit id may have been used and forgotten since the LSN that `AFTER` names.
+    Expired,
     /// `HELLO` named an unsupported protocol version.
     NoProtocol,
     /// The connection has not authenticated.
@@ -64,6 +66,7 @@ impl ErrorCode {
             Self::Truncated => "TRUNCATED",
             Self::Corrupt => "CORRUPT",
             Self::Unknown => "UNKNOWN",
+            Self::Expired => "EXPIRED",
             Self::NoProtocol => "NOPROTO",
             Self::NoAuth => "NOAUTH",
             Self::WrongPassword => "WRONGPASS",

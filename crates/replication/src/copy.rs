@@ -106,8 +106,7 @@ impl CopyStream {
         address: &str,
         request: CopyRequest,
     ) -> Result<(Self, Option<OfferedCheckpoint>), CopyError> {
-        let stream = timeout(SILENCE_TIMEOUT, connect_to_peer(connector, address)).await;
-        let stream = stream.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let stream = connect_to_peer(connector, address, SILENCE_TIMEOUT).await;
         let stream = stream.map_err(CopyError::from_cause)?;
         let mut channel = Channel::for_follower();
         channel.output.push_message(&Message::Hello(Hello {

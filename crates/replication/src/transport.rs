@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Buf;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout_at};
 pub use waybill_net::Stream as PeerStream;
-use waybill_net::{Connector, create_closed_error, request_status};
+use waybill_net::{Connector, create_closed_error, create_timeout_error, request_status};
 
 use crate::protocol::Channel;
 
@@ -23,10 +24,13 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) async fn connect_to_peer(
     connector: &Connector,
     address: &str,
+    limit: Duration,
 ) -> io::Result<Box<dyn PeerStream>> {
-    let mut stream = connector.connect(address).await?;
+    let deadline = Instant::now() + limit;
+    let mut stream = connector.connect_with_timeout(address, limit).await?;
     // The upstream sends nothing after its reply until it has received `Hello`.
-    request_status(&mut stream, REPLICATE_COMMAND).await?;
+    let reply = timeout_at(deadline, request_status(&mut stream, REPLICATE_COMMAND)).await;
+    reply.map_err(|_| create_timeout_error("the REPLICATE request", limit))??;
     Ok(stream)
 }
 

@@ -1,5 +1,6 @@
 //! Drives the state machines of a node with sockets and timers.
 
+use std::convert::Infallible;
 use std::future::pending;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,9 +10,9 @@ use std::time::Duration;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use waybill_engine::{Clock, Database};
-use waybill_net::{Connector, move_to_current_runtime};
+use waybill_net::{Connector, create_timeout_error, move_to_current_runtime};
 use waybill_store::IoMode;
 
 use crate::protocol::Message;
@@ -19,6 +20,9 @@ use crate::transport::{close_connection, connect_to_peer, transfer_bytes};
 use crate::{
     Call, NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep,
 };
+
+/// How often the names of the voters are resolved in advance of an election.
+const VOTER_RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Driver {
@@ -44,10 +48,26 @@ impl Driver {
             tokio::select! {
                 error = self.run_supervisor() => Some(error),
                 () = shutdown_request.notified() => None,
+                never = self.resolve_voters() => match never {},
             }
         };
         catch_unwind(AssertUnwindSafe(|| runtime.block_on(supervise)))
             .unwrap_or_else(|_| Some(NodeError::Runtime("the supervisor panicked".to_owned())))
+    }
+
+    /// Keeps the addresses of the voters known, so that an election waits for no name server.
+    async fn resolve_voters(&self) -> Infallible {
+        loop {
+            let mut lookups = JoinSet::new();
+            let membership = self.state.get_status(self.get_time()).membership;
+            for voter in membership.iter().flat_map(|membership| &membership.voters) {
+                let connector = self.state.options.connector.clone();
+                let address = voter.address.clone();
+                // A failure is reported by the connection that needs the name.
+                lookups.spawn(async move { connector.resolve(&address).await });
+            }
+            sleep(VOTER_RESOLUTION_INTERVAL).await;
+        }
     }
 
     async fn run_supervisor(&self) -> NodeError {
@@ -57,18 +77,23 @@ impl Driver {
         // Holds at most one task. Replacing the set cancels it.
         let mut connect = JoinSet::new();
         let (mut jobs, mut calls) = (JoinSet::new(), JoinSet::new());
+        let mut handled_pause_time = None;
         loop {
+            let pause_time = self.clock.get_last_pause_time();
+            if std::mem::replace(&mut handled_pause_time, pause_time) != pause_time
+                && stream.is_some()
+            {
+                // The lag marks in transit were converted to a clock that has since fallen behind.
+                let reason = "the monotonic clock was paused, or the wall clock was advanced";
+                supervisor.handle_connection_error(self.get_time(), reason.to_owned());
+            }
             let wait = match supervisor.poll(self.get_time()) {
                 Err(error) => return error,
                 Ok(SupervisorStep::Wait(wait)) => wait,
                 Ok(SupervisorStep::Connect(address)) => {
                     let connector = connector.clone();
                     connect.spawn(async move {
-                        run_with_timeout(
-                            timings.upstream_timeout,
-                            connect_to_peer(&connector, &address),
-                        )
-                        .await
+                        connect_to_peer(&connector, &address, timings.upstream_timeout).await
                     });
                     continue;
                 }
@@ -84,10 +109,8 @@ impl Driver {
                     continue;
                 }
                 Ok(SupervisorStep::StartCall(call)) => {
-                    let (id, answer) = (
-                        call.id,
-                        run_with_timeout(timings.call_timeout, run_call(connector.clone(), call)),
-                    );
+                    let id = call.id;
+                    let answer = run_call(connector.clone(), call, timings.call_timeout);
                     calls.spawn(async move { (id, answer.await.ok()) });
                     continue;
                 }
@@ -193,23 +216,21 @@ impl Driver {
     }
 }
 
-async fn run_call(connector: Connector, mut call: Call) -> io::Result<Message> {
-    let mut stream = connect_to_peer(&connector, &call.address).await?;
+async fn run_call(connector: Connector, mut call: Call, limit: Duration) -> io::Result<Message> {
+    let deadline = Instant::now() + limit;
+    let mut stream = connect_to_peer(&connector, &call.address, limit).await?;
     loop {
-        transfer_bytes(&mut stream, &mut call.channel, true).await?;
+        let transfer = timeout_at(
+            deadline,
+            transfer_bytes(&mut stream, &mut call.channel, true),
+        );
+        transfer
+            .await
+            .map_err(|_| create_timeout_error("the call", limit))??;
         if let Some(answer) = call.take_answer().map_err(io::Error::other)? {
             return Ok(answer);
         }
     }
-}
-
-async fn run_with_timeout<T>(
-    limit: Duration,
-    operation: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    timeout(limit, operation)
-        .await
-        .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
 async fn wait_for_database_failure(database: Option<Arc<Database>>) -> NodeError {

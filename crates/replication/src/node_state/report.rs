@@ -13,18 +13,33 @@ impl NodeState {
     /// Returns this node's newest knowledge of what primaries have acknowledged.
     pub(crate) fn get_newest_mark(&self, now: Duration) -> Option<Mark> {
         let shared = self.shared.lock();
-        match (&shared.tracker, &shared.phase, &shared.database) {
+        let mark = match (&shared.tracker, &shared.phase, &shared.database) {
             (Some(tracker), Phase::Serving, Some(database)) => Some(Mark {
                 time: tracker.get_confirmed_time(now)?,
                 lsn: database.get_quorum_lsn(),
             }),
             _ => shared.lag.get_newest_mark(),
-        }
+        };
+        mark.filter(|mark| self.is_age_known(mark.time.get_age(now), now))
     }
 
     /// Returns a time such that the node's state includes all commits acknowledged earlier than
     /// that before `now`: zero on an asynchronous primary, [`UNKNOWN_LAG`] without evidence.
     pub fn get_lag(&self, now: Duration) -> Duration {
+        let lag = self.measure_lag(now);
+        if self.is_age_known(lag, now) {
+            lag
+        } else {
+            UNKNOWN_LAG
+        }
+    }
+
+    /// Returns whether the monotonic clock has run during all of the `age` before `now`.
+    fn is_age_known(&self, age: Duration, now: Duration) -> bool {
+        (self.clock.get_last_pause_time()).is_none_or(|pause_time| pause_time + age <= now)
+    }
+
+    fn measure_lag(&self, now: Duration) -> Duration {
         let mut shared = self.shared.lock();
         if let (Some(tracker), Phase::Serving) = (&shared.tracker, &shared.phase) {
             return tracker
