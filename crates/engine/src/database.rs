@@ -43,6 +43,12 @@ impl CheckpointPin {
             position: metadata.state.position,
         })
     }
+
+    /// Returns all epochs through [`Self::position`], oldest first.
+    pub fn list_epochs(&self, store_directory: &Path) -> Result<Vec<Epoch>, StorageError> {
+        let metadata = CheckpointMetadata::decode(&self.checkpoint, store_directory)?;
+        Ok(metadata.state.epochs.to_vec())
+    }
 }
 
 /// The log and the state of one node.

@@ -15,7 +15,7 @@ use waybill_store::TableId;
 use waybill_wal::{CursorError, Frame, FrameKind, Lsn};
 
 use crate::catalog::SchemaChange;
-use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT};
+use crate::format::payload::{CommitHeader, EpochPayload, FENCED_FINGERPRINT};
 use crate::format::record::Record;
 use crate::format::row::is_valid_row;
 use crate::format::{Decoder, FormatError};
@@ -70,9 +70,23 @@ pub trait FeedSink {
 
 /// Returns the wall time of a commit frame in microseconds since the Unix epoch.
 pub fn get_commit_time(frame: &Frame<'_>) -> Option<u64> {
+    Some(decode_commit_header(frame)?.unix_time_us)
+}
+
+/// Returns the uptime of a commit frame: the running time of primaries, which no clock step changes.
+pub fn get_commit_uptime_ms(frame: &Frame<'_>) -> Option<u64> {
+    Some(decode_commit_header(frame)?.uptime_ms)
+}
+
+/// Returns the id of the epoch that an epoch frame starts.
+pub fn get_epoch_id(frame: &Frame<'_>) -> Option<u64> {
+    let payload = (frame.kind == FrameKind::Epoch).then_some(frame.payload)?;
+    Some(EpochPayload::decode(payload).ok()?.id)
+}
+
+fn decode_commit_header<'a>(frame: &Frame<'a>) -> Option<CommitHeader<'a>> {
     let payload = (frame.kind == FrameKind::Commit).then_some(frame.payload)?;
-    let header = CommitHeader::decode(&mut Decoder(payload)).ok()?;
-    Some(header.unix_time_us)
+    CommitHeader::decode(&mut Decoder(payload)).ok()
 }
 
 impl Database {

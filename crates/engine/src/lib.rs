@@ -39,7 +39,7 @@ pub use clock::{Clock, SystemClock};
 pub use commit::{CommitBatch, ImportPart, Outcome, PendingOutcomes, WriteRequest};
 pub use database::{CheckpointPin, Database};
 pub use digest::compute_digest;
-pub use feed::{Change, FeedSink, get_commit_time};
+pub use feed::{Change, FeedSink, get_commit_time, get_commit_uptime_ms, get_epoch_id};
 pub use format::row::{Value, decode_row};
 pub use leadership::EpochStart;
 pub use membership::{LoggedMembership, Membership, NodeId, Peer};

@@ -5,13 +5,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{MissedTickBehavior, interval, timeout};
-use waybill_net::Connector;
+use waybill_net::{Connector, Refusal};
 use waybill_store::Checkpoint;
 use waybill_wal::{FrameBatch, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,6 +35,9 @@ pub enum CopyError {
     /// The connection failed, or delivered damaged or unexpected bytes.
     #[error("{0}")]
     Connection(String),
+    /// The node refused the password, or needs the admin password.
+    #[error("{0}")]
+    Unauthorized(String),
     /// The node closed the connection.
     #[error(transparent)]
     Closed(CloseReason),
@@ -54,6 +57,15 @@ impl CopyError {
         )
     }
 
+    fn from_connect_error(error: io::Error) -> Self {
+        let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
+        let code = refusal.and_then(|Refusal(text)| text.split(' ').next());
+        match code {
+            Some("NOAUTH" | "NOPERM" | "WRONGPASS") => Self::Unauthorized(error.to_string()),
+            _ => Self::from_cause(error),
+        }
+    }
+
     fn from_cause(cause: impl ToString) -> Self {
         Self::Connection(cause.to_string())
     }
@@ -62,7 +74,8 @@ impl CopyError {
 /// What a node has sent, after its checksums were verified.
 #[derive(Debug)]
 pub enum CopyEvent {
-    /// The node's state. It precedes all frames, and repeats while there are none.
+    /// The node's state. It precedes all frames, and repeats while there are none. The time of its
+    /// mark counts from [`CopyStream::open`], so a positive one is later than that call.
     Heartbeat(Heartbeat),
     /// The next frames. Those above the last heartbeat's quorum LSN may never commit.
     Frames(FrameBatch),
@@ -107,7 +120,8 @@ impl CopyStream {
         request: CopyRequest,
     ) -> Result<(Self, Option<OfferedCheckpoint>), CopyError> {
         let stream = connect_to_peer(connector, address, SILENCE_TIMEOUT).await;
-        let stream = stream.map_err(CopyError::from_cause)?;
+        let stream = stream.map_err(CopyError::from_connect_error)?;
+        let opened_at = Instant::now();
         let mut channel = Channel::for_follower();
         channel.output.push_message(&Message::Hello(Hello {
             follower: Peer {
@@ -131,6 +145,7 @@ impl CopyStream {
             task: tokio::spawn(run_connection(
                 stream,
                 channel,
+                opened_at,
                 input_sender,
                 output_receiver,
             )),
@@ -234,6 +249,7 @@ fn report_transit_damage(cause: impl std::fmt::Display) -> CopyError {
 async fn run_connection(
     mut stream: Box<dyn PeerStream>,
     mut channel: Channel,
+    opened_at: Instant,
     input: mpsc::Sender<Received>,
     mut output: mpsc::UnboundedReceiver<Message>,
 ) {
@@ -254,7 +270,7 @@ async fn run_connection(
                     biased;
                     _ = reports.tick(), if can_report => {
                         channel.output.push_message(&Message::Report(Report {
-                            sent_at: Timestamp(0),
+                            sent_at: opened_at.elapsed().into(),
                             durable_lsn: 0,
                             applied_lsn: 0,
                             heartbeat_time: None,
