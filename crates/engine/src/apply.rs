@@ -12,7 +12,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::{FRAME_HEADER_BYTES, FrameBatch, Lsn, MAX_PAYLOAD_BYTES};
 
 use crate::replay::Replayer;
-use crate::{Database, View};
+use crate::{Database, DiskLevel, View};
 
 /// An apply step replays about half of the pipeline's frames, within these bounds. Small steps
 /// release replies early; large ones are applied in parallel.
@@ -108,7 +108,7 @@ impl Database {
         if pipeline.commit_id_expiry_lsn.swap(expiry_lsn, SeqCst) != expiry_lsn {
             self.store.set_expiry_lsn(expiry_lsn);
         }
-        self.applied_lsn.send_replace(step.last_lsn);
+        self.applied_lsn.publish_lsn(step.last_lsn);
         self.send_completions();
         let skipped_request = view_requests.pop_front_if(|_| step.skips_view_request);
         let reached_requests =
@@ -127,7 +127,10 @@ impl Database {
     /// empty if the LSNs jump past it.
     fn take_committed_frames(&self, stop_lsn: Option<Lsn>) -> Vec<FrameBatch> {
         let (mut batches, mut length) = (Vec::new(), 0);
-        if self.store.get_pressure() >= 1.0 {
+        // On a low disk, the flush may be unable to lower the pressure until a remedy is applied. A
+        // primary then logs little else.
+        let is_applying_remedy = || self.is_primary() && self.get_disk_level() > DiskLevel::Normal;
+        if self.store.get_pressure() >= 1.0 && !is_applying_remedy() {
             return batches;
         }
         let pipeline = &self.pipeline;

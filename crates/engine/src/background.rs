@@ -1,17 +1,19 @@
 //! The stages off the commit path: flush, compaction, log maintenance and scrub.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use waybill_vfs::{IoContext, StorageError};
+use waybill_store::WriteLoad;
+use waybill_vfs::StorageError;
 use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::write_load::WriteLoadMeter;
-use crate::{Database, Stage};
+use crate::{Clock, Database, DiskLevel, Stage};
 
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
@@ -23,6 +25,8 @@ const CHECKPOINT_SCALE_SPREAD: f64 = 0.25;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CheckpointStatus {
     pub lsn: Lsn,
+    /// The last frame that it covers.
+    pub position_lsn: Lsn,
     /// Recovery from it needs the frames after this LSN.
     pub replay_after_lsn: Lsn,
     /// Why the last flush step failed, if it did.
@@ -40,17 +44,20 @@ struct Scrub {
 pub(crate) struct Background {
     pub checkpoint: watch::Sender<CheckpointStatus>,
     pub corruption: Mutex<Option<StorageError>>,
-    pub last_error: Mutex<Option<StorageError>>,
+    /// The error of each stage that has not succeeded since.
+    pub errors: Mutex<BTreeMap<Stage, StorageError>>,
     /// Whether the last frames came from upstream.
     pub is_following: AtomicBool,
-    pub has_log_readers: AtomicBool,
-    is_disk_low: AtomicBool,
+    /// Followers apply the same log, and would all flush at the same moment with equal scales.
+    checkpoint_scale_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
     scrub: Mutex<Scrub>,
 }
 
 impl Background {
-    pub fn new(log: &Arc<Log>, now: Duration) -> Self {
+    pub fn new(log: &Arc<Log>, clock: &dyn Clock) -> Self {
+        let now = clock.get_monotonic_time();
+        let hash = xxh3_64(&clock.get_unix_time().as_nanos().to_le_bytes());
         let scrub = Scrub {
             log_scrubber: LogScrubber::new(log),
             is_log_verified: false,
@@ -60,17 +67,13 @@ impl Background {
         Self {
             checkpoint: watch::Sender::default(),
             corruption: Mutex::default(),
-            last_error: Mutex::default(),
+            errors: Mutex::default(),
             is_following: AtomicBool::new(false),
-            has_log_readers: AtomicBool::new(false),
-            is_disk_low: AtomicBool::new(false),
+            checkpoint_scale_factor: 1.0
+                - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
             scrub: Mutex::new(scrub),
         }
-    }
-
-    pub fn is_disk_low(&self) -> bool {
-        self.is_disk_low.load(Relaxed)
     }
 }
 
@@ -84,6 +87,7 @@ impl Database {
         if has_worked {
             self.update_checkpoint_status()?;
             self.signals.compact.notify();
+            self.signals.maintain.notify();
             self.signals.apply.notify();
         }
         Ok(has_worked)
@@ -93,6 +97,7 @@ impl Database {
         let pin = self.read_checkpoint_pin()?;
         self.background.checkpoint.send_modify(|status| {
             status.lsn = status.lsn.max(pin.checkpoint.lsn);
+            status.position_lsn = status.position_lsn.max(pin.position.lsn);
             status.replay_after_lsn = status.replay_after_lsn.max(pin.replay_after.lsn);
             status.error = None;
         });
@@ -106,7 +111,10 @@ impl Database {
             self.log.get_written_bytes(),
         );
         drop(meter);
-        self.store.set_write_load(load);
+        // An idle store keeps no spare files, and merges its garbage away.
+        let is_disk_low = self.get_disk_level() > DiskLevel::Normal;
+        self.store
+            .set_write_load(if is_disk_low { WriteLoad::Idle } else { load });
         let has_worked = self.store.run_compaction()?;
         if has_worked {
             self.signals.apply.notify();
@@ -119,31 +127,10 @@ impl Database {
         if let Some(error) = self.get_corruption() {
             self.report_corruption(error);
         }
-        let available_bytes = self
-            .file_system
-            .get_available_bytes(&self.directory)
-            .context("access", &self.directory)?;
-        let is_disk_low = available_bytes < self.options.disk_reserve_bytes;
-        if self.background.is_disk_low.swap(is_disk_low, Relaxed) != is_disk_low {
-            match is_disk_low {
-                true => tracing::warn!(available_bytes, "the disk is almost full; refusing writes"),
-                false => tracing::info!(
-                    available_bytes,
-                    "the disk has space again; accepting writes"
-                ),
-            }
-            // Wakes a follower's receiver, which waits for capacity.
-            self.applied_lsn.send_modify(|_| {});
-        }
         self.store.set_checkpoint_scale(self.get_checkpoint_scale());
         let mut retention_bytes = self.options.log_retention_bytes;
-        if self.background.is_following.load(Relaxed)
-            && !self.background.has_log_readers.load(Relaxed)
-        {
-            retention_bytes = retention_bytes.min(self.options.leaf_log_retention_bytes);
-        }
         // Log kept for followers is given up before writes are refused: they can re-seed.
-        if available_bytes < 2 * self.options.disk_reserve_bytes {
+        if self.disk_space.get_available_bytes() < 2 * self.options.disk_reserve_bytes {
             retention_bytes = retention_bytes.min(self.log.get_retained_bytes() / 2);
         }
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
@@ -154,7 +141,8 @@ impl Database {
         } else {
             SpareSpace::Allocated
         };
-        Ok(!is_disk_low && self.log.prepare_segment(space)?)
+        // A merge can fill a low disk for a moment, which the log survives with its spare segments.
+        Ok(self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?)
     }
 
     /// Returns the log after which a checkpoint is due.
@@ -170,10 +158,7 @@ impl Database {
         {
             return 1.0;
         }
-        // Followers apply the same log, and would otherwise all flush at the same moment.
-        let hash = xxh3_64(self.directory.as_os_str().as_encoded_bytes());
-        let fraction = 1.0 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64);
-        (self.options.follower_checkpoint_scale * fraction).max(1.0)
+        (self.options.follower_checkpoint_scale * self.background.checkpoint_scale_factor).max(1.0)
     }
 
     pub(crate) fn run_scrub(&self) -> Result<bool, StorageError> {
@@ -201,11 +186,24 @@ impl Database {
         Ok(true)
     }
 
-    pub(crate) fn report_background_error(&self, stage: Stage, error: &StorageError) {
-        if error.is_corruption() {
-            return self.report_corruption(error.clone());
+    /// Keeps the error of `stage` until one of its steps succeeds. Returns `result`.
+    pub(crate) fn record_background_result(
+        &self,
+        stage: Stage,
+        result: Result<bool, StorageError>,
+    ) -> Result<bool, StorageError> {
+        // An idle step of these stages proves nothing: another thread may be repeating the failed
+        // work, or its time has not come.
+        let needs_work = matches!(stage, Stage::Flush | Stage::Compact | Stage::Scrub);
+        match &result {
+            Ok(false) if needs_work => {}
+            Ok(_) => drop(self.background.errors.lock().remove(&stage)),
+            Err(error) if error.is_corruption() => self.report_corruption(error.clone()),
+            Err(error) => {
+                tracing::error!(?stage, %error, "background step failed; it will be retried");
+                self.background.errors.lock().insert(stage, error.clone());
+            }
         }
-        tracing::error!(?stage, %error, "background step failed; it will be retried");
-        *self.background.last_error.lock() = Some(error.clone());
+        result
     }
 }

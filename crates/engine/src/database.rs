@@ -13,13 +13,15 @@ use waybill_wal::{DatabaseId, FrameBatch, Log, LogPosition, Lsn};
 
 use crate::background::Background;
 use crate::commit::Submission;
+use crate::disk_space::DiskSpace;
 use crate::pipeline::Pipeline;
+use crate::progress::PublishedLsn;
 use crate::recovery::{Recovered, recover};
 use crate::replay::CheckpointMetadata;
 use crate::signal::Signals;
 use crate::{
-    Catalog, Clock, CommitBatch, DatabaseOptions, Epoch, PendingOutcomes, STORE_DIRECTORY_NAME,
-    View, WriteRequest,
+    Catalog, Clock, CommitBatch, DatabaseOptions, DiskLevel, Epoch, PendingOutcomes,
+    STORE_DIRECTORY_NAME, View, WriteRequest,
 };
 
 /// A durable checkpoint whose files stay on disk while this value exists.
@@ -64,9 +66,10 @@ pub struct Database {
     pub(crate) store: Arc<Store<Catalog>>,
     pub(crate) pipeline: Pipeline,
     pub(crate) background: Background,
+    pub(crate) disk_space: DiskSpace,
     pub(crate) signals: Signals,
     pub(crate) durable_lsn: watch::Sender<Lsn>,
-    pub(crate) applied_lsn: watch::Sender<Lsn>,
+    pub(crate) applied_lsn: PublishedLsn,
     failure: watch::Sender<Option<StorageError>>,
 }
 
@@ -91,15 +94,16 @@ impl Database {
         let database = Self {
             file_system: file_system.clone(),
             directory: directory.to_owned(),
-            options,
-            background: Background::new(&log.log, clock.get_monotonic_time()),
+            background: Background::new(&log.log, &*clock),
+            disk_space: DiskSpace::new(),
             clock,
             log: log.log.clone(),
             store,
-            pipeline: Pipeline::new(log, replayer, gate),
+            pipeline: Pipeline::new(log, replayer, gate, &options),
+            options,
             signals: Signals::default(),
             durable_lsn: watch::Sender::new(last_lsn),
-            applied_lsn: watch::Sender::new(applied_lsn),
+            applied_lsn: PublishedLsn::new(applied_lsn),
             failure: watch::Sender::default(),
         };
         database.update_checkpoint_status()?;
@@ -116,21 +120,20 @@ impl Database {
         &self.log
     }
 
-    /// Notes that a follower or another reader uses this node's log, so that it gets the full
-    /// [`DatabaseOptions::log_retention_bytes`].
-    pub fn register_log_reader(&self) {
-        self.background.has_log_readers.store(true, SeqCst);
-    }
-
     /// Returns the LSN of the last published frame. The current view reflects the last commit at or
     /// below it.
     pub fn get_applied_lsn(&self) -> Lsn {
-        *self.applied_lsn.borrow()
+        self.applied_lsn.get_lsn()
     }
 
     /// Returns the LSN of the newest durable checkpoint.
     pub fn get_checkpoint_lsn(&self) -> Lsn {
         self.background.checkpoint.borrow().lsn
+    }
+
+    /// Returns the LSN of the last frame that the newest durable checkpoint covers.
+    pub(crate) fn get_checkpoint_position_lsn(&self) -> Lsn {
+        self.background.checkpoint.borrow().position_lsn
     }
 
     /// Returns the number of imports that are being staged.
@@ -177,9 +180,12 @@ impl Database {
         reported.or_else(|| self.load_view().get_corruption().cloned())
     }
 
-    /// Returns the last I/O error of a background stage.
-    pub fn get_background_error(&self) -> Option<StorageError> {
-        self.background.last_error.lock().clone()
+    /// Describes a low disk, or else the I/O error of a background stage that is still failing.
+    pub fn get_background_error(&self) -> Option<String> {
+        self.describe_low_disk().or_else(|| {
+            let errors = self.background.errors.lock();
+            errors.values().next().map(ToString::to_string)
+        })
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -240,8 +246,7 @@ impl Database {
             .send_modify(|status| status.error = None);
         self.signals.flush.notify();
         let mut status = self.background.checkpoint.subscribe();
-        self.pipeline.is_checkpoint_requested.store(true, SeqCst);
-        self.signals.apply.notify();
+        self.schedule_checkpoint();
         async move {
             match status
                 .wait_for(|status| status.lsn >= lsn || status.error.is_some())
@@ -256,6 +261,12 @@ impl Database {
                 Err(_) => std::future::pending().await,
             }
         }
+    }
+
+    /// Makes the next apply step begin a checkpoint.
+    pub(crate) fn schedule_checkpoint(&self) {
+        self.pipeline.is_checkpoint_requested.store(true, SeqCst);
+        self.signals.apply.notify();
     }
 
     /// Pins the newest durable checkpoint.
@@ -288,10 +299,14 @@ impl Database {
     pub fn append_frames(&self, batch: FrameBatch) {
         if !batch.is_empty() {
             self.background.is_following.store(true, SeqCst);
-            self.pipeline.gate.lock().record_frames(&batch);
-            self.pipeline.append(batch);
-            self.signals.write.notify();
+            self.enqueue_frames(batch);
         }
+    }
+
+    pub(crate) fn enqueue_frames(&self, batch: FrameBatch) {
+        self.pipeline.gate.lock().record_frames(&batch);
+        self.pipeline.append(batch);
+        self.signals.write.notify();
     }
 
     /// Returns whether memory and disk space allow another [`Self::append_frames`].
@@ -300,14 +315,16 @@ impl Database {
         // the stream. The primary's own budget bounds them.
         let is_waiting_for_quorum =
             || self.get_applied_lsn() >= self.pipeline.gate.lock().get_limit();
-        (self.has_pipeline_capacity() || is_waiting_for_quorum()) && !self.background.is_disk_low()
+        (self.has_pipeline_capacity() || is_waiting_for_quorum())
+            && self.get_disk_level() < DiskLevel::Critical
     }
 
     /// Waits until [`Self::has_append_capacity`].
     pub async fn wait_for_append_capacity(&self) {
-        if !self.has_append_capacity() {
-            let mut applied_lsn = self.subscribe_applied();
-            let _ = applied_lsn.wait_for(|_| self.has_append_capacity()).await;
+        let mut applied_lsn = self.subscribe_applied();
+        while !self.has_append_capacity() {
+            // The database holds the sender.
+            let _ = applied_lsn.changed().await;
         }
     }
 }
@@ -319,12 +336,15 @@ impl Database {
     #[must_use]
     pub fn prefetch(&self, batch: &mut CommitBatch, io_mode: IoMode) -> bool {
         let pin = self.pipeline.prefetch_pins.load_full();
-        batch.prefetch(pin, &self.load_view(), io_mode).is_ok()
+        let budget = &self.pipeline.read_set_budget;
+        batch
+            .prefetch(pin, &self.load_view(), io_mode, budget)
+            .is_ok()
     }
 
-    /// Queues a write. Writes take effect in the order of these calls, except as
-    /// [`CommitBatch::add_commit`] notes. Commits must be prefetched. The caller bounds the memory
-    /// of its outstanding requests.
+    /// Queues a write. The commits of one client take effect in the order of these calls, except as
+    /// [`CommitBatch::add_commit`] notes, and so do the other writes. Commits should be prefetched.
+    /// The caller bounds the memory of its outstanding requests.
     pub fn submit(&self, request: WriteRequest) -> PendingOutcomes {
         let (submission, outcomes) = Submission::new(request);
         let mut submissions = self.pipeline.submissions.lock();

@@ -97,7 +97,6 @@ impl Database {
         cursor: FeedCursor,
         sink: &mut dyn FeedSink,
     ) -> Result<FeedCursor, Error> {
-        self.register_log_reader();
         // In this order, the catalog knows every table up to `applied_lsn`.
         let applied_lsn = self.get_applied_lsn();
         let catalog = self.load_view().get_schema().clone();

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, Lsn};
+use waybill_wal::{BatchBuilder, FrameKind, Lsn};
 
 use crate::commit::Sequencer;
 use crate::format::payload::EpochPayload;
@@ -59,9 +59,13 @@ impl Database {
         }
     }
 
+    pub(crate) fn is_primary(&self) -> bool {
+        self.pipeline.is_primary.load(SeqCst)
+    }
+
     /// Returns whether a client's reply waits for the next sync of this node.
     pub(crate) fn is_sync_awaited(&self) -> bool {
-        self.pipeline.is_primary.load(SeqCst) || self.pipeline.is_awaited_by_primary.load(SeqCst)
+        self.is_primary() || self.pipeline.is_awaited_by_primary.load(SeqCst)
     }
 
     /// Sets whether commits of the primary wait for this follower's syncs, which then must not be
@@ -89,7 +93,7 @@ impl Database {
         }
         let parts = [&*payload.encode(), &membership.unwrap_or_default()];
         let lsn = builder.append(FrameKind::Epoch, &parts);
-        self.append_own_frames(builder.take_batch());
+        self.enqueue_frames(builder.take_batch());
         lsn
     }
 
@@ -110,13 +114,8 @@ impl Database {
             }
         };
         let lsn = frames.get_last().lsn;
-        self.append_own_frames(frames);
+        self.enqueue_frames(frames);
         lsn
-    }
-
-    fn append_own_frames(&self, frames: FrameBatch) {
-        self.append_frames(frames);
-        self.background.is_following.store(false, SeqCst);
     }
 
     /// Starts accepting writes. All frames before the last epoch frame must be applied.
@@ -131,6 +130,7 @@ impl Database {
         );
         self.pipeline.is_paused.store(false, SeqCst);
         self.pipeline.is_primary.store(true, SeqCst);
+        self.background.is_following.store(false, SeqCst);
         *sequencer = Some(Sequencer::new(
             &state,
             self.get_appended_position(),

@@ -19,10 +19,8 @@ pub struct DatabaseOptions {
     pub memory_limit_bytes: u64,
     /// The number of table files that stay open.
     pub descriptor_limit: u64,
-    /// Log kept for followers, beyond what recovery needs.
+    /// Log kept for followers and feed consumers, beyond what recovery needs.
     pub log_retention_bytes: u64,
-    /// The lower retention of a follower whose log nobody has read since its start.
-    pub leaf_log_retention_bytes: u64,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
     /// The most by which an asynchronous follower multiplies that interval and its memtables. No
@@ -30,7 +28,7 @@ pub struct DatabaseOptions {
     pub follower_checkpoint_scale: f64,
     /// Writes are refused while the disk has less free space than this.
     pub disk_reserve_bytes: u64,
-    /// The primary uptime for which a commit id is remembered.
+    /// The time of service for which a commit id is remembered.
     pub commit_id_retention: Duration,
     /// An import is aborted after this long without a part.
     pub import_timeout: Duration,
@@ -48,7 +46,6 @@ impl Default for DatabaseOptions {
             memory_limit_bytes: 4 << 30,
             descriptor_limit: StoreOptions::default().descriptor_limit,
             log_retention_bytes: 4 << 30,
-            leaf_log_retention_bytes: 256 << 20,
             checkpoint_interval_bytes: 256 << 20,
             follower_checkpoint_scale: 2.5,
             disk_reserve_bytes: 512 << 20,
@@ -99,6 +96,11 @@ impl DatabaseOptions {
     /// Returns the limit on frames that are appended but not yet applied.
     pub(crate) fn get_pipeline_budget_bytes(&self) -> u64 {
         (self.memory_limit_bytes / 32).min(32 << 20)
+    }
+
+    /// Returns the limit on the rows that prefetched commits hold.
+    pub(crate) fn get_read_set_budget_bytes(&self) -> usize {
+        (self.memory_limit_bytes / 32) as usize
     }
 
     /// Returns the limit on the writes that the sequencer retains for slow prefetches.

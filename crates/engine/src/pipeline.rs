@@ -16,10 +16,12 @@ use waybill_vfs::StorageError;
 use waybill_wal::{FrameBatch, Log, LogPosition, LogWriter, OpenedLog, SyncedGroup, WitnessWriter};
 
 use crate::apply::Applier;
-use crate::commit::{Completion, PrefetchPins, Sequencer, SequencerInput, Submission};
+use crate::commit::{
+    Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, SequencerInput, Submission,
+};
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{Replayer, StagedImports};
-use crate::{Database, WriteRequest};
+use crate::{Database, DatabaseOptions, DiskLevel, WriteRequest};
 
 /// The commits of one sequencer step take about this much memory. A whole backlog in one step
 /// would pass the later stages as one group, and leave all but one of them idle.
@@ -46,6 +48,7 @@ pub(crate) struct Pipeline {
     pub applier: Mutex<Applier>,
 
     pub submissions: Mutex<VecDeque<Submission>>,
+    load_request: Mutex<Option<LoadRequest>>,
     pub appended: Mutex<AppendQueue>,
     synced: Mutex<Vec<SyncedGroup>>,
     pub gate: Mutex<QuorumGate>,
@@ -55,6 +58,7 @@ pub(crate) struct Pipeline {
     pub completions: Mutex<VecDeque<Completion>>,
 
     pub prefetch_pins: PrefetchPins,
+    pub read_set_budget: Arc<ReadSetBudget>,
     pub staged_imports: ArcSwap<StagedImports>,
     pub commit_id_expiry_lsn: AtomicU64,
     /// The LSN of the last witness whose write has begun.
@@ -78,7 +82,12 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(log: OpenedLog, replayer: Replayer, gate: QuorumGate) -> Self {
+    pub fn new(
+        log: OpenedLog,
+        replayer: Replayer,
+        gate: QuorumGate,
+        options: &DatabaseOptions,
+    ) -> Self {
         let state = replayer.get_state();
         let appended = AppendQueue {
             batches: Vec::new(),
@@ -91,6 +100,8 @@ impl Pipeline {
             witness: Mutex::new((log.witness, Duration::ZERO)),
             applier: Mutex::new(Applier::new(replayer)),
             submissions: Mutex::default(),
+            load_request: Mutex::default(),
+            read_set_budget: ReadSetBudget::new(options.get_read_set_budget_bytes()),
             appended: Mutex::new(appended),
             synced: Mutex::default(),
             committed: Mutex::default(),
@@ -136,7 +147,7 @@ impl Pipeline {
     }
 
     /// Returns the submissions for one step of the sequencer.
-    fn take_submissions(&self) -> Vec<Submission> {
+    fn take_submissions(&self) -> VecDeque<Submission> {
         let mut queue = self.submissions.lock();
         let mut total_bytes = 0;
         let is_within_step = |submission: &&Submission| {
@@ -151,6 +162,16 @@ impl Pipeline {
         self.has_submission_backlog
             .store(count < queue.len(), SeqCst);
         queue.drain(..count).collect()
+    }
+
+    /// Makes `submissions` the first of the next step.
+    fn restore_submissions(&self, mut submissions: VecDeque<Submission>) {
+        if !submissions.is_empty() {
+            let mut queue = self.submissions.lock();
+            submissions.append(&mut queue);
+            *queue = submissions;
+            self.has_submission_backlog.store(true, SeqCst);
+        }
     }
 
     /// Hands the frames that `gate` releases to the apply stage. Returns whether there were any.
@@ -180,6 +201,7 @@ impl Pipeline {
     pub fn abandon_requests(&self) {
         self.is_abandoned.store(true, SeqCst);
         self.submissions.lock().clear();
+        *self.load_request.lock() = None;
         self.completions.lock().clear();
     }
 }
@@ -215,7 +237,7 @@ impl Database {
         if !self.has_pipeline_capacity() || pipeline.is_paused.load(SeqCst) {
             return false;
         }
-        let submissions = pipeline.take_submissions();
+        let mut submissions = pipeline.take_submissions();
         let has_submissions = !submissions.is_empty();
         let input = SequencerInput {
             now: self.clock.get_monotonic_time(),
@@ -223,12 +245,19 @@ impl Database {
             applied_lsn: self.get_applied_lsn(),
             commit_id_expiry_lsn: pipeline.commit_id_expiry_lsn.load(SeqCst),
             unapplied_bytes: pipeline.get_unapplied_bytes() as usize,
-            is_disk_low: self.background.is_disk_low(),
+            is_disk_low: self.get_disk_level() > DiskLevel::Normal,
             staged_imports: &pipeline.staged_imports.load(),
             prefetch_pins: &pipeline.prefetch_pins,
             options: &self.options,
         };
-        let mut completions = sequencer.sequence(&input, submissions);
+        let mut completions = sequencer.sequence(&input, &mut submissions);
+        pipeline.restore_submissions(submissions);
+        let load_request = sequencer.take_load_request(input.applied_lsn);
+        let has_load_request = load_request.is_some();
+        if has_load_request {
+            *pipeline.load_request.lock() = load_request;
+            self.signals.load.notify();
+        }
         if self.is_synchronous() {
             sequencer.require_new_frame(self.get_appended_position().lsn, &mut completions);
         }
@@ -246,7 +275,22 @@ impl Database {
         if first_lsn.is_some_and(|lsn| lsn <= self.get_applied_lsn()) {
             self.send_completions();
         }
-        has_submissions || has_frames || has_completions
+        has_submissions || has_frames || has_completions || has_load_request
+    }
+
+    pub(crate) fn run_load(&self) -> bool {
+        let Some(mut request) = self.pipeline.load_request.lock().take() else {
+            return false;
+        };
+        let submission = &mut request.submission;
+        if let WriteRequest::Commits(batch) = &mut submission.request {
+            let pin = self.pipeline.prefetch_pins.load_full();
+            batch.load_turn(submission.outcomes.len(), pin, &self.get_view());
+        }
+        // An error means that the epoch has ended, and the outcome is reported as unknown.
+        let _ = request.sender.send(request.submission);
+        self.signals.sequence.notify();
+        true
     }
 
     pub(crate) fn run_write(&self) -> Result<bool, StorageError> {

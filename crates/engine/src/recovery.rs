@@ -1,5 +1,6 @@
 //! Creates a database, and rebuilds its state from the checkpoint and the log.
 
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use waybill_wal::{
 
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
-use crate::{Catalog, DatabaseOptions};
+use crate::{Catalog, DatabaseOptions, release_reserve_file};
 
 /// The subdirectory of a data directory that holds the log.
 pub const LOG_DIRECTORY_NAME: &str = "wal";
@@ -64,6 +65,7 @@ pub(crate) fn recover(
         directory.join(LOG_DIRECTORY_NAME),
         directory.join(STORE_DIRECTORY_NAME),
     );
+    release_reserve_file(&**file_system, directory)?;
     let checkpoint = read_checkpoint(file_system, &store_directory)?;
     let metadata = CheckpointMetadata::decode(&checkpoint, &store_directory)?;
     let (checkpoint_lsn, replay_after) = (metadata.state.position.lsn, metadata.replay_after);
@@ -129,6 +131,7 @@ fn replay_log(
     let batches = read_batches(cursor.expect("open_log verified this position"), last_lsn);
     let file_removal = LazyLock::new(|| store.remove_unreferenced_files());
     let mut replayed_lsn = replay_after.lsn;
+    let mut is_disk_full = false;
     let mut replay_batch = |batch: Result<FrameBatch, StorageError>| {
         let batch = batch?;
         replayed_lsn = batch.get_last().lsn;
@@ -140,9 +143,9 @@ fn replay_log(
         replayer.publish();
         replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
         // Flushing is left to the background threads unless memory runs out first.
-        if store.get_pressure() >= 1.0 {
+        if store.get_pressure() >= 1.0 && !is_disk_full {
             file_removal.clone()?;
-            while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
+            is_disk_full = !relieve_pressure(store)?;
         }
         Ok(())
     };
@@ -164,6 +167,23 @@ fn replay_log(
         "the reader of the log has stopped early"
     );
     Ok(())
+}
+
+/// Flushes and merges until the writer may continue. Returns `false` if the disk is too full for
+/// that. The rest of the log is then replayed into memory, as the last process held it, because only a
+/// running node can truncate the log or apply a remedy.
+fn relieve_pressure(store: &Store<Catalog>) -> Result<bool, StorageError> {
+    let run_steps = || -> Result<(), StorageError> {
+        while store.get_pressure() >= 1.0 && (store.run_flush()? || store.run_compaction()?) {}
+        Ok(())
+    };
+    match run_steps() {
+        Err(error) if matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded)) => {
+            tracing::warn!(%error, "the disk is full; replaying without a checkpoint");
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    }
 }
 
 /// Returns the frames through `last_lsn`.

@@ -35,6 +35,7 @@ impl Signal {
 #[derive(Debug, Default)]
 pub struct Signals {
     pub sequence: Signal,
+    pub load: Signal,
     pub write: Signal,
     pub witness: Signal,
     pub apply: Signal,
@@ -48,6 +49,7 @@ impl Signals {
     pub fn notify_all(&self) {
         let Self {
             sequence,
+            load,
             write,
             witness,
             apply,
@@ -57,7 +59,7 @@ impl Signals {
             scrub,
         } = self;
         [
-            sequence, write, witness, apply, flush, compact, maintain, scrub,
+            sequence, load, write, witness, apply, flush, compact, maintain, scrub,
         ]
         .into_iter()
         .for_each(Signal::notify);

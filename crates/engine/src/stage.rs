@@ -5,10 +5,12 @@ use waybill_vfs::StorageError;
 use crate::Database;
 
 /// A kind of step. Any interleaving of steps is correct, from any threads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     /// Turns submitted writes into frames.
     Sequence,
+    /// Reads the rows of commits that are too large to prefetch.
+    Load,
     /// Writes and syncs the appended frames as one group.
     Write,
     /// Records the synced groups in the witness.
@@ -19,7 +21,9 @@ pub enum Stage {
     Flush,
     /// Merges checkpoint files.
     Compact,
-    /// Prepares and truncates log segments, and checks the free disk space.
+    /// Measures the free disk space.
+    CheckSpace,
+    /// Prepares and truncates log segments.
     Maintain,
     /// Verifies stored files.
     Scrub,
@@ -27,13 +31,15 @@ pub enum Stage {
 
 impl Stage {
     /// All stages, in the order in which a write passes them.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Sequence,
+        Self::Load,
         Self::Write,
         Self::Witness,
         Self::Apply,
         Self::Flush,
         Self::Compact,
+        Self::CheckSpace,
         Self::Maintain,
         Self::Scrub,
     ];
@@ -49,16 +55,18 @@ impl Database {
             return Ok(false);
         }
         let fail = |error: &StorageError| self.fail(error);
-        let report = |error: &StorageError| self.report_background_error(stage, error);
+        let report = |result| self.record_background_result(stage, result);
         match stage {
             Stage::Sequence => Ok(self.run_sequence()),
+            Stage::Load => Ok(self.run_load()),
             Stage::Write => self.run_write().inspect_err(fail),
             Stage::Witness => self.run_witness().inspect_err(fail),
             Stage::Apply => self.run_apply().inspect_err(fail),
-            Stage::Flush => self.run_flush().inspect_err(report),
-            Stage::Compact => self.run_compaction().inspect_err(report),
-            Stage::Maintain => self.run_maintenance().inspect_err(report),
-            Stage::Scrub => self.run_scrub().inspect_err(report),
+            Stage::Flush => report(self.run_flush()),
+            Stage::Compact => report(self.run_compaction()),
+            Stage::CheckSpace => report(self.run_space_check()),
+            Stage::Maintain => report(self.run_maintenance()),
+            Stage::Scrub => report(self.run_scrub()),
         }
     }
 }

@@ -76,10 +76,12 @@ impl Database {
         #[rustfmt::skip]
         let groups: [(&str, usize, ThreadClass, GetSignal, Step); _] = [
             ("sequence", 1, Pipeline, |all| &all.sequence, run_sequence_step),
+            ("load", 1, Foreground, |all| &all.load, |database| run_step(database, Stage::Load)),
             ("write", 1, Pipeline, |all| &all.write, run_write_step),
             ("witness", 1, Pipeline, |all| &all.witness, run_witness_step),
             ("apply", 1, Pipeline, |all| &all.apply, |database| run_step(database, Stage::Apply)),
             ("maintain", 1, Foreground, |all| &all.maintain, run_maintenance_step),
+            ("check-space", 1, Foreground, |all| &all.maintain, run_space_check_step),
             ("pace", 1, Foreground, |all| &all.maintain, run_pacing_step),
             ("flush", flush_count, urgent, |all| &all.flush, run_flush_step),
             ("compact", compact_count, deferrable, |all| &all.compact, |database| run_step(database, Stage::Compact)),
@@ -219,6 +221,11 @@ fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {
     if database.run_stage(Stage::Maintain)? {
         return Ok(Duration::ZERO);
     }
+    Ok(get_wait_time(observe_log_activity(database)))
+}
+
+fn run_space_check_step(database: &Database) -> Result<Duration, StorageError> {
+    database.run_stage(Stage::CheckSpace)?;
     Ok(get_wait_time(observe_log_activity(database)))
 }
 

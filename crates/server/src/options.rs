@@ -55,10 +55,9 @@ pub struct ServeOptions {
     /// flushes and full buffers with little data
     #[arg(long, hide = true, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_TEST_MEMORY_LIMIT_BYTES>)]
     test_memory_limit: Option<u64>,
-    /// Log kept for followers, beyond what recovery needs [default: 4GiB, but 256MiB on a follower
-    /// whose log nobody reads]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    pub log_retention: Option<u64>,
+    /// Log kept for followers and feed consumers, beyond what recovery needs
+    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_size)]
+    pub log_retention: u64,
     /// Maximum log between two checkpoints [default: 256MiB, but up to 640MiB on an asynchronous
     /// follower]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -66,7 +65,7 @@ pub struct ServeOptions {
     /// Refuse writes while the disk has less free space than this
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
     pub disk_reserve: u64,
-    /// Primary uptime for which a commit id is remembered
+    /// Time of service for which a commit id is remembered
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     pub commit_id_retention: Duration,
     /// Abort an import after this long without a part
@@ -127,10 +126,7 @@ impl ServeOptions {
         DatabaseOptions {
             memory_limit_bytes: limits.memory_bytes,
             descriptor_limit: limits.descriptors.table_file_count as u64,
-            log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
-            leaf_log_retention_bytes: self
-                .log_retention
-                .unwrap_or(defaults.leaf_log_retention_bytes),
+            log_retention_bytes: self.log_retention,
             checkpoint_interval_bytes: self
                 .checkpoint_interval
                 .unwrap_or(defaults.checkpoint_interval_bytes),

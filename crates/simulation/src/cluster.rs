@@ -40,9 +40,7 @@ impl Cluster {
             machines: (0..settings.upstreams.len())
                 .map(|index| Machine::new(&mut world, index))
                 .collect(),
-            clients: (0..settings.client_count)
-                .map(|_| Client::default())
-                .collect(),
+            clients: (0..settings.client_count as u64).map(Client::new).collect(),
             importers: (0..settings.importer_count)
                 .map(|_| Importer::default())
                 .collect(),

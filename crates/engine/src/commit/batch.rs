@@ -9,8 +9,9 @@ use waybill_store::TableId;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Span;
 use super::action::{BoundAction, bind_action};
+use super::budget::Reservation;
+use super::{ClientId, Span};
 use crate::catalog::{COMMIT_ID_TABLE, Catalog};
 use crate::format::payload::{FENCED_FINGERPRINT, get_commit_id_key};
 
@@ -23,14 +24,28 @@ const LINEAR_SEARCH_ROW_COUNT: usize = 16;
 /// reads it sequentially.
 #[derive(Debug, Default)]
 pub struct CommitBatch {
+    pub(super) client_id: ClientId,
     pub(super) arena: Vec<u8>,
     pub(super) commits: Vec<Commit>,
     pub(super) operations: Vec<BoundOperation>,
     pub(super) rows: Vec<RowSlot>,
-    /// The LSN of the prefetched rows, and the pin that retains all later writes.
-    pub(super) prefetch: Option<(Lsn, Arc<()>)>,
+    pub(super) read_set: Option<ReadSet>,
     /// Whether a prefetch has found that a row needs the disk.
     pub(super) is_cold: bool,
+}
+
+/// Describes the prefetched rows of a batch.
+#[derive(Debug)]
+pub(super) struct ReadSet {
+    /// The LSN of the view that they were read from.
+    pub lsn: Lsn,
+    /// The index of the first commit whose rows were not read.
+    pub end_commit_index: usize,
+    /// Where they start in the arena.
+    pub arena_offset: usize,
+    /// Retains all writes after `lsn`.
+    pub _pin: Arc<()>,
+    pub _reservation: Reservation,
 }
 
 #[derive(Debug)]
@@ -44,6 +59,8 @@ pub(super) struct Commit {
 pub(super) struct CommitId {
     pub text: Span,
     pub fingerprint: [u8; 8],
+    /// An LSN below that of any earlier attempt, or `Lsn::MAX` if the client has stated none.
+    pub after_lsn: Lsn,
     /// The id's row in the commit id table.
     pub row: RowSlot,
 }
@@ -106,6 +123,14 @@ pub(super) struct BoundOperation {
 }
 
 impl CommitBatch {
+    /// Returns an empty batch that takes effect after the batches submitted earlier with `client_id`.
+    pub fn new(client_id: ClientId) -> Self {
+        Self {
+            client_id,
+            ..Self::default()
+        }
+    }
+
     /// Returns the number of commits.
     pub(super) fn get_commit_count(&self) -> usize {
         self.commits.len()
@@ -137,6 +162,18 @@ impl CommitBatch {
     /// Adds a `COMMIT.RESOLVE`.
     pub fn add_resolve(&mut self, id: &[u8]) {
         self.push_commit(Some(id), 0, Ok(CommitBody::Resolve));
+    }
+
+    /// States that no attempt of the last command can have committed at or below `after_lsn`. If its
+    /// id is not found and may have expired since then, it fails with `EXPIRED`.
+    pub fn set_after_lsn(&mut self, after_lsn: Lsn) {
+        if let Some(id) = self
+            .commits
+            .last_mut()
+            .and_then(|commit| commit.id.as_mut())
+        {
+            id.after_lsn = after_lsn;
+        }
     }
 
     /// Adds a `TABLE.CREATE`.
@@ -192,10 +229,10 @@ impl CommitBatch {
         })
     }
 
-    /// Commits that free a large amount of space with little log are allowed to use the reserve.
+    /// Commits that free space or settle an outcome with little log are allowed to use the reserve.
     pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody) -> bool {
         match body {
-            CommitBody::DropTable(_) => true,
+            CommitBody::DropTable(_) | CommitBody::Resolve => true,
             CommitBody::Transaction(Transaction {
                 import: None,
                 operations,
@@ -219,6 +256,7 @@ impl CommitBatch {
                 Ok(CommitBody::Resolve) => FENCED_FINGERPRINT,
                 _ => fingerprint.max(1).to_le_bytes(),
             },
+            after_lsn: Lsn::MAX,
             row: RowSlot::new(
                 &mut self.arena,
                 COMMIT_ID_TABLE,

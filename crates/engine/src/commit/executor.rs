@@ -51,6 +51,7 @@ pub struct Executor {
     /// The row indexes by table and key. The first range delete fills it.
     sorted_row_indexes: Vec<usize>,
     work_bytes: usize,
+    earlier_work_bytes: usize,
     records: Vec<u8>,
     /// The end of each written row's record in `records`.
     record_ends: Vec<usize>,
@@ -124,6 +125,11 @@ impl Executor {
         }
     }
 
+    /// Returns the bytes that all transactions so far have copied or compared.
+    pub fn get_total_work_bytes(&self) -> usize {
+        self.earlier_work_bytes + self.work_bytes
+    }
+
     fn reset(&mut self, row_count: usize) {
         self.rows.clear();
         self.rows.resize(row_count, RowState::Untouched);
@@ -131,7 +137,7 @@ impl Executor {
         self.values.shrink_to(4 << 20);
         self.deleted_ranges.clear();
         self.sorted_row_indexes.clear();
-        self.work_bytes = 0;
+        self.earlier_work_bytes += std::mem::take(&mut self.work_bytes);
         self.records.clear();
         self.records.shrink_to(4 << 20);
         self.record_ends.clear();

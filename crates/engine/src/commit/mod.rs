@@ -5,12 +5,15 @@
 //! hot row costs no lock and no retry.
 
 mod action;
+mod backlog;
 mod batch;
+mod budget;
 mod executor;
 mod imports;
 mod prefetch;
 mod recent_writes;
 mod sequencer;
+mod uptime;
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -19,7 +22,10 @@ use tokio::sync::oneshot;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_wal::Lsn;
 
+pub use backlog::ClientId;
+pub(crate) use backlog::LoadRequest;
 pub use batch::CommitBatch;
+pub(crate) use budget::ReadSetBudget;
 pub use imports::ImportPart;
 pub(crate) use recent_writes::PrefetchPins;
 pub(crate) use sequencer::{Sequencer, SequencerInput};
@@ -55,6 +61,8 @@ type Outcomes = Vec<Result<Outcome, Error>>;
 /// A request that waits for the sequencer.
 pub(crate) struct Submission {
     pub request: WriteRequest,
+    /// The outcomes of the commits that earlier turns have sequenced.
+    pub outcomes: Outcomes,
     sender: oneshot::Sender<Outcomes>,
 }
 
@@ -63,7 +71,11 @@ impl Submission {
         let (sender, receiver) = oneshot::channel();
         let outcome_count = request.get_outcome_count();
         (
-            Self { request, sender },
+            Self {
+                request,
+                outcomes: Vec::new(),
+                sender,
+            },
             PendingOutcomes {
                 receiver,
                 outcome_count,
@@ -76,6 +88,12 @@ impl Submission {
     fn load_into_cache(&self) {
         if let WriteRequest::Commits(batch) = &self.request {
             batch.load_into_cache();
+        }
+    }
+
+    fn release_rows(&mut self) {
+        if let WriteRequest::Commits(batch) = &mut self.request {
+            batch.release_rows();
         }
     }
 

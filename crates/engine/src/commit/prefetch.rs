@@ -1,13 +1,17 @@
 //! Reads the rows of a batch from one view, so that the sequencer performs no reads.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use waybill_protocol::{Error, ErrorCode};
+use waybill_protocol::Error;
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row};
+use waybill_wal::Lsn;
 
 use super::Span;
-use super::batch::{CommitBatch, CommitBody, RowDemand, RowSlot};
+use super::backlog::TURN_BYTES;
+use super::batch::{CommitBatch, CommitBody, ReadSet, RowDemand, RowSlot};
+use super::budget::{ReadSetBudget, Reservation};
 use crate::{View, convert_storage_error};
 
 /// Limit on the values that the `UPDATE`, `INCR`, `REQUIRE` and `IF` operations of a commit read.
@@ -22,6 +26,15 @@ const MIN_READ_AHEAD_ROW_COUNT: usize = 16;
 /// The batch needs a read from the disk or very many lookups, which [`IoMode::CacheOnly`] forbids.
 pub(crate) struct WouldBlock;
 
+/// Why the rows were not read.
+enum LoadError {
+    WouldBlock,
+    OverBudget,
+}
+
+/// Returns whether the arena may hold rows of this total length.
+type ReserveBytes<'a> = &'a mut dyn FnMut(usize) -> bool;
+
 /// A row that the sequencer needs.
 #[derive(Clone, Copy)]
 struct Lookup {
@@ -32,34 +45,87 @@ struct Lookup {
 
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
-    /// its commit. After [`WouldBlock`], the call can be repeated.
+    /// its commit. After [`WouldBlock`], the call can be repeated. Rows that exceed one turn or
+    /// `budget` are left to [`Self::load_turn`].
     pub(crate) fn prefetch(
         &mut self,
         pin: Arc<()>,
         view: &View,
         io_mode: IoMode,
+        budget: &Arc<ReadSetBudget>,
     ) -> Result<(), WouldBlock> {
-        let lookups = self.list_lookups(view);
+        let arena_offset = self.arena.len();
+        let mut reservation = Reservation::default();
+        let mut reserve = |bytes| bytes <= TURN_BYTES && reservation.try_grow(budget, bytes);
+        match self.load_commits(0..self.commits.len(), view, io_mode, &mut reserve) {
+            Ok(()) => {
+                self.read_set = Some(ReadSet {
+                    lsn: view.get_lsn(),
+                    end_commit_index: self.commits.len(),
+                    arena_offset,
+                    _pin: pin,
+                    _reservation: reservation,
+                });
+            }
+            Err(LoadError::OverBudget) => self.arena.shrink_to_fit(),
+            Err(LoadError::WouldBlock) => return Err(WouldBlock),
+        }
+        Ok(())
+    }
+
+    /// Reads the rows for one turn, from the commit at `first_index` on. It needs no reservation,
+    /// because only one batch has its turn at a time.
+    pub(crate) fn load_turn(&mut self, first_index: usize, pin: Arc<()>, view: &View) {
+        let arena_offset = self.arena.len();
+        let mut index = first_index;
+        while index < self.commits.len() && self.arena.len() - arena_offset < TURN_BYTES {
+            let result = self.load_commits(index..index + 1, view, IoMode::Blocking, &mut |_| true);
+            assert!(result.is_ok(), "the load may block and has no budget");
+            index += 1;
+        }
+        self.read_set = Some(ReadSet {
+            lsn: view.get_lsn(),
+            end_commit_index: index,
+            arena_offset,
+            _pin: pin,
+            _reservation: Reservation::default(),
+        });
+    }
+
+    /// Frees the prefetched rows.
+    pub(super) fn release_rows(&mut self) {
+        if let Some(read_set) = self.read_set.take() {
+            self.arena.truncate(read_set.arena_offset);
+            self.arena.shrink_to_fit();
+        }
+    }
+
+    fn load_commits(
+        &mut self,
+        commit_indexes: Range<usize>,
+        view: &View,
+        io_mode: IoMode,
+        reserve: ReserveBytes<'_>,
+    ) -> Result<(), LoadError> {
+        let lookups = self.list_lookups(commit_indexes, view);
         if io_mode == IoMode::CacheOnly && lookups.len() > MAX_CACHE_ONLY_ROW_COUNT {
-            return Err(WouldBlock);
+            return Err(LoadError::WouldBlock);
         }
         // A blocking call skips the attempt that has failed.
-        if !self.is_cold || io_mode != IoMode::Blocking {
-            self.is_cold = self
-                .prefetch_rows(&lookups, view, IoMode::CacheOnly)
-                .is_err();
-        }
-        if self.is_cold {
-            if io_mode != IoMode::Blocking {
-                return Err(WouldBlock);
+        if !std::mem::take(&mut self.is_cold) || io_mode != IoMode::Blocking {
+            match self.prefetch_rows(&lookups, view, IoMode::CacheOnly, reserve) {
+                Err(LoadError::WouldBlock) => {}
+                result => return result,
             }
-            if lookups.len() >= MIN_READ_AHEAD_ROW_COUNT {
-                self.probe_rows(&lookups, view, IoMode::ReadAhead);
-            }
-            self.prefetch_rows(&lookups, view, IoMode::Blocking)?;
         }
-        self.prefetch = Some((view.get_lsn(), pin));
-        Ok(())
+        if io_mode != IoMode::Blocking {
+            self.is_cold = true;
+            return Err(LoadError::WouldBlock);
+        }
+        if lookups.len() >= MIN_READ_AHEAD_ROW_COUNT {
+            self.probe_rows(&lookups, view, IoMode::ReadAhead);
+        }
+        self.prefetch_rows(&lookups, view, IoMode::Blocking, reserve)
     }
 
     /// Looks up rows only to provoke their misses, so that the disk reads overlap. Errors recur when
@@ -77,12 +143,19 @@ impl CommitBatch {
         lookups: &[Lookup],
         view: &View,
         io_mode: IoMode,
-    ) -> Result<(), WouldBlock> {
+        reserve: ReserveBytes<'_>,
+    ) -> Result<(), LoadError> {
+        // A blocking lookup can allocate a row of the maximum size before its length is known.
+        let group_length = if io_mode == IoMode::Blocking {
+            1
+        } else {
+            LOOKUP_BATCH_LENGTH
+        };
         let initial_length = self.arena.len();
         // The commit of the last stored row, and the length of the arena before its first row.
         let mut commit_start = (None, initial_length);
         let mut later_lookups = lookups;
-        for group in lookups.chunks(LOOKUP_BATCH_LENGTH) {
+        for group in lookups.chunks(group_length) {
             later_lookups = &later_lookups[group.len()..];
             let group: SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]> = group
                 .iter()
@@ -107,19 +180,19 @@ impl CommitBatch {
                 }
                 let result = match result {
                     Ok(row) => {
-                        self.store_row(lookup, row);
-                        lookup.row_index.map_or(Ok(()), |_| {
-                            check_read_bytes(
-                                self.arena.len() - commit_start.1,
-                                self.arena.len() - initial_length,
-                            )
-                        })
+                        let row = row.as_ref().map(|row| self.select_image(lookup, row));
+                        let end = self.arena.len() + row.map_or(0, |row| row.1.len());
+                        if !reserve(end - initial_length) {
+                            self.arena.truncate(initial_length);
+                            return Err(LoadError::OverBudget);
+                        }
+                        check_read_bytes(end - commit_start.1).map(|()| self.store_row(lookup, row))
                     }
                     Err(ReadError::Storage(error)) => Err(convert_storage_error(&error)),
                     Err(ReadError::WouldBlock) => {
                         self.arena.truncate(initial_length);
                         self.probe_rows(later_lookups, view, io_mode);
-                        return Err(WouldBlock);
+                        return Err(LoadError::WouldBlock);
                     }
                 };
                 if let Err(error) = result {
@@ -134,9 +207,11 @@ impl CommitBatch {
         Ok(())
     }
 
-    fn list_lookups(&self, view: &View) -> Vec<Lookup> {
-        let mut lookups = Vec::with_capacity(self.commits.len() + self.rows.len());
-        for (commit_index, commit) in self.commits.iter().enumerate() {
+    fn list_lookups(&self, commit_indexes: Range<usize>, view: &View) -> Vec<Lookup> {
+        let mean_row_count = self.rows.len().div_ceil(self.commits.len().max(1));
+        let mut lookups = Vec::with_capacity(commit_indexes.len() * (1 + mean_row_count));
+        for commit_index in commit_indexes {
+            let commit = &self.commits[commit_index];
             let create_lookup = |row_index| Lookup {
                 commit_index,
                 row_index,
@@ -164,30 +239,30 @@ impl CommitBatch {
         }
     }
 
-    fn store_row(&mut self, lookup: Lookup, row: Option<Row<'_>>) {
+    /// Returns the version of `row`, and its value if the commit needs that.
+    fn select_image<'a>(&self, lookup: Lookup, row: &'a Row<'_>) -> (Lsn, &'a [u8]) {
+        let value = match self.get_slot(lookup).map(|slot| slot.demand) {
+            Some(RowDemand::Value) => row.get_value(),
+            _ => &[],
+        };
+        (row.get_version(), value)
+    }
+
+    fn store_row(&mut self, lookup: Lookup, row: Option<(Lsn, &[u8])>) {
         let slot = match (lookup.row_index, &mut self.commits[lookup.commit_index].id) {
             (Some(index), _) => &mut self.rows[index],
             (None, id) => &mut id.as_mut().expect("the lookup is that of an id").row,
         };
-        slot.prefetched = row.map(|row| {
-            let value = match slot.demand {
-                RowDemand::Value => row.get_value(),
-                _ => &[],
-            };
-            (row.get_version(), Span::append(&mut self.arena, value))
-        });
+        slot.prefetched =
+            row.map(|(version, value)| (version, Span::append(&mut self.arena, value)));
     }
 }
 
-fn check_read_bytes(commit_bytes: usize, batch_bytes: usize) -> Result<(), Error> {
+fn check_read_bytes(commit_bytes: usize) -> Result<(), Error> {
     if commit_bytes > MAX_COMMIT_READ_BYTES {
         return Err(Error::invalid(format_args!(
             "the rows that the commit reads exceed {MAX_COMMIT_READ_BYTES} bytes"
         )));
-    }
-    if batch_bytes > 2 * MAX_COMMIT_READ_BYTES {
-        let message = "the pipelined commits read too many large rows at once";
-        return Err(Error::new(ErrorCode::TryAgain, message));
     }
     Ok(())
 }

@@ -1,16 +1,19 @@
 //! Orders the writes of a primary and turns them into frames.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_protocol::{Error, ErrorCode, Quoted};
 use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
 
+use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
 use super::executor::{ExecutionContext, Executor};
 use super::imports::OpenImports;
 use super::recent_writes::{PrefetchPins, RecentWrites};
-use super::{Completion, Outcome, Submission, WriteRequest};
+use super::uptime::UptimeClock;
+use super::{Completion, Outcome, Outcomes, Submission, WriteRequest};
 use crate::DatabaseOptions;
 use crate::catalog::{Catalog, SchemaChange, SchemaPlan};
 use crate::format::payload::{ChainSummary, CommitHeader, FENCED_FINGERPRINT};
@@ -36,7 +39,8 @@ impl SequencerInput<'_> {
     fn check_disk_space(&self) -> Result<(), Error> {
         if self.is_disk_low {
             let reserve_bytes = self.options.disk_reserve_bytes;
-            let message = format_args!("the disk has less than {reserve_bytes} bytes free");
+            let message =
+                format_args!("the disk has less than {reserve_bytes} bytes free for new writes");
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
         Ok(())
@@ -86,8 +90,10 @@ pub struct Sequencer {
     imports: OpenImports,
     /// Import commits that wait until their import is staged.
     deferred: Vec<Submission>,
-    start_time: Duration,
-    start_uptime_ms: u64,
+    backlog: Backlog,
+    uptime_clock: UptimeClock,
+    /// The uptime of the current step.
+    uptime_ms: u64,
 }
 
 impl Sequencer {
@@ -112,14 +118,24 @@ impl Sequencer {
             executor: Executor::default(),
             imports: OpenImports::default(),
             deferred: Vec::new(),
-            start_time: now,
-            start_uptime_ms: state.commit_ids.uptime_ms,
+            backlog: Backlog::default(),
+            uptime_ms: state.commit_ids.uptime_ms,
+            uptime_clock: UptimeClock::new(
+                Duration::from_millis(state.commit_ids.uptime_ms),
+                options.commit_id_retention,
+                now,
+            ),
         }
     }
 
     /// Returns whether work is waiting for earlier frames to be applied.
     pub fn is_waiting_for_apply(&self) -> bool {
-        self.imports.has_queued_parts() || !self.deferred.is_empty()
+        self.imports.has_queued_parts() || !self.deferred.is_empty() || !self.backlog.is_empty()
+    }
+
+    /// Returns the batch that the load stage must prepare for the next turn, if one can begin.
+    pub fn take_load_request(&mut self, applied_lsn: Lsn) -> Option<LoadRequest> {
+        self.backlog.begin_turn(applied_lsn)
     }
 
     /// Appends a frame that belongs to no transaction.
@@ -148,12 +164,17 @@ impl Sequencer {
         frames
     }
 
-    /// Sequences `submissions` in order. Returns their completions, in ascending LSN order.
+    /// Sequences `submissions` in order, and leaves those after a step's worth of work. Returns
+    /// the completions, in ascending LSN order.
     pub fn sequence(
         &mut self,
         input: &SequencerInput<'_>,
-        submissions: Vec<Submission>,
+        submissions: &mut VecDeque<Submission>,
     ) -> Vec<Completion> {
+        let next_lsn = self.logger.builder.get_last().lsn + 1;
+        self.uptime_ms = self
+            .uptime_clock
+            .advance_uptime(input.now, input.applied_lsn, next_lsn);
         self.imports.abort_expired(
             &mut self.logger.builder,
             input.options,
@@ -162,11 +183,17 @@ impl Sequencer {
         );
         submissions.iter().for_each(Submission::load_into_cache);
         let mut completions = Vec::with_capacity(submissions.len());
-        for submission in std::mem::take(&mut self.deferred)
-            .into_iter()
-            .chain(submissions)
+        for submission in std::mem::take(&mut self.deferred) {
+            self.admit_submission(input, submission, &mut completions);
+        }
+        let work_limit = self.get_work_bytes() + TURN_BYTES;
+        while self.get_work_bytes() < work_limit
+            && let Some(submission) = submissions.pop_front()
         {
-            completions.extend(self.sequence_submission(input, submission));
+            self.admit_submission(input, submission, &mut completions);
+        }
+        if let Some(submission) = self.backlog.take_loaded_submission() {
+            self.run_backlog_turn(input, submission, &mut completions);
         }
         self.imports
             .log_queued_parts(&mut self.logger.builder, input, &mut completions);
@@ -175,11 +202,57 @@ impl Sequencer {
         completions
     }
 
-    fn sequence_submission(
+    /// Returns a total of the bytes that the sequencer has logged, copied or compared.
+    fn get_work_bytes(&self) -> usize {
+        let logged_bytes = self.log_offset as usize + self.logger.builder.get_length();
+        logged_bytes + self.executor.get_total_work_bytes()
+    }
+
+    /// Sequences as much of `submission` as one turn allows, and moves the rest to the backlog.
+    #[inline]
+    fn admit_submission(
         &mut self,
         input: &SequencerInput<'_>,
         submission: Submission,
-    ) -> Option<Completion> {
+        completions: &mut Vec<Completion>,
+    ) {
+        let mut client_id = 0;
+        if let WriteRequest::Commits(batch) = &submission.request {
+            client_id = batch.client_id;
+            let read_set = batch.read_set.as_ref();
+            if self.backlog.contains_client(client_id)
+                || !read_set.is_some_and(|read_set| self.recent_writes.can_reconcile(read_set.lsn))
+            {
+                return self.backlog.push_submission(client_id, submission);
+            }
+        }
+        if let Some(unfinished) = self.sequence_submission(input, submission, completions) {
+            self.backlog.push_submission(client_id, unfinished);
+        }
+    }
+
+    fn run_backlog_turn(
+        &mut self,
+        input: &SequencerInput<'_>,
+        submission: Submission,
+        completions: &mut Vec<Completion>,
+    ) {
+        let WriteRequest::Commits(batch) = &submission.request else {
+            unreachable!("only commits enter the backlog");
+        };
+        let client_id = batch.client_id;
+        let unfinished = self.sequence_submission(input, submission, completions);
+        let lsn = self.logger.builder.get_last().lsn;
+        self.backlog.end_turn(client_id, unfinished, lsn);
+    }
+
+    /// Returns `submission` if commits of it are left for another turn.
+    fn sequence_submission(
+        &mut self,
+        input: &SequencerInput<'_>,
+        mut submission: Submission,
+        completions: &mut Vec<Completion>,
+    ) -> Option<Submission> {
         let is_staging = |id| {
             self.imports
                 .is_staging(id, input.staged_imports.get(&id).map(|staged| staged.0))
@@ -189,14 +262,20 @@ impl Sequencer {
             self.deferred.push(submission);
             return None;
         }
-        let Submission { request, sender } = submission;
+        if let WriteRequest::Commits(batch) = &submission.request {
+            self.sequence_batch(input, batch, &mut submission.outcomes);
+            if submission.outcomes.len() < batch.commits.len() {
+                return Some(submission);
+            }
+        }
+        let Submission {
+            request,
+            outcomes,
+            sender,
+        } = submission;
         let builder = &mut self.logger.builder;
         let outcomes = match request {
-            WriteRequest::Commits(batch) => batch
-                .commits
-                .iter()
-                .map(|commit| self.sequence_commit(input, &batch, commit))
-                .collect(),
+            WriteRequest::Commits(_) => outcomes,
             WriteRequest::BeginImport => {
                 vec![
                     input
@@ -218,11 +297,31 @@ impl Sequencer {
             }
             WriteRequest::AbortImport(import_id) => vec![self.imports.abort(builder, import_id)],
         };
-        Some(Completion {
+        completions.push(Completion {
             lsn: self.logger.builder.get_last().lsn,
             outcomes,
             sender,
-        })
+        });
+        None
+    }
+
+    /// Runs the loaded commits of `batch` that have no outcome yet, for at most one turn.
+    #[inline]
+    fn sequence_batch(
+        &mut self,
+        input: &SequencerInput<'_>,
+        batch: &CommitBatch,
+        outcomes: &mut Outcomes,
+    ) {
+        let read_set = batch.read_set.as_ref().expect("the batch is loaded");
+        let work_limit = self.get_work_bytes() + TURN_BYTES;
+        outcomes.reserve_exact(batch.commits.len() - outcomes.len());
+        for commit in &batch.commits[outcomes.len()..read_set.end_commit_index] {
+            outcomes.push(self.sequence_commit(input, batch, read_set.lsn, commit));
+            if self.get_work_bytes() >= work_limit {
+                break;
+            }
+        }
     }
 
     #[inline]
@@ -230,13 +329,9 @@ impl Sequencer {
         &mut self,
         input: &SequencerInput<'_>,
         batch: &CommitBatch,
+        prefetch_lsn: Lsn,
         commit: &Commit,
     ) -> Result<Outcome, Error> {
-        let prefetch_lsn = batch
-            .prefetch
-            .as_ref()
-            .expect("a submitted batch is prefetched")
-            .0;
         if !self.recent_writes.can_reconcile(prefetch_lsn) {
             return Err(Error::new(
                 ErrorCode::TryAgain,
@@ -251,13 +346,24 @@ impl Sequencer {
         {
             return answer_repeated_id(id, &batch.arena, lsn, &fingerprint);
         }
+        if let Some(id) = &commit.id
+            && id.after_lsn.saturating_add(1) < input.commit_id_expiry_lsn
+        {
+            let message = format_args!(
+                "id {} may have committed after LSN {}, but the ids below LSN {} have expired",
+                Quoted(id.text.get_bytes(&batch.arena)),
+                id.after_lsn,
+                input.commit_id_expiry_lsn
+            );
+            return Err(Error::new(ErrorCode::Expired, message));
+        }
         let body = commit.body.as_ref().map_err(Error::clone)?;
         if input.is_disk_low && !batch.is_allowed_on_low_disk(body) {
             input.check_disk_space()?;
         }
         let header = CommitHeader {
             unix_time_us: input.unix_time.as_micros() as u64,
-            uptime_ms: self.start_uptime_ms + (input.now - self.start_time).as_millis() as u64,
+            uptime_ms: self.uptime_ms,
             id: commit
                 .id
                 .as_ref()

@@ -23,7 +23,7 @@ use crate::format::payload::{ChainSummary, CommitHeader, EpochPayload, get_commi
 use crate::format::record::Record;
 use crate::format::{Decoder, FormatError};
 use chain::{Chain, StagedImport};
-pub use state::{CheckpointMetadata, Epoch, ReplayState};
+pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
 /// The staged frames of each open import, by import id.
 pub type StagedImports = BTreeMap<Lsn, (ChainSummary, StagedView)>;

@@ -102,18 +102,26 @@ pub struct CommitIdExpiry {
     pub uptime_ms: u64,
     /// The ids of all commits below this LSN have expired.
     pub expiry_lsn: Lsn,
-    /// The uptime and LSN of sampled commits that have not expired, oldest first.
+    /// The uptime, plus the discounted gaps since, and the LSN of sampled commits that have not
+    /// expired, oldest first.
     samples: VecDeque<(u64, Lsn)>,
 }
 
 impl CommitIdExpiry {
     /// Samples per retention period. Ids outlive their retention by up to one sample interval.
-    const SAMPLE_COUNT: u64 = 64;
+    pub const SAMPLE_COUNT: u64 = 64;
 
     #[inline]
     pub fn record_commit(&mut self, uptime_ms: u64, lsn: Lsn) {
-        self.uptime_ms = uptime_ms;
         let interval_ms = self.retention_ms / Self::SAMPLE_COUNT;
+        // No client may have been able to reach the primary during a gap between two commits, so it
+        // counts as at most one interval.
+        let gap_ms = uptime_ms.saturating_sub(std::mem::replace(&mut self.uptime_ms, uptime_ms));
+        if let discount_ms @ 1.. = gap_ms.saturating_sub(interval_ms.max(1)) {
+            for sample in &mut self.samples {
+                sample.0 += discount_ms;
+            }
+        }
         if self
             .samples
             .back()

@@ -1,5 +1,7 @@
 //! Deduplication by commit id.
 
+use waybill_engine::{Stage, WriteRequest};
+
 use crate::harness::Primary;
 
 const INCREMENT: &str = "COMMIT id INCR t a n 1";
@@ -24,14 +26,62 @@ fn id_survives_checkpoint_restart_and_outage() {
 fn id_expires_only_after_retention() {
     let primary = Primary::create();
     let lsn = primary.commit(INCREMENT);
-    for minute in 1..=12 {
-        primary.clock.advance(60);
+    for seconds in (5..=620).step_by(5) {
+        primary.clock.advance(5);
         primary.commit("COMMIT - DELETE t other");
-        if minute <= 10 {
+        if seconds <= 600 {
             assert_eq!(primary.commit(INCREMENT), lsn);
         }
     }
     assert!(primary.commit(INCREMENT) > lsn);
+}
+
+#[test]
+fn id_survives_stall_with_commits_pending() {
+    let primary = Primary::create();
+    let earlier_lsn = primary.commit("COMMIT earlier INCR t b n 1");
+    let mut stalled = primary.submit(INCREMENT);
+    for _ in 0..1000 {
+        primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply]);
+        primary.clock.advance(5);
+        primary.submit("COMMIT - DELETE t other");
+    }
+    primary.run_until_idle();
+    primary.commit("COMMIT - DELETE t other");
+    assert_eq!(Some(primary.execute(INCREMENT)), stalled.poll_reply());
+    assert_eq!(primary.commit("COMMIT.RESOLVE earlier"), earlier_lsn);
+    assert_eq!(primary.list_rows(), ["a=1", "b=1"]);
+}
+
+#[test]
+fn id_survives_periods_in_which_no_client_reaches_the_primary() {
+    let primary = Primary::create();
+    let lsn = primary.commit(INCREMENT);
+    for _ in 0..10 {
+        primary.clock.advance(86_400);
+        primary.commit("COMMIT - DELETE t other");
+    }
+    assert_eq!(primary.commit(INCREMENT), lsn);
+}
+
+#[test]
+fn expired_id_is_distinguished_from_one_that_never_committed() {
+    let primary = Primary::create();
+    let resend = |id: &[u8], after_lsn| {
+        let mut batch = primary.prepare_batch(0, Some(id), &["INCR t a n 1"]);
+        batch.set_after_lsn(after_lsn);
+        primary.finish(WriteRequest::Commits(batch))
+    };
+    let lsn: u64 = resend(b"old", 0).parse().unwrap();
+    assert_eq!(resend(b"old", 0), lsn.to_string());
+    for _ in 0..130 {
+        primary.clock.advance(5);
+        primary.commit("COMMIT - DELETE t other");
+    }
+    assert!(resend(b"old", lsn - 1).starts_with("EXPIRED"));
+    assert_eq!(primary.list_rows(), ["a=1"]);
+    resend(b"new", primary.database.get_applied_lsn());
+    assert_eq!(primary.list_rows(), ["a=2"]);
 }
 
 #[test]

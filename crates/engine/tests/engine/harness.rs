@@ -49,17 +49,22 @@ pub struct Pending(PendingOutcomes);
 impl Pending {
     /// Returns the reply as text, or `None` if it is still withheld.
     pub fn poll_reply(&mut self) -> Option<String> {
+        self.poll_replies().map(|mut replies| replies.remove(0))
+    }
+
+    pub fn poll_replies(&mut self) -> Option<Vec<String>> {
         let Poll::Ready(outcomes) =
             Pin::new(&mut self.0).poll(&mut Context::from_waker(Waker::noop()))
         else {
             return None;
         };
-        Some(match &outcomes[0] {
+        let format_outcome = |outcome: &Result<_, waybill_protocol::Error>| match outcome {
             Ok(Outcome::Committed(number) | Outcome::ImportOpened(number)) => number.to_string(),
             Ok(Outcome::Fenced) => "null".into(),
             Ok(Outcome::Logged) => "OK".into(),
             Err(error) => error.to_string(),
-        })
+        };
+        Some(outcomes.iter().map(format_outcome).collect())
     }
 }
 
@@ -94,7 +99,11 @@ impl Primary {
     }
 
     pub fn open_empty_follower(&self) -> Arc<Database> {
-        open_database(&create_disk(), &self.clock, &self.options)
+        self.open_follower(&create_disk())
+    }
+
+    pub fn open_follower(&self, disk: &FaultFileSystem) -> Arc<Database> {
+        open_database(disk, &self.clock, &self.options)
     }
 
     pub fn restart_after_power_loss(self) -> Self {
@@ -149,6 +158,30 @@ impl Primary {
         }
         assert!(self.database.prefetch(&mut batch, IoMode::Blocking));
         Ok(WriteRequest::Commits(batch))
+    }
+
+    /// Binds and prefetches one batch with a `COMMIT id` for each of `commits`.
+    pub fn prepare_batch(
+        &self,
+        client_id: ClientId,
+        id: Option<&[u8]>,
+        commits: &[&str],
+    ) -> CommitBatch {
+        let view = self.database.get_view();
+        let mut batch = CommitBatch::new(client_id);
+        for operations in commits {
+            let request = encode_request(&operations.split(' ').collect::<Vec<_>>());
+            let mut parser = RequestParser::default();
+            parser.parse(&request).unwrap();
+            batch.add_commit(view.get_schema(), id, parser.get_arguments(&request));
+        }
+        assert!(self.database.prefetch(&mut batch, IoMode::Blocking));
+        batch
+    }
+
+    pub fn submit_batch(&self, client_id: ClientId, commits: &[&str]) -> Pending {
+        let batch = self.prepare_batch(client_id, None, commits);
+        Pending(self.database.submit(WriteRequest::Commits(batch)))
     }
 
     pub fn prepare(&self, command: &str) -> WriteRequest {
@@ -235,7 +268,7 @@ pub fn generate_puts(prefix: &str, row_count: usize) -> String {
 }
 
 /// Returns a disk with an empty database.
-fn create_disk() -> FaultFileSystem {
+pub fn create_disk() -> FaultFileSystem {
     let disk = FaultFileSystem::with_seed(1);
     create_database(&disk.to_shared(), Path::new(DIRECTORY), DATABASE_ID).unwrap();
     disk.sync_all();

@@ -2,8 +2,11 @@
 
 mod checkpoints;
 mod commit_ids;
+mod disk_space;
 mod harness;
 mod imports;
+mod large_rows;
 mod operations;
 mod reconciliation;
 mod recovery;
+mod threads;

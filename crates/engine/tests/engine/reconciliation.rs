@@ -57,7 +57,7 @@ fn commit_fails_if_its_table_was_replaced() {
 }
 
 #[test]
-fn prefetch_older_than_retained_writes_is_refused() {
+fn prefetch_older_than_retained_writes_is_repeated() {
     let primary = Primary::create_with_options(DatabaseOptions {
         memory_limit_bytes: 16 << 20,
         ..DatabaseOptions::default()
@@ -67,8 +67,8 @@ fn prefetch_older_than_retained_writes_is_refused() {
     for _ in 0..4 {
         primary.commit(&format!("COMMIT - {}", generate_puts("k", 600)));
     }
-    assert!(primary.finish(increment).starts_with("TRYAGAIN"));
-    assert_eq!(primary.list_rows()[0], "a=10");
+    primary.finish(increment);
+    assert_eq!(primary.list_rows()[0], "a=11");
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl NodeState {
         let last_error = (shared.halt.as_ref().map(ToString::to_string))
             .or(corruption.map(|error| error.to_string()))
             .or_else(|| shared.connection_error.clone())
-            .or(background_error.map(|error| error.to_string()))
+            .or(background_error)
             .or_else(|| shared.transit_error.clone());
         NodeStatus {
             role: shared.role,

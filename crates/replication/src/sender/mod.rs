@@ -320,7 +320,6 @@ impl Sender {
                 (Some(seed), stream_after)
             }
         };
-        database.register_log_reader();
         let Some(cursor) = database.get_log().open_cursor(stream_after.lsn)? else {
             return fail(format!(
                 "the log after LSN {} was truncated",

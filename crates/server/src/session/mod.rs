@@ -58,6 +58,7 @@ impl From<io::Error> for Failure {
 pub struct Session<'a> {
     context: &'a Arc<ServerContext>,
     pub transport: Transport,
+    connection_id: u64,
     role: Role,
     modes: UnsupportedModes,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
@@ -73,6 +74,7 @@ impl<'a> Session<'a> {
         Self {
             context,
             transport,
+            connection_id: context.last_connection_id.fetch_add(1, Relaxed) + 1,
             role: context.security.get_initial_role(),
             modes: UnsupportedModes::default(),
             commits: None,
@@ -257,7 +259,7 @@ impl<'a> Session<'a> {
         } else {
             "replica"
         };
-        let connection_id = self.context.last_connection_id.fetch_add(1, Relaxed) + 1;
+        let connection_id = self.connection_id;
         let mut writer = self.get_writer();
         writer.begin_map(7);
         for (name, value) in [

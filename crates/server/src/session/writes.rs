@@ -19,7 +19,10 @@ impl Session<'_> {
     /// Returns the batch that the next commit joins.
     pub(super) fn get_commit_batch(&mut self) -> Result<&mut (Arc<Database>, CommitBatch), Error> {
         if self.commits.is_none() {
-            self.commits = Some((self.context.get_writable()?, CommitBatch::default()));
+            self.commits = Some((
+                self.context.get_writable()?,
+                CommitBatch::new(self.connection_id),
+            ));
         }
         Ok(self.commits.as_mut().expect("the batch was just created"))
     }
@@ -69,7 +72,12 @@ impl Session<'_> {
             batch.add_commit(catalog, id.as_deref(), operations.get_arguments())
         };
         Ok(self
-            .submit_from_blocking_thread(database, CommitBatch::default(), Instant::now(), bind)
+            .submit_from_blocking_thread(
+                database,
+                CommitBatch::new(self.connection_id),
+                Instant::now(),
+                bind,
+            )
             .await?)
     }
 

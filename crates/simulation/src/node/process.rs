@@ -31,13 +31,15 @@ pub enum Task {
 }
 
 /// Each task with the limit on its scheduling weight.
-const TASKS: [(Task, u64); 12] = [
+const TASKS: [(Task, u64); 14] = [
     (Task::Stage(Stage::Sequence), 32),
+    (Task::Stage(Stage::Load), 32),
     (Task::Stage(Stage::Write), 32),
     (Task::Stage(Stage::Witness), 32),
     (Task::Stage(Stage::Apply), 64),
     (Task::Stage(Stage::Flush), 16),
     (Task::Stage(Stage::Compact), 16),
+    (Task::Stage(Stage::CheckSpace), 8),
     (Task::Stage(Stage::Maintain), 8),
     (Task::Stage(Stage::Scrub), 2),
     (Task::Supervisor, 64),

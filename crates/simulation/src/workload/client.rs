@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::{CommitBatch, Database, PendingOutcomes, WriteRequest};
+use waybill_engine::{ClientId, CommitBatch, Database, PendingOutcomes, WriteRequest};
 use waybill_protocol::{self as protocol, ErrorCode};
 use waybill_store::IoMode;
 
@@ -33,6 +33,7 @@ struct UnsubmittedBatch {
 /// A client of the primary.
 #[derive(Default)]
 pub struct Client {
+    id: ClientId,
     /// The requests to send before any new one.
     queue: VecDeque<RequestIndex>,
     unsubmitted: Option<UnsubmittedBatch>,
@@ -40,6 +41,13 @@ pub struct Client {
 }
 
 impl Client {
+    pub fn new(id: ClientId) -> Self {
+        Self {
+            id,
+            ..Self::default()
+        }
+    }
+
     /// Queues a request of the model. The client resends it until it gets a definite reply.
     pub fn queue_request(&mut self, index: RequestIndex) {
         self.queue.push_back(index);
@@ -104,7 +112,7 @@ impl Client {
             return;
         }
         let (view, bind_lsn) = (database.get_view(), database.get_applied_lsn());
-        let (mut batch, mut attempts) = (CommitBatch::default(), Vec::new());
+        let (mut batch, mut attempts) = (CommitBatch::new(self.id), Vec::new());
         for index in self.queue.drain(..) {
             let request = world.model.get_request(index);
             let is_resolve = request.has_id() && world.choose_one_in(20);

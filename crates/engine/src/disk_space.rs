@@ -1,0 +1,212 @@
+//! Keeps a node running, and able to restart, while its disk fills.
+//!
+//! | Free space | Primary | Follower |
+//! |---|---|---|
+//! | Below twice the reserve | Gives up retained log | The same |
+//! | Below the reserve ([`DiskLevel::Low`]) | Accepts only what frees space or settles an outcome | Continues, because a remedy arrives behind other frames |
+//! | Below an eighth of it ([`DiskLevel::Critical`]) | The same | Stops appending |
+//!
+//! The last two also keep room for the flush of the log since the last checkpoint, and take
+//! checkpoints, because only those free log and deleted rows.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use waybill_vfs::{FileSystem, IoContext, OpenMode, StorageError};
+use waybill_wal::Lsn;
+
+use crate::{Database, DatabaseOptions, LOG_DIRECTORY_NAME};
+
+const RESERVE_FILE_NAME: &str = "reserve";
+/// A start needs space for a few small files and one log segment of the minimum length.
+const MAX_RESERVE_FILE_BYTES: u64 = 8 << 20;
+const CRITICAL_RESERVE_DIVISOR: u64 = 8;
+/// The minimum time between the checkpoints of a low disk, each of which adds a run to its tables.
+const LOW_DISK_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How little free space the disk has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskLevel {
+    /// All writes are accepted.
+    #[default]
+    Normal,
+    /// A primary refuses the writes that free no space.
+    Low,
+    /// A follower appends no frames.
+    Critical,
+}
+
+/// The state of the stage that checks the free space.
+#[derive(Default)]
+struct Monitor {
+    level: DiskLevel,
+    has_reserve_file: bool,
+    /// The applied LSN at the last checkpoint request.
+    checkpoint_lsn: Lsn,
+    next_checkpoint_time: Duration,
+}
+
+/// The last measurement of the free space.
+pub(crate) struct DiskSpace {
+    monitor: Mutex<Monitor>,
+    available_bytes: AtomicU64,
+    /// The total of appended bytes at which the level becomes low, and critical. A burst thus
+    /// cannot pass a level between two measurements.
+    low_appended_bytes: AtomicU64,
+    critical_appended_bytes: AtomicU64,
+}
+
+impl DiskSpace {
+    pub fn new() -> Self {
+        Self {
+            monitor: Mutex::default(),
+            available_bytes: u64::MAX.into(),
+            low_appended_bytes: u64::MAX.into(),
+            critical_appended_bytes: u64::MAX.into(),
+        }
+    }
+
+    pub fn get_available_bytes(&self) -> u64 {
+        self.available_bytes.load(Relaxed)
+    }
+}
+
+impl Database {
+    /// Returns how little free space the disk has.
+    pub fn get_disk_level(&self) -> DiskLevel {
+        let appended_bytes = self.pipeline.get_appended_bytes();
+        if appended_bytes < self.disk_space.low_appended_bytes.load(Relaxed) {
+            DiskLevel::Normal
+        } else if appended_bytes < self.disk_space.critical_appended_bytes.load(Relaxed) {
+            DiskLevel::Low
+        } else {
+            DiskLevel::Critical
+        }
+    }
+
+    pub(crate) fn run_space_check(&self) -> Result<bool, StorageError> {
+        let monitor = &mut *self.disk_space.monitor.lock();
+        let initial_level = self.get_disk_level();
+        let available_bytes = self.measure_disk_space()?;
+        let level = self.get_disk_level();
+        if level < initial_level.max(monitor.level) {
+            // Wakes a follower's receiver, which waits for capacity.
+            self.applied_lsn.notify_subscribers();
+        }
+        let was_low = std::mem::replace(&mut monitor.level, level) > DiskLevel::Normal;
+        if level == DiskLevel::Normal {
+            if was_low {
+                tracing::info!(available_bytes, "the disk has space again");
+            }
+            if !monitor.has_reserve_file {
+                create_reserve_file(&*self.file_system, &self.directory, &self.options)?;
+                monitor.has_reserve_file = true;
+            }
+            return Ok(false);
+        }
+        if !was_low {
+            tracing::warn!(available_bytes, "the disk is almost full");
+        }
+        let now = self.clock.get_monotonic_time();
+        let applied_lsn = self.get_applied_lsn();
+        let is_checkpoint_due =
+            applied_lsn > monitor.checkpoint_lsn && now >= monitor.next_checkpoint_time;
+        if is_checkpoint_due {
+            monitor.checkpoint_lsn = applied_lsn;
+            monitor.next_checkpoint_time = now + LOW_DISK_CHECKPOINT_INTERVAL;
+            self.schedule_checkpoint();
+        }
+        Ok(is_checkpoint_due)
+    }
+
+    /// Returns the available bytes.
+    fn measure_disk_space(&self) -> Result<u64, StorageError> {
+        let pipeline = &self.pipeline;
+        let written_bytes = pipeline.get_appended_bytes();
+        let written_bytes = written_bytes.saturating_sub(pipeline.get_unapplied_bytes());
+        let unflushed_bytes = self.log.get_bytes_after(self.get_checkpoint_position_lsn());
+        let available_bytes = self.file_system.get_available_bytes(&self.directory);
+        let available_bytes = available_bytes.context("access", &self.directory)?;
+
+        let reserve_bytes = self.options.disk_reserve_bytes;
+        // Files have indexes and filters, and the spare segments grow with the log.
+        let flush_bytes = unflushed_bytes + unflushed_bytes / 2;
+        let critical_bytes = reserve_bytes / CRITICAL_RESERVE_DIVISOR + flush_bytes;
+        let get_limit = |required_bytes: u64| {
+            let free_bytes = available_bytes.checked_sub(required_bytes);
+            free_bytes.map_or(0, |free_bytes| written_bytes.saturating_add(free_bytes))
+        };
+        let disk_space = &self.disk_space;
+        disk_space.available_bytes.store(available_bytes, Relaxed);
+        let low_limit = get_limit(reserve_bytes.max(critical_bytes));
+        disk_space.low_appended_bytes.store(low_limit, Relaxed);
+        let critical_limit = get_limit(critical_bytes);
+        disk_space
+            .critical_appended_bytes
+            .store(critical_limit, Relaxed);
+        Ok(available_bytes)
+    }
+
+    /// Describes the condition of a disk that is not at [`DiskLevel::Normal`].
+    pub(crate) fn describe_low_disk(&self) -> Option<String> {
+        let effect = match self.get_disk_level() {
+            DiskLevel::Normal => return None,
+            _ if self.is_primary() => "writes that free no space are refused",
+            DiskLevel::Low => "replication will stop if it fills further",
+            DiskLevel::Critical => "replication has stopped",
+        };
+        Some(format!(
+            "the disk is almost full, with {} bytes free and a reserve of {}; {effect}",
+            self.disk_space.get_available_bytes(),
+            self.options.disk_reserve_bytes
+        ))
+    }
+}
+
+fn get_reserve_file_path(directory: &Path) -> PathBuf {
+    directory.join(LOG_DIRECTORY_NAME).join(RESERVE_FILE_NAME)
+}
+
+fn get_reserve_file_bytes(options: &DatabaseOptions) -> u64 {
+    (options.disk_reserve_bytes / CRITICAL_RESERVE_DIVISOR).min(MAX_RESERVE_FILE_BYTES)
+}
+
+fn create_reserve_file(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    options: &DatabaseOptions,
+) -> Result<(), StorageError> {
+    let path = get_reserve_file_path(directory);
+    let length = get_reserve_file_bytes(options);
+    if length == 0 {
+        return Ok(());
+    }
+    let mode = if file_system.exists(&path).context("access", &path)? {
+        OpenMode::Write
+    } else {
+        OpenMode::Create
+    };
+    let file = file_system.open(&path, mode).context("create", &path)?;
+    file.allocate(length).context("allocate", &path)
+}
+
+/// Frees the space that the database in `directory` keeps for a start, if the disk has less than
+/// that available. Must precede the first write of a process.
+pub fn release_reserve_file(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<(), StorageError> {
+    let path = get_reserve_file_path(directory);
+    if file_system.exists(&path).context("access", &path)?
+        && file_system
+            .get_available_bytes(directory)
+            .context("access", directory)?
+            < MAX_RESERVE_FILE_BYTES
+    {
+        tracing::warn!(path = %path.display(), "the disk is full; releasing the reserve file");
+        file_system.remove_file(&path).context("remove", &path)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! A disk that fills, and the remedies.
+
+use std::path::Path;
+
+use waybill_engine::{DatabaseOptions, DiskLevel, Stage};
+use waybill_faultfs::FaultFileSystem;
+use waybill_vfs::OpenMode;
+
+use crate::harness::{Primary, create_disk, generate_puts};
+
+const RESERVE_BYTES: u64 = 16 << 20;
+
+fn create_primary() -> Primary {
+    Primary::create_with_options(DatabaseOptions {
+        disk_reserve_bytes: RESERVE_BYTES,
+        ..DatabaseOptions::default()
+    })
+}
+
+fn leave_free_bytes(disk: &FaultFileSystem, free_bytes: u64) {
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+}
+
+/// Commits rows until they are refused although a checkpoint has freed what it can.
+fn fill_disk(primary: &Primary, generate_prefix: impl Fn(usize) -> String) {
+    leave_free_bytes(&primary.disk, 2 * RESERVE_BYTES);
+    let is_refused = |index| {
+        primary.clock.advance(1);
+        primary.run_until_idle();
+        let puts = generate_puts(&generate_prefix(index), 1000);
+        primary
+            .execute(&format!("COMMIT - {puts}"))
+            .starts_with("TRYAGAIN")
+    };
+    assert!((0..100).any(is_refused));
+    assert!(
+        primary
+            .database
+            .get_background_error()
+            .unwrap()
+            .contains("almost full")
+    );
+}
+
+fn assert_recovers(primary: &Primary) {
+    primary.clock.advance(1);
+    primary.run_until_idle();
+    primary.run_until_idle();
+    primary.commit("COMMIT - PUT t z 0");
+    assert_eq!(primary.database.get_background_error(), None);
+}
+
+#[test]
+fn range_delete_ends_low_disk() {
+    let primary = create_primary();
+    fill_disk(&primary, |index| format!("k{index}"));
+    assert_eq!(primary.execute("COMMIT.RESOLVE id"), "null");
+    primary.commit("COMMIT - DELETERANGE t a z");
+    assert_recovers(&primary);
+}
+
+#[test]
+fn import_abort_ends_low_disk() {
+    let primary = create_primary();
+    let import_id = primary.commit("IMPORT.BEGIN");
+    fill_disk(&primary, |_| "k".into());
+    assert_eq!(primary.execute(&format!("IMPORT.ABORT {import_id}")), "OK");
+    assert_recovers(&primary);
+}
+
+#[test]
+fn burst_between_two_measurements_stops_at_the_reserve() {
+    let primary = create_primary();
+    leave_free_bytes(&primary.disk, RESERVE_BYTES + (4 << 20));
+    primary.run_stages(&[Stage::CheckSpace]);
+    let commit = generate_puts("k", 1000);
+    let mut burst = primary.submit_batch(0, &[&*commit; 30]);
+    use Stage::{Apply, Load, Sequence, Witness, Write};
+    while primary.run_stages(&[Sequence, Load, Write, Witness, Apply]) {}
+    let replies = burst.poll_replies().unwrap();
+    let accepted_count = replies.partition_point(|reply| !reply.starts_with("TRYAGAIN"));
+    assert!((3..=6).contains(&accepted_count), "{replies:?}");
+}
+
+#[test]
+fn node_restarts_on_a_disk_without_any_space() {
+    let primary = create_primary();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    let filler = primary
+        .disk
+        .to_shared()
+        .open(Path::new("/filler"), OpenMode::Create);
+    filler.unwrap().allocate(1 << 20).unwrap();
+    // A start frees the spare segments, which a busy node may have used up.
+    let file_system = primary.disk.to_shared();
+    let spare_directory = Path::new("/data/wal/spare");
+    for name in file_system.list_directory(spare_directory).unwrap() {
+        file_system
+            .remove_file(&spare_directory.join(name))
+            .unwrap();
+    }
+    primary.disk.sync_all();
+    leave_free_bytes(&primary.disk, 0);
+    let primary = primary.restart_after_power_loss();
+    assert_eq!(primary.list_rows(), ["a=1"]);
+    primary.commit("TABLE.DROP - t");
+}
+
+#[test]
+fn follower_uses_its_reserve_to_reach_a_remedy() {
+    let primary = create_primary();
+    for index in 0..8 {
+        primary.commit(&format!(
+            "COMMIT - {}",
+            generate_puts(&format!("k{index}"), 1000)
+        ));
+    }
+    let drop_lsn = primary.commit("TABLE.DROP - t");
+    let disk = create_disk();
+    let follower = primary.open_follower(&disk);
+    follower.run_stage(Stage::CheckSpace).unwrap();
+    leave_free_bytes(&disk, RESERVE_BYTES + (3 << 20));
+    let mut cursor = primary.database.get_log().open_cursor(0).unwrap().unwrap();
+    let mut errors = Vec::new();
+    for _ in 0..100 {
+        if follower.has_append_capacity() {
+            follower.append_frames(cursor.read_batch(1 << 20).unwrap());
+        }
+        primary.clock.advance(1);
+        // A merge may lack space, and is repeated later.
+        while Stage::ALL
+            .map(|stage| follower.run_stage(stage).unwrap_or(false))
+            .contains(&true)
+        {}
+        errors.extend(follower.get_background_error());
+    }
+    assert!(errors[0].contains("almost full"), "{errors:?}");
+    assert_eq!(follower.get_applied_lsn(), drop_lsn);
+    assert_eq!(follower.get_disk_level(), DiskLevel::Normal);
+}
+
+#[test]
+fn background_error_is_cleared_once_its_stage_succeeds() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t a 0");
+    leave_free_bytes(&primary.disk, 0);
+    drop(primary.database.request_checkpoint());
+    primary.run_stages(&[Stage::Apply]);
+    while primary.database.run_stage(Stage::Flush).is_ok() {}
+    primary.run_stages(&[Stage::Compact]);
+    assert!(primary.database.get_background_error().is_some());
+    primary.disk.set_capacity(None);
+    primary.run_until_idle();
+    assert_eq!(primary.database.get_background_error(), None);
+}
