@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use waybill_vfs::SharedFileSystem;
+use waybill_vfs::{BLOCK_SIZE_BYTES, SharedFileSystem};
 
 use crate::disk::Disk;
 use crate::faults::{DelayRule, HoldRule, OpenHook, PathPattern};
@@ -118,6 +118,19 @@ impl FaultFileSystem {
             "bit_index {bit_index} is outside {path:?} of {length} bytes"
         );
         file.flip_bit(bit_index);
+    }
+
+    /// Makes this instance fail each read of the block that contains `offset` with `EIO`, until the
+    /// block is written. A bad sector, or a checksum mismatch on btrfs, behaves so.
+    ///
+    /// # Panics
+    /// If the file does not exist.
+    #[track_caller]
+    pub fn make_block_unreadable(&self, path: impl AsRef<Path>, offset: u64) {
+        let mut state = self.instance.state.lock();
+        let inode = state.disk.resolve_path(path.as_ref()).expect("path exists");
+        let block_offset = offset - offset % BLOCK_SIZE_BYTES as u64;
+        state.unreadable_blocks.push((inode, block_offset));
     }
 
     /// Adds a rule that fails operations.

@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustix::io::{Errno, Result};
+use waybill_vfs::BLOCK_SIZE_BYTES;
 
 use crate::contents::PAGE_BYTES;
 use crate::disk::{Disk, InodeKind};
@@ -35,6 +36,8 @@ pub struct State {
     pub first_failing_step: u64,
     pub injected_failure_count: u64,
     pub faults: Vec<Fault>,
+    /// The file and the offset of each block whose reads fail.
+    pub unreadable_blocks: Vec<(InodeId, u64)>,
     pub delays: Vec<DelayRule>,
     pub holds: BTreeMap<u64, HoldRule>,
     pub next_hold_id: u64,
@@ -59,6 +62,7 @@ impl Instance {
             first_failing_step: u64::MAX,
             injected_failure_count: 0,
             faults: Vec::new(),
+            unreadable_blocks: Vec::new(),
             delays: Vec::new(),
             holds: BTreeMap::new(),
             next_hold_id: 0,
@@ -228,6 +232,11 @@ impl State {
     /// Fills `buffer` up to the end of the file and returns the byte count.
     pub fn read_at(&mut self, inode: InodeId, buffer: &mut [u8], offset: u64) -> Result<usize> {
         self.run_step(Operation::Read, |disk| disk.get_path(inode))?;
+        let is_read =
+            |block: &(InodeId, u64)| is_block_in_range(*block, inode, offset, buffer.len());
+        if self.unreadable_blocks.iter().any(is_read) {
+            return Err(Errno::IO);
+        }
         let contents = self.disk.get_file(inode)?.get_contents();
         Ok(contents.read_at(buffer, offset))
     }
@@ -241,6 +250,8 @@ impl State {
             length = self.random.random_range(0..=length);
         }
         (self.disk.get_file_mut(inode)?).write_at(&bytes[..length], offset);
+        self.unreadable_blocks
+            .retain(|block| !is_block_in_range(*block, inode, offset, length));
         match is_failed {
             true => Err(Errno::IO),
             false if length < bytes.len() => Err(Errno::NOSPC),
@@ -262,4 +273,12 @@ impl State {
         let current_length = self.disk.get_file(inode)?.get_contents().length;
         self.set_length(inode, length.max(current_length))
     }
+}
+
+/// Returns whether `length` bytes at `offset` of `inode` overlap `block`.
+fn is_block_in_range(block: (InodeId, u64), inode: InodeId, offset: u64, length: usize) -> bool {
+    let (block_inode, block_offset) = block;
+    block_inode == inode
+        && block_offset < offset + length as u64
+        && offset < block_offset + BLOCK_SIZE_BYTES as u64
 }

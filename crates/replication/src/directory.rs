@@ -86,6 +86,7 @@ pub(crate) fn open_directory(
         }
         None => return Err(NodeError::NotInitialized(directory.clone())),
     };
+    restrict_access(file_system, directory);
     let new_upstream = (options.follow.as_ref())
         .filter(|&address| Some(address) != record.upstream_address.as_ref());
     match record.role {
@@ -244,6 +245,15 @@ pub(crate) fn lock_directory(
     };
     file_system.sync_directory(path).context("sync", path)?;
     Ok(lock)
+}
+
+/// Makes the existing files of the node in `directory` private. A mounted volume that belongs to
+/// another user can refuse that, and still hold private subdirectories.
+pub(crate) fn restrict_access(file_system: &dyn FileSystem, directory: &Path) {
+    let names = [LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, NODE_FILE_NAME];
+    if let Err(error) = file_system.restrict_access(directory, &names) {
+        tracing::warn!(%error, ?directory, "cannot restrict the data directory to its owner");
+    }
 }
 
 /// Creates `path` with its missing ancestors, and makes the entry of each durable. That includes

@@ -69,6 +69,10 @@ impl FileSystem for RevocableFileSystem {
         self.forward(|inner| inner.lock_directory(path))
     }
 
+    fn restrict_access(&self, directory: &Path, entry_names: &[&str]) -> io::Result<()> {
+        self.forward(|inner| inner.restrict_access(directory, entry_names))
+    }
+
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         self.forward(|inner| inner.get_available_bytes(path))
     }

@@ -10,6 +10,7 @@ use crate::directory::{
     DirectoryLock, SEED_DAMAGED_DIRECTORY, SEED_LOG_DIRECTORY, SEED_STORE_DIRECTORY,
     create_directory_durably, find_damaged_directory, has_database_directory, lock_directory,
     read_record, remove_seed_directories, remove_subdirectory, rename_seed_directories,
+    restrict_access,
 };
 use crate::node_file::{Contents, NodeRecord};
 use crate::{NodeError, NodeId, Role};
@@ -39,6 +40,7 @@ impl NewPrimary {
         if !is_unused {
             return Err(NodeError::AlreadyInitialized(directory.to_owned()));
         }
+        restrict_access(&**file_system, directory);
         let primary = Self {
             file_system: file_system.clone(),
             directory: directory.to_owned(),

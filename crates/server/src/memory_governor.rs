@@ -8,10 +8,9 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use tokio::task::spawn_blocking;
 use waybill_engine::DatabaseOptions;
 use waybill_replication::Node;
-use waybill_store::{lacks_cache_pages, prepare_cache_pages, release_spare_pages};
+use waybill_store::release_spare_pages;
 
 /// Fractions of the limit. Above the second, memory is released; below the first, the cache grows.
 const LOW_USAGE: f64 = 0.7;
@@ -63,14 +62,7 @@ pub async fn govern_memory(
         if let Some(database) = node.get_database() {
             database.set_cache_scale(cache_scale);
         }
-        let mut is_busy = usage > LOW_USAGE;
-        if !is_busy && options.has_large_memory_limit() && lacks_cache_pages() {
-            is_busy = true;
-            if let Ok(Err(error)) = spawn_blocking(prepare_cache_pages).await {
-                tracing::warn!(%error, "cannot map pages for the block cache");
-            }
-        }
-        tokio::time::sleep(if is_busy {
+        tokio::time::sleep(if usage > LOW_USAGE {
             BUSY_INTERVAL
         } else {
             IDLE_INTERVAL

@@ -4,14 +4,14 @@
 //! cache, and each reopening checks that the path still names the same file.
 
 use std::borrow::Cow;
-use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use waybill_vfs::{
-    Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError, run_bulk_request,
+    Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError, open_durable_file,
+    read_durable_bytes, run_bulk_request,
 };
 
 use crate::cache::{BlockCache, FileId};
@@ -65,8 +65,7 @@ impl Descriptor {
 
     /// Opens the path for [`Self::read_direct_pages`].
     pub fn open_direct_file(&self) -> Result<Arc<dyn File>, StorageError> {
-        let result = self.file_system.open(&self.path, OpenMode::ReadDirect);
-        classify_result(result, "open", &self.path, 0)
+        open_durable_file(&*self.file_system, &self.path, OpenMode::ReadDirect)
     }
 
     /// Returns the unverified bytes of `pages` as the device has them, in one bulk request.
@@ -74,9 +73,8 @@ impl Descriptor {
         let (offset, length) = (pages.get_offset(), pages.get_length());
         let mut buffer = vec![0; length + PAGE_BYTES];
         let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        let result =
-            run_bulk_request(|| file.read_exact_at(&mut buffer[start..][..length], offset));
-        classify_result(result, "read", &self.path, offset)?;
+        let aligned = &mut buffer[start..][..length];
+        run_bulk_request(|| read_durable_bytes(file, &self.path, aligned, offset))?;
         Ok(Bytes::from(buffer).slice(start..start + length))
     }
 
@@ -105,12 +103,11 @@ impl Descriptor {
         let file = self.get_file(mode)?;
         let offset = pages.get_offset();
         buffer.resize(pages.get_length(), 0);
-        let result = match mode {
-            IoMode::CacheOnly | IoMode::ReadAhead => file.try_read_cached_at(buffer, offset),
-            IoMode::Blocking => file.read_exact_at(buffer, offset).map(|()| true),
-        };
-        let is_complete = classify_result(result, "read", &self.path, offset)?;
-        if is_complete {
+        if mode == IoMode::Blocking {
+            return Ok(read_durable_bytes(&**file, &self.path, buffer, offset)?);
+        }
+        // The blocking read that follows an error tells whether it is damage.
+        if file.try_read_cached_at(buffer, offset).unwrap_or(false) {
             return Ok(());
         }
         self.cache.page_cache_miss_count.fetch_add(1, Relaxed);
@@ -166,7 +163,7 @@ fn open_file(
     path: &Path,
     info: &SstableInfo,
 ) -> Result<(Arc<dyn File>, Footer), StorageError> {
-    let file = classify_result(file_system.open(path, OpenMode::Read), "open", path, 0)?;
+    let file = open_durable_file(&**file_system, path, OpenMode::Read)?;
     file.advise(Advice::RandomAccess, 0, 0)
         .context("configure", path)?;
     let footer = read_footer(file.as_ref(), path, info)?;
@@ -181,7 +178,7 @@ fn read_footer(file: &dyn File, path: &Path, info: &SstableInfo) -> Result<Foote
     }
     let offset = length.saturating_sub(FOOTER_BYTES as u64);
     let mut bytes = [0; FOOTER_BYTES];
-    classify_result(file.read_exact_at(&mut bytes, offset), "read", path, offset)?;
+    read_durable_bytes(file, path, &mut bytes, offset)?;
     let footer = Footer::decode(&bytes, path, offset)?;
     let checksum = footer.compute_file_checksum();
     if checksum != info.checksum {
@@ -192,20 +189,4 @@ fn read_footer(file: &dyn File, path: &Path, info: &SstableInfo) -> Result<Foote
         return Err(StorageError::corrupt(path, offset, reason));
     }
     Ok(footer)
-}
-
-/// A finished file was synced, so absent bytes are corruption rather than an I/O error.
-fn classify_result<T>(
-    result: io::Result<T>,
-    operation: &'static str,
-    path: &Path,
-    offset: u64,
-) -> Result<T, StorageError> {
-    match result.as_ref().map_err(io::Error::kind) {
-        Err(ErrorKind::NotFound) => Err(StorageError::corrupt(path, offset, "file is missing")),
-        Err(ErrorKind::UnexpectedEof) => {
-            Err(StorageError::corrupt(path, offset, "file is truncated"))
-        }
-        _ => result.context(operation, path),
-    }
 }

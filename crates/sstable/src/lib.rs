@@ -25,7 +25,6 @@ mod filter;
 mod footer;
 pub mod interleave;
 mod key_prefix;
-mod page_pool;
 mod reader;
 mod section;
 mod sstable;
@@ -40,7 +39,6 @@ pub use cache::{BlockCache, DEFAULT_DESCRIPTOR_LIMIT};
 pub use cursor::Cursor;
 pub use filter::{FilterLine, HashedKey};
 pub use key_prefix::KeyPrefix;
-pub use page_pool::{lacks_cache_pages, prepare_cache_pages};
 pub use sstable::{Sstable, StoredValue};
 
 /// The maximum length of a key.

@@ -8,7 +8,6 @@ use waybill_vfs::StorageError;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
-use crate::page_pool::move_to_pool;
 use crate::{IoMode, ReadError};
 
 /// Copying and verifying more would occupy a latency-critical thread, even from the page cache.
@@ -51,7 +50,7 @@ impl ExtentReader {
         if cache.extents.admit(key) {
             let word = &self.admitted_pages[extent.first_page as usize / 64];
             word.fetch_or(1 << (extent.first_page % 64), Relaxed);
-            cache.extents.insert(key, move_to_pool(bytes.clone()));
+            cache.extents.insert(key, bytes.clone());
         }
         Ok(bytes)
     }

@@ -11,7 +11,6 @@ use bytes::Bytes;
 
 use crate::cache::Reservation;
 use crate::extent::{self, Extent, PAGE_BYTES};
-use crate::page_pool::move_to_pool;
 use crate::reader::ExtentReader;
 use crate::{IoMode, ReadError};
 
@@ -65,7 +64,7 @@ impl Section {
         }
         // The read precedes the initialization, so that no thread waits for another's I/O.
         let bytes = reader.read_extent(extent, mode)?;
-        Ok(Cow::Borrowed(slot.get_or_init(|| move_to_pool(bytes))))
+        Ok(Cow::Borrowed(slot.get_or_init(|| bytes)))
     }
 
     /// Loads every extent if the section can be pinned.

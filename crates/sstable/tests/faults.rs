@@ -156,6 +156,27 @@ fn read_error_is_not_corruption_and_is_not_cached() {
 }
 
 #[test]
+fn unreadable_block_is_corruption() {
+    let fixture = Fixture::with_rows(100, 200);
+    for offset in (0..fixture.info.length).step_by(PAGE_BYTES) {
+        let fixture = Fixture::with_rows(100, 200);
+        fixture
+            .file_system
+            .make_block_unreadable(&fixture.path, offset);
+        match fixture.open(&BlockCache::new(0)) {
+            Ok(table) => {
+                assert_eq!(assert_corrupt(table.scrub()), offset);
+                assert_eq!(
+                    assert_corrupt(fixture.check_reads(&table, Blocking)),
+                    offset
+                );
+            }
+            result => assert_eq!(assert_corrupt(result), offset),
+        }
+    }
+}
+
+#[test]
 fn finish_reports_write_and_sync_errors() {
     let fixture = Fixture::with_rows(0, 0);
     for operation in [Operation::Write, Operation::SyncFile] {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use waybill_sstable::{BlockCache, Sstable};
-use waybill_vfs::{IoContext, SharedFileSystem, StorageError, replace_file};
+use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError};
 
 use crate::Result;
 use crate::directory::format_file_name;
@@ -140,12 +140,21 @@ pub fn install_checkpoint(
     directory: &Path,
     checkpoint: &Checkpoint,
 ) -> Result<()> {
+    stage_manifest(file_system, directory, checkpoint)?.install(&**file_system)
+}
+
+/// Performs the part of [`install_checkpoint`] that leaves the current manifest in force.
+pub(crate) fn stage_manifest(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    checkpoint: &Checkpoint,
+) -> Result<StagedFile> {
     // The entries of the files must be durable before the entry of a manifest that lists them.
     file_system
         .sync_directory(directory)
         .context("sync", directory)?;
     let path = directory.join(MANIFEST_NAME);
-    replace_file(&**file_system, &path, &checkpoint.encode())
+    StagedFile::write(&**file_system, &path, &checkpoint.encode())
 }
 
 /// Verifies every byte of the file `name` in `directory` against `checkpoint`.

@@ -56,7 +56,7 @@ pub use tiering::WriteLoad;
 pub use view::{LOOKUP_BATCH_LENGTH, View};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
 pub use waybill_sstable::interleave::{run_alone, run_interleaved};
-pub use waybill_sstable::{IoMode, KeyPrefix, ReadError, lacks_cache_pages, prepare_cache_pages};
+pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
 pub use writer::{RowWrite, StoreWriter};
 
 /// Identifies a table. The id of a dropped table is never reused.

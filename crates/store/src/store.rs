@@ -13,16 +13,17 @@ use parking_lot::Mutex;
 use waybill_sstable::BlockCache;
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
+use crate::checkpoint::stage_manifest;
 use crate::compaction::Compactor;
 use crate::directory::{Directory, parse_file_name};
 use crate::flush::{FlushQueue, QueuedBytes};
 use crate::gaps::GapQueue;
 use crate::layer::Layer;
-use crate::manifest::RunRecord;
+use crate::manifest::{MANIFEST_NAME, RunRecord};
 use crate::result_cache::ResultCache;
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables, State};
-use crate::{Checkpoint, Result, StoreOptions, StoreWriter, TableId, View, install_checkpoint};
+use crate::{Checkpoint, Result, StoreOptions, StoreWriter, TableId, View};
 
 /// Counters since the store was opened, and its current shape.
 #[derive(Clone, Debug, Default)]
@@ -222,6 +223,32 @@ impl<S> Store<S> {
             .transpose()
     }
 
+    /// Fails as corruption if a file of the durable checkpoint was deleted. Reads would not notice,
+    /// because they keep their files open.
+    pub fn verify_files_exist(&self) -> Result<()> {
+        let (file_system, path) = (&self.directory.file_system, &self.directory.path);
+        let create_error = |path: &Path| StorageError::corrupt(path, 0, "the file is missing");
+        // A listing can miss the manifest while it is being replaced.
+        let manifest_path = path.join(MANIFEST_NAME);
+        if !file_system
+            .exists(&manifest_path)
+            .context("access", &manifest_path)?
+        {
+            return Err(create_error(&manifest_path));
+        }
+        let checkpoint = self.get_checkpoint();
+        let names = file_system.list_directory(path).context("list", path)?;
+        let numbers: BTreeSet<u64> = names
+            .iter()
+            .filter_map(|name| parse_file_name(name))
+            .collect();
+        let mut files = checkpoint.manifest.iter_files();
+        match files.find(|file| !numbers.contains(&file.number)) {
+            Some(file) => Err(create_error(&self.directory.get_file_path(file.number))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the counters and the shape of the current view.
     pub fn get_statistics(&self) -> StoreStatistics {
         let mut tables = Vec::new();
@@ -288,21 +315,12 @@ impl<S> Store<S> {
         let directory = &self.directory;
         let next_number = directory.get_next_number();
         let checkpoint = Arc::new(Checkpoint::new(lsn, metadata, next_number, tables));
-        match install_checkpoint(&directory.file_system, &directory.path, &checkpoint) {
-            Ok(()) => {
-                lock.uncertain_checkpoints.clear();
-                Ok(checkpoint)
-            }
-            Err(error) => {
-                // A full disk fails at the temporary file, and must get the new files' space back.
-                let is_before_rename = matches!(&error, StorageError::Io { path, .. }
-                    if path.extension().is_some_and(|extension| extension == "tmp"));
-                if !is_before_rename {
-                    lock.uncertain_checkpoints.push(checkpoint);
-                }
-                Err(error)
-            }
-        }
+        // An error here, as from a full disk, releases the new files at once.
+        let manifest = stage_manifest(&directory.file_system, &directory.path, &checkpoint)?;
+        lock.uncertain_checkpoints.push(checkpoint.clone());
+        manifest.install(&*directory.file_system)?;
+        lock.uncertain_checkpoints.clear();
+        Ok(checkpoint)
     }
 
     /// Runs `step`, and then frees the memtables and files that nothing refers to, also after an

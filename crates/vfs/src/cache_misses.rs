@@ -74,12 +74,12 @@ impl CacheMisses {
 }
 
 /// Fills `buffer` from a loaded range, or else with `read_cached`, whose miss it records.
-pub(crate) fn read_or_record_miss<E>(
+pub(crate) fn read_or_record_miss(
     file: &Arc<File>,
     buffer: &mut [u8],
     offset: u64,
-    read_cached: impl FnOnce(&mut [u8]) -> Result<bool, E>,
-) -> Result<bool, E> {
+    read_cached: impl FnOnce(&mut [u8]) -> bool,
+) -> bool {
     CURRENT_MISSES.with_borrow_mut(|misses| {
         let Some(CacheMisses { pending, loaded }) = misses else {
             return read_cached(buffer);
@@ -88,9 +88,9 @@ pub(crate) fn read_or_record_miss<E>(
         let has_range = |read: &RangeRead| read.has_range(file, offset, length);
         if let Some(read) = loaded.iter().find(|read| has_range(read)) {
             buffer.copy_from_slice(&read.bytes);
-            return Ok(true);
+            return true;
         }
-        let is_complete = read_cached(buffer)?;
+        let is_complete = read_cached(buffer);
         if !is_complete && pending.len() < MAX_PENDING_READ_COUNT && !pending.iter().any(has_range)
         {
             pending.push(RangeRead {
@@ -100,6 +100,6 @@ pub(crate) fn read_or_record_miss<E>(
                 bytes: Vec::new(),
             });
         }
-        Ok(is_complete)
+        is_complete
     })
 }

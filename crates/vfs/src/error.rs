@@ -4,6 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::io::Errno;
+
 /// A failure to access stored data.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StorageError {
@@ -17,7 +19,7 @@ pub enum StorageError {
         /// The error of the operating system.
         cause: Arc<io::Error>,
     },
-    /// Data that was made durable is damaged or absent.
+    /// Data that was made durable is damaged, unreadable or absent.
     #[error("corruption in {} at offset {offset}: {reason}", path.display())]
     Corrupt {
         /// The damaged or missing file.
@@ -65,16 +67,23 @@ impl StorageError {
 
 /// Adds the operation and the path to an I/O error.
 pub trait IoContext<T> {
-    /// Converts the error into a [`StorageError::Io`].
+    /// Converts the error into a [`StorageError::Io`], unless the file system reports damage to its
+    /// own structures.
     fn context(self, operation: &'static str, path: &Path) -> Result<T, StorageError>;
 }
 
 impl<T> IoContext<T> for io::Result<T> {
     fn context(self, operation: &'static str, path: &Path) -> Result<T, StorageError> {
-        self.map_err(|cause| StorageError::Io {
-            operation,
-            path: path.to_owned(),
-            cause: Arc::new(cause),
+        self.map_err(|cause| match Errno::from_io_error(&cause) {
+            // The values of the kernel's `EFSCORRUPTED` and `EFSBADCRC`.
+            Some(Errno::UCLEAN | Errno::BADMSG) => {
+                StorageError::corrupt(path, 0, format!("cannot {operation} it: {cause}"))
+            }
+            _ => StorageError::Io {
+                operation,
+                path: path.to_owned(),
+                cause: Arc::new(cause),
+            },
         })
     }
 }

@@ -6,10 +6,12 @@
 
 mod aligned_buffer;
 mod cache_misses;
+mod durable_read;
 mod error;
 mod os;
 mod pacing;
 mod page_cache;
+mod permissions;
 mod read_ring;
 mod sealed_file;
 
@@ -21,13 +23,16 @@ use std::sync::Arc;
 
 pub use aligned_buffer::AlignedBuffer;
 pub use cache_misses::CacheMisses;
+pub use durable_read::{
+    UnreadableBlock, open_durable_file, read_durable_bytes, read_or_zero_blocks,
+};
 pub use error::{IoContext, StorageError};
 pub use os::OsFileSystem;
 pub use pacing::{
     BULK_REQUEST_BYTES, prioritize_bulk_requests, run_bulk_request, set_bulk_idle_ratio,
 };
 pub use read_ring::{ColdOperation, ReadRing};
-pub use sealed_file::{SealedFormat, replace_file};
+pub use sealed_file::{SealedFormat, StagedFile, replace_file};
 
 /// Alignment of the offsets, lengths and buffers of direct I/O.
 pub const BLOCK_SIZE_BYTES: usize = 4096;
@@ -47,7 +52,7 @@ pub enum OpenMode {
     /// As `Write`, bypassing the page cache where the file system supports that. Offsets, lengths
     /// and buffers must be aligned to [`BLOCK_SIZE_BYTES`].
     WriteDirect,
-    /// Creates the file, or truncates an existing one.
+    /// Creates the file, which only its owner can access, or truncates an existing one.
     Create,
 }
 
@@ -79,7 +84,8 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Removes a file. Open handles remain usable.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
 
-    /// Creates a directory and its missing ancestors. Succeeds if it exists.
+    /// Creates a directory, which only its owner can access, and its missing ancestors. Succeeds if
+    /// it exists.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
 
     /// Removes a directory with its contents.
@@ -93,6 +99,12 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Locks a directory until the guard is dropped. Fails with `WouldBlock` if it is locked.
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
+
+    /// Leaves only the owner's permissions on `directory`, and on those of `entry_names` that exist
+    /// in it, with their contents. Other entries and a sticky `directory` stay as they are.
+    fn restrict_access(&self, _directory: &Path, _entry_names: &[&str]) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Returns the free space of the file system that contains `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;

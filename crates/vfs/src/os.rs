@@ -5,21 +5,36 @@ use std::fs;
 use std::io;
 use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::cache_misses::read_or_record_miss;
 use crate::page_cache::PageCacheReader;
-use crate::{Advice, BULK_REQUEST_BYTES, File, FileSystem, OpenMode, run_bulk_request};
+use crate::permissions::{self, DIRECTORY_MODE, FILE_MODE};
+use crate::{
+    Advice, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, File, FileSystem, OpenMode, run_bulk_request,
+};
+
+const LOCK_FILE_NAME: &str = "lock";
 
 /// The file system of the operating system.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFileSystem;
+
+impl OsFileSystem {
+    /// As [`FileSystem::lock_directory`], without writing to the directory. On a network file system
+    /// this excludes only the processes of this host.
+    pub fn lock_directory_locally(&self, path: &Path) -> io::Result<fs::File> {
+        let directory = fs::File::open(path)?;
+        directory.try_lock()?;
+        Ok(directory)
+    }
+}
 
 impl FileSystem for OsFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
@@ -34,13 +49,19 @@ impl FileSystem for OsFileSystem {
             .write(buffered_mode != OpenMode::Read)
             .create(mode == OpenMode::Create)
             .truncate(mode == OpenMode::Create)
+            .mode(FILE_MODE)
             .custom_flags(if is_direct { libc::O_DIRECT } else { 0 })
             .open(path);
         match result {
-            Ok(file) => Ok(Arc::new(OsFile {
-                file: Arc::new(file),
-                page_cache: PageCacheReader::default(),
-            })),
+            Ok(file) => {
+                if mode == OpenMode::WriteDirect {
+                    check_sector_size(&file)?;
+                }
+                Ok(Arc::new(OsFile {
+                    file: Arc::new(file),
+                    page_cache: PageCacheReader::default(),
+                }))
+            }
             // `EINVAL` means that the file system has no direct I/O.
             Err(error) if is_direct && error.kind() == io::ErrorKind::InvalidInput => {
                 self.open(path, buffered_mode)
@@ -62,7 +83,10 @@ impl FileSystem for OsFileSystem {
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir_all(path)
+        // The ancestors hold no data, and other users may need to pass through them.
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let mut builder = fs::DirBuilder::new();
+        builder.recursive(true).mode(DIRECTORY_MODE).create(path)
     }
 
     fn remove_directory(&self, path: &Path) -> io::Result<()> {
@@ -82,9 +106,22 @@ impl FileSystem for OsFileSystem {
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
-        let directory = fs::File::open(path)?;
-        directory.try_lock()?;
-        Ok(Box::new(directory))
+        // The lock on the directory outlasts a deletion of the file. A network file system passes
+        // only the lock on a regular file that is open for writing to its server.
+        let directory = self.lock_directory_locally(path)?;
+        let file = fs::File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(FILE_MODE)
+            .open(path.join(LOCK_FILE_NAME))?;
+        file.try_lock()?;
+        check_sector_size(&file)?;
+        Ok(Box::new((directory, file)))
+    }
+
+    fn restrict_access(&self, directory: &Path, entry_names: &[&str]) -> io::Result<()> {
+        permissions::restrict_access(directory, entry_names)
     }
 
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
@@ -102,6 +139,22 @@ impl FileSystem for OsFileSystem {
             .as_nanos();
         Ok(birth_time_ns << 64 | u128::from(metadata.ino()))
     }
+}
+
+/// Refuses a file on a device whose sectors span several blocks. Writing one block would rewrite its
+/// synced neighbors, which a power loss could then tear.
+fn check_sector_size(file: &fs::File) -> io::Result<()> {
+    // The field is 0 before Linux 6.1, and on a file system without direct I/O.
+    let status = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?;
+    let sector_bytes = status.stx_dio_offset_align as usize;
+    if sector_bytes <= BLOCK_SIZE_BYTES {
+        return Ok(());
+    }
+    let message = format!(
+        "the file system has sectors of {sector_bytes} bytes, and the log needs at most \
+         {BLOCK_SIZE_BYTES}"
+    );
+    Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }
 
 #[derive(Debug)]
@@ -129,9 +182,9 @@ impl File for OsFile {
     }
 
     fn try_read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        read_or_record_miss(&self.file, buffer, offset, |buffer| {
+        Ok(read_or_record_miss(&self.file, buffer, offset, |buffer| {
             self.page_cache.try_read_at(&self.file, buffer, offset)
-        })
+        }))
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -178,5 +231,31 @@ impl File for OsFile {
             NonZeroU64::new(length),
             advice,
         )?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_excludes_a_holder_of_the_directory_or_of_the_lock_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock_path = directory.path().join(LOCK_FILE_NAME);
+        let assert_locked = || {
+            let error = OsFileSystem.lock_directory(directory.path()).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+        };
+        let lock = OsFileSystem.lock_directory(directory.path()).unwrap();
+        fs::remove_file(&lock_path).unwrap();
+        assert_locked();
+        drop(lock);
+
+        // Another host of a network file system is visible only through the lock file.
+        let remote_lock = fs::File::create(&lock_path).unwrap();
+        remote_lock.lock().unwrap();
+        assert_locked();
+        drop(remote_lock);
+        OsFileSystem.lock_directory(directory.path()).unwrap();
     }
 }

@@ -56,9 +56,11 @@ pub struct ReadRing {
 impl ReadRing {
     /// Starts the thread, which calls `prepare_thread` first. Fails where `io_uring` is unavailable.
     pub fn start(prepare_thread: fn()) -> io::Result<Arc<Self>> {
+        // Linux before 5.19 rejects the flag, which only saves interrupts.
         let ring = IoUring::builder()
             .setup_coop_taskrun()
-            .build(RING_ENTRY_COUNT)?;
+            .build(RING_ENTRY_COUNT)
+            .or_else(|_| IoUring::new(RING_ENTRY_COUNT))?;
         let shared = Arc::new(Self {
             queue: Mutex::default(),
             wake_event: eventfd(0, EventfdFlags::CLOEXEC)?,
@@ -237,8 +239,7 @@ mod tests {
     /// Reads a range as if the page cache were always empty.
     fn try_read_range(file: &Arc<File>, index: usize) -> Option<Vec<u8>> {
         let (mut buffer, offset) = (vec![0; RANGE_BYTES], (index * RANGE_BYTES) as u64);
-        let result = read_or_record_miss(file, &mut buffer, offset, |_| Ok::<_, ()>(false));
-        result.unwrap().then_some(buffer)
+        read_or_record_miss(file, &mut buffer, offset, |_| false).then_some(buffer)
     }
 
     /// Returns `None` where a sandbox forbids `io_uring`.

@@ -4,11 +4,11 @@
 //! magic: [u8; 8] | format version: u32 | contents | XXH3-64 of the preceding bytes: u64
 //! ```
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{FileSystem, IoContext, OpenMode, StorageError};
+use crate::{FileSystem, IoContext, OpenMode, StorageError, read_durable_bytes};
 
 /// Identifies one kind of sealed file.
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +70,7 @@ impl SealedFormat {
             .open(path, OpenMode::Read)
             .context("open", path)?;
         let mut bytes = vec![0; file.get_length().context("access", path)? as usize];
-        file.read_exact_at(&mut bytes, 0).context("read", path)?;
+        read_durable_bytes(&*file, path, &mut bytes, 0)?;
         Ok(Some(self.unseal(&bytes, path)?.to_vec()))
     }
 }
@@ -81,20 +81,48 @@ pub fn replace_file(
     path: &Path,
     bytes: &[u8],
 ) -> Result<(), StorageError> {
-    let temporary_path = path.with_added_extension("tmp");
-    let file = file_system
-        .open(&temporary_path, OpenMode::Create)
-        .context("create", &temporary_path)?;
-    file.write_all_at(bytes, 0)
-        .context("write", &temporary_path)?;
-    file.sync_data().context("sync", &temporary_path)?;
-    file_system
-        .rename(&temporary_path, path)
-        .context("replace", path)?;
-    let directory = path.parent().expect("a file path has a parent directory");
-    file_system
-        .sync_directory(directory)
-        .context("sync", directory)
+    StagedFile::write(file_system, path, bytes)?.install(file_system)
+}
+
+/// The synced next contents of a file: [`replace_file`] in two steps, for a caller that must know
+/// which contents a crash after an error can leave.
+#[derive(Debug)]
+pub struct StagedFile {
+    path: PathBuf,
+    temporary_path: PathBuf,
+}
+
+impl StagedFile {
+    /// Writes `bytes` beside `path`. The file at `path` is unchanged, also after an error.
+    pub fn write(
+        file_system: &dyn FileSystem,
+        path: &Path,
+        bytes: &[u8],
+    ) -> Result<Self, StorageError> {
+        let temporary_path = path.with_added_extension("tmp");
+        let file = file_system
+            .open(&temporary_path, OpenMode::Create)
+            .context("create", &temporary_path)?;
+        file.write_all_at(bytes, 0)
+            .context("write", &temporary_path)?;
+        file.sync_data().context("sync", &temporary_path)?;
+        Ok(Self {
+            path: path.to_owned(),
+            temporary_path,
+        })
+    }
+
+    /// Durably replaces the file. After an error, either of its contents can be on disk.
+    pub fn install(self, file_system: &dyn FileSystem) -> Result<(), StorageError> {
+        let path = &self.path;
+        file_system
+            .rename(&self.temporary_path, path)
+            .context("replace", path)?;
+        let directory = path.parent().expect("a file path has a parent directory");
+        file_system
+            .sync_directory(directory)
+            .context("sync", directory)
+    }
 }
 
 #[cfg(test)]

@@ -10,14 +10,16 @@
 //! - A block that holds a witnessed frame is never written again until its segment is truncated.
 //! - Damage at or below the witness is an error. Only frames above it are ever trimmed.
 //! - After a failed write or sync, the affected writer refuses all further work.
+//! - A writer whose file was deleted or replaced fails before its next write.
 //!
-//! The crate starts no threads and reads no clock. The caller runs the two writers and the
+//! Only recovery starts threads, to verify a long log. The caller runs the two writers and the
 //! background steps: [`Log::prepare_segment`], [`Log::truncate`] and [`LogScrubber::run_step`].
 
 mod batch;
 mod cursor;
 mod cut;
 mod frame;
+mod linked_file;
 mod log;
 mod options;
 mod position;

@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
 
 use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
+use crate::witness::WITNESS_FILE_NAME;
 use crate::{DatabaseId, LogCursor, LogOptions, LogPosition, Lsn, Result, SyncedGroup};
 
 /// Freeing a segment of this length costs the disk more than one further segment switch does.
@@ -189,6 +190,27 @@ impl Log {
             .remove_longer_than(2 * self.choose_segment_bytes())
     }
 
+    /// Fails as corruption if the witness, or a segment that holds or will hold a frame after
+    /// `after_lsn`, was deleted. The writers check only the files that they write.
+    pub fn verify_files_exist(&self, after_lsn: Lsn) -> Result<()> {
+        // Only a truncation or a cut removes files.
+        let _truncation = self.truncated_segments.lock();
+        let mut paths = vec![self.directory.join(WITNESS_FILE_NAME)];
+        for segment in self.state.lock().segments.iter().rev() {
+            paths.push(segment.path.clone());
+            if segment.header.previous.lsn <= after_lsn {
+                break;
+            }
+        }
+        for path in &paths {
+            if !self.file_system.exists(path).context("access", path)? {
+                let reason = "the file was deleted or moved while the log was open";
+                return Err(StorageError::corrupt(path, 0, reason));
+            }
+        }
+        Ok(())
+    }
+
     /// Durably moves the file at `path` out of the log's directory, into the spare pool.
     fn dispose_segment(&self, path: &Path) -> Result<()> {
         let file_system = &self.file_system;
@@ -230,7 +252,8 @@ impl Log {
     }
 
     pub(crate) fn take_spare(&self) -> Result<Spare> {
-        self.spares.take(self.choose_segment_bytes())
+        let min_length = self.options.choose_segment_bytes(0);
+        self.spares.take(self.choose_segment_bytes(), min_length)
     }
 
     pub(crate) fn get_last_segment(&self) -> Arc<Segment> {

@@ -3,11 +3,13 @@
 //! Reads are direct. Buffered read-ahead could cache a block while the writer overwrites it with
 //! direct I/O, and a scrub of the page cache would say nothing about the disk.
 
+use std::fmt::Display;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
 use waybill_vfs::{
     AlignedBuffer, BLOCK_SIZE_BYTES, File, IoContext, OpenMode, SharedFileSystem, StorageError,
+    UnreadableBlock, read_or_zero_blocks,
 };
 
 use crate::segment::{
@@ -43,6 +45,8 @@ pub(crate) struct SegmentReader {
     buffer: AlignedBuffer,
     buffer_offset: u64,
     buffer_length: usize,
+    /// The first block that is zeroed in `buffer` because it could not be read.
+    unreadable_block: Option<UnreadableBlock>,
     next_read_bytes: u64,
 }
 
@@ -69,6 +73,7 @@ impl SegmentReader {
             buffer: AlignedBuffer::default(),
             buffer_offset: 0,
             buffer_length: 0,
+            unreadable_block: None,
             next_read_bytes: MIN_READ_BYTES,
         })
     }
@@ -115,9 +120,20 @@ impl SegmentReader {
     pub fn advance(&mut self) -> Result<()> {
         self.try_advance()?.map_err(|invalid| {
             let lsn = self.get_position().lsn + 1;
-            let reason = format!("cannot read the durable LSN {lsn}: {}", invalid.error);
+            let reason = format!(
+                "cannot read the durable LSN {lsn}: {}",
+                self.describe_problem(invalid.error)
+            );
             StorageError::corrupt(&self.segment.path, invalid.offset, reason)
         })
+    }
+
+    /// Returns `problem` of the next frame, and names an unreadable block that may have caused it.
+    pub fn describe_problem(&self, problem: impl Display) -> String {
+        match &self.unreadable_block {
+            Some(block) => format!("{problem}; {block}"),
+            None => problem.to_string(),
+        }
     }
 
     /// Advances to the last frame at or before `lsn`. The log must be durable through `lsn`.
@@ -187,8 +203,10 @@ impl SegmentReader {
             let file = self.file_system.open(path, OpenMode::Read);
             &file.context("open", path)?
         };
-        file.read_exact_at(self.buffer.get_slice(length), self.buffer_offset)
-            .context("read", path)?;
+        // An unreadable block matters only if it has a frame, and the witness decides what that means.
+        let buffer = self.buffer.get_slice(length);
+        self.unreadable_block =
+            read_or_zero_blocks(&**file, buffer, self.buffer_offset).context("read", path)?;
         self.buffer_length = length;
         self.next_read_bytes = MAX_READ_BYTES.min(self.next_read_bytes * 2);
         Ok(())

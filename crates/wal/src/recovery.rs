@@ -8,7 +8,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use waybill_vfs::{
-    AlignedBuffer, FileSystem, IoContext, OpenMode, SharedFileSystem, StorageError, replace_file,
+    AlignedBuffer, FileSystem, IoContext, OpenMode, SharedFileSystem, StorageError,
+    read_or_zero_blocks, replace_file,
 };
 
 use crate::reader::SegmentReader;
@@ -205,7 +206,7 @@ fn rewrite_and_truncate(
     let mut buffer = AlignedBuffer::default();
     for offset in (start_offset..file_length).step_by(REWRITE_CHUNK_BYTES as usize) {
         let chunk = buffer.get_slice(REWRITE_CHUNK_BYTES.min(file_length - offset) as usize);
-        file.read_exact_at(chunk, offset).context("read", path)?;
+        read_or_zero_blocks(&*file, chunk, offset).context("read", path)?;
         if let Some(padding) = chunk.get_mut((end_offset - offset) as usize..) {
             padding.fill(0);
         }

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
+use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError, read_or_zero_blocks};
 
 use crate::segment::{SegmentHeader, list_segments};
 use crate::witness::Witness;
@@ -107,7 +107,7 @@ impl LogSalvager {
             let path = &self.segments[index].1;
             let file = (self.file_system.open(path, OpenMode::Read)).context("open", path)?;
             let mut bytes = vec![0; file.get_length().context("access", path)? as usize];
-            file.read_exact_at(&mut bytes, 0).context("read", path)?;
+            read_or_zero_blocks(&*file, &mut bytes, 0).context("read", path)?;
             (self.loaded, self.last_read) = (Some((index, bytes)), None);
         }
         Ok(())

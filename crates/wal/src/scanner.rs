@@ -321,6 +321,7 @@ impl LogScanner {
             ),
             Remainder::Invalid | Remainder::UnknownKind => invalid.error.to_string(),
         };
+        let problem = self.reader.describe_problem(problem);
         let reason = format!(
             "cannot read LSN {} of a log that is durable through LSN {}: {problem}",
             last_lsn + 1,

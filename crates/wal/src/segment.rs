@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use waybill_vfs::{
     AlignedBuffer, BLOCK_SIZE_BYTES, File, FileSystem, IoContext, OpenMode, SealedFormat,
-    StorageError,
+    StorageError, read_or_zero_blocks,
 };
 
 use crate::{DatabaseId, LogPosition, Lsn, Result};
@@ -90,7 +90,9 @@ impl SegmentHeader {
         }
         let mut buffer = AlignedBuffer::default();
         let block = buffer.get_slice(BLOCK_SIZE_BYTES);
-        file.read_exact_at(block, 0).context("read", path)?;
+        if let Some(unreadable) = read_or_zero_blocks(file, block, 0).context("read", path)? {
+            return Err(build_header_error(path, &unreadable.to_string()));
+        }
         let mut input = FORMAT.unseal(block, path).map_err(|error| match error {
             StorageError::Corrupt { reason, .. } => build_header_error(path, &reason),
             error => error,

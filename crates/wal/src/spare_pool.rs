@@ -63,10 +63,18 @@ impl SparePool {
         })
     }
 
-    /// Takes a spare, or creates one of `length` bytes if none is ready.
-    pub fn take(&self, length: u64) -> Result<Spare> {
-        let spare = self.spares.lock().pop();
-        spare.map_or_else(|| self.create_spare(length, SpareSpace::Allocated), Ok)
+    /// Takes a spare. If none is ready, creates one of `length` bytes, or on a full disk one of
+    /// `min_length` bytes, because a writer that gets no segment stops the node.
+    pub fn take(&self, length: u64, min_length: u64) -> Result<Spare> {
+        if let Some(spare) = self.spares.lock().pop() {
+            return Ok(spare);
+        }
+        match self.create_spare(length, SpareSpace::Allocated) {
+            Err(error) if error.get_io_kind() == Some(io::ErrorKind::StorageFull) => {
+                self.create_spare(min_length, SpareSpace::Allocated)
+            }
+            result => result,
+        }
     }
 
     /// Adds a spare of `length` bytes if too few are ready. Returns whether it did.

@@ -9,15 +9,16 @@
 //! holds two copies, so a flipped bit cannot either. Every valid copy was true when it was written
 //! and stays true, so the highest one counts.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use waybill_vfs::{
-    AlignedBuffer, BLOCK_SIZE_BYTES, File, FileSystem, IoContext, OpenMode, SealedFormat,
-    StorageError, replace_file,
+    AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, IoContext, OpenMode, SealedFormat, StorageError,
+    read_or_zero_blocks, replace_file,
 };
 
+use crate::linked_file::LinkedFile;
 use crate::segment::BLOCK_BYTES;
 use crate::{DatabaseId, Log, LogPosition, Lsn, Result, SyncedGroup};
 
@@ -64,7 +65,8 @@ impl Witness {
         }
         let mut buffer = AlignedBuffer::default();
         let bytes = buffer.get_slice(FILE_BYTES);
-        file.read_exact_at(bytes, 0).context("read", path)?;
+        // The copies in an unreadable slot are invalid, as those in a torn one are.
+        read_or_zero_blocks(&*file, bytes, 0).context("read", path)?;
 
         let mut copies = Vec::new();
         let mut invalid_copy_count = 0;
@@ -121,8 +123,7 @@ impl Witness {
 #[derive(Debug)]
 pub struct WitnessWriter {
     log: Arc<Log>,
-    path: PathBuf,
-    file: Arc<dyn File>,
+    file: LinkedFile,
     buffer: AlignedBuffer,
     position: LogPosition,
     quorum_lsn: Lsn,
@@ -137,8 +138,7 @@ impl WitnessWriter {
         let file = log.file_system.open(&path, OpenMode::WriteDirect);
         Ok(Self {
             log: log.clone(),
-            file: file.context("open", &path)?,
-            path,
+            file: LinkedFile::new(&*log.file_system, &path, file.context("open", &path)?)?,
             buffer: AlignedBuffer::default(),
             position: log.get_durable_position(),
             quorum_lsn,
@@ -195,10 +195,10 @@ impl WitnessWriter {
         };
         let slot = self.buffer.get_slice(BLOCK_SIZE_BYTES);
         witness.encode_slots(slot);
+        self.file.verify_link(&*self.log.file_system)?;
         self.file
-            .write_all_at(slot, self.next_slot_index as u64 * BLOCK_BYTES)
-            .context("write", &self.path)?;
-        self.file.sync_data().context("sync", &self.path)?;
+            .write_all_at(slot, self.next_slot_index as u64 * BLOCK_BYTES)?;
+        self.file.sync_data()?;
         self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
         Ok(())
     }

@@ -9,9 +9,10 @@
 use std::sync::Arc;
 
 use waybill_vfs::{
-    AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, File, IoContext, OpenMode, StorageError,
+    AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, IoContext, OpenMode, StorageError,
 };
 
+use crate::linked_file::LinkedFile;
 use crate::segment::{
     BLOCK_BYTES, Location, Segment, SegmentHeader, align_up, format_segment_name,
 };
@@ -42,7 +43,7 @@ impl SyncedGroup {
 pub struct LogWriter {
     log: Arc<Log>,
     segment: Arc<Segment>,
-    file: Arc<dyn File>,
+    file: LinkedFile,
     /// The file length at which the segment is full.
     capacity: u64,
     /// The last frame that was copied into `buffer`.
@@ -64,10 +65,11 @@ impl LogWriter {
     pub(crate) fn open(log: &Arc<Log>, end: Location) -> Result<Self> {
         let segment = log.get_last_segment();
         let file = log.file_system.open(&segment.path, OpenMode::WriteDirect);
+        let file = file.context("open", &segment.path)?;
         let offset = align_up(end.offset);
         Ok(Self {
             log: log.clone(),
-            file: file.context("open", &segment.path)?,
+            file: LinkedFile::new(&*log.file_system, &segment.path, file)?,
             // A segment with frames is not extended: the padding after its last witnessed frame
             // may be damaged, and cannot be rewritten safely.
             capacity: if end.position == segment.header.previous {
@@ -106,15 +108,20 @@ impl LogWriter {
         let mut batches = batches.to_vec();
         batches.retain(|batch| !batch.is_empty());
         self.max_write_bytes = self.choose_write_bytes(&batches);
-        batches
-            .iter()
-            .try_for_each(|batch| self.append_batch(batch.clone()))
-            .and_then(|()| self.sync_segment())
+        self.write_batches(&batches)
             .inspect_err(|error| self.failure = Some(error.clone()))?;
         Ok(SyncedGroup {
             batches,
             end_offset: self.segment.base_offset + self.synced_offset,
         })
+    }
+
+    fn write_batches(&mut self, batches: &[FrameBatch]) -> Result<()> {
+        self.file.verify_link(&*self.log.file_system)?;
+        for batch in batches {
+            self.append_batch(batch.clone())?;
+        }
+        self.sync_segment()
     }
 
     fn choose_write_bytes(&self, group: &[FrameBatch]) -> usize {
@@ -180,9 +187,7 @@ impl LogWriter {
         }
         let blocks = self.buffer.get_slice(padded_length);
         blocks[self.buffer_length..].fill(0);
-        self.file
-            .write_all_at(blocks, self.buffer_offset)
-            .context("write", &self.segment.path)?;
+        self.file.write_all_at(blocks, self.buffer_offset)?;
         self.log.count_written_bytes(padded_length as u64);
         self.buffer_offset += padded_length as u64;
         self.buffer_length = 0;
@@ -192,7 +197,7 @@ impl LogWriter {
     fn sync_segment(&mut self) -> Result<()> {
         self.flush_buffer()?;
         if self.synced_offset < self.buffer_offset {
-            self.file.sync_data().context("sync", &self.segment.path)?;
+            self.file.sync_data()?;
             self.synced_offset = self.buffer_offset;
         }
         Ok(())
@@ -223,10 +228,10 @@ impl LogWriter {
             .sync_directory(directory)
             .context("sync", directory)?;
 
+        self.file = LinkedFile::new(&**file_system, &path, file)?;
         let base_offset = self.segment.base_offset + self.synced_offset;
         self.segment = Arc::new(Segment::new(path, header, base_offset));
         self.log.add_segment(self.segment.clone());
-        self.file = file;
         self.capacity = spare.length;
         self.buffer_offset = BLOCK_BYTES;
         self.synced_offset = BLOCK_BYTES;

@@ -1,12 +1,14 @@
 //! The upstream's side of a seed: offers a pinned checkpoint and sends its files in order.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use waybill_engine::{CheckpointPin, Database, STORE_DIRECTORY_NAME};
 use waybill_store::{CheckpointFile, verify_checkpoint_file};
-use waybill_vfs::{Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError};
+use waybill_vfs::{
+    Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError, open_durable_file,
+    read_durable_bytes,
+};
 use waybill_wal::{DatabaseId, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -99,13 +101,13 @@ impl SeedSource {
         let path = self.directory.join(name);
         let file = match self.current_file.take() {
             Some(file) => file,
-            None => check_read(self.file_system.open(&path, OpenMode::Read), &path, offset)?,
+            None => open_durable_file(&*self.file_system, &path, OpenMode::Read)?,
         };
         let end_offset = (offset + CHUNK_BYTES).min(*file_length);
         file.advise(Advice::WillNeed, offset, READ_AHEAD_BYTES)
             .context("read", &path)?;
         let mut bytes = vec![0; (end_offset - offset) as usize];
-        check_read(file.read_exact_at(&mut bytes, offset), &path, offset)?;
+        read_durable_bytes(&*file, &path, &mut bytes, offset)?;
         let checksum = xxh3_64(&bytes);
         let message = Message::FileChunk {
             file_index,
@@ -131,24 +133,5 @@ impl SeedSource {
             &self.pin.checkpoint,
             name,
         )
-    }
-}
-
-/// A pinned file that is missing or short is stored damage.
-fn check_read<T>(result: io::Result<T>, path: &Path, offset: u64) -> Result<T, StorageError> {
-    match result {
-        Err(error)
-            if matches!(
-                error.kind(),
-                io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
-            ) =>
-        {
-            Err(StorageError::corrupt(
-                path,
-                offset,
-                "the checkpoint file is missing or short",
-            ))
-        }
-        result => result.context("read", path),
     }
 }

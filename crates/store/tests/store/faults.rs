@@ -138,6 +138,37 @@ fn missing_file_is_corruption() {
 }
 
 #[test]
+fn unreadable_manifest_is_corruption() {
+    let fixture = create_mergeable_fixture();
+    let disk = fixture.file_system.clone_disk();
+    disk.make_block_unreadable(Path::new(DIRECTORY).join("manifest"), 0);
+    assert!(
+        fixture
+            .reopen(disk)
+            .is_err_and(|error| error.is_corruption())
+    );
+}
+
+#[test]
+fn open_store_reports_a_deleted_file() {
+    let fixture = create_mergeable_fixture();
+    for name in fixture
+        .list_sorted_files()
+        .into_iter()
+        .chain(["manifest".into()])
+    {
+        let reopened = fixture.reopen(fixture.file_system.clone_disk()).unwrap();
+        reopened.store.verify_files_exist().unwrap();
+        reopened
+            .file_system
+            .remove_file(&Path::new(DIRECTORY).join(&name))
+            .unwrap();
+        let error = reopened.store.verify_files_exist().unwrap_err();
+        assert!(error.is_corruption() && error.to_string().contains(&name));
+    }
+}
+
+#[test]
 fn bit_flip_in_any_file_is_reported_and_never_returns_wrong_rows() {
     let fixture = create_mergeable_fixture();
     for file in fixture.store.get_checkpoint().get_files() {

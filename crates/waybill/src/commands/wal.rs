@@ -55,7 +55,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         data_directory.display()
     );
     // A running node recycles segments, which would look like corruption.
-    let _lock = match file_system.lock_directory(data_directory) {
+    let _lock = match OsFileSystem.lock_directory_locally(data_directory) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
             return Err(NodeError::Locked(data_directory.clone())).context("stop the node first");
         }

@@ -1,0 +1,86 @@
+//! Another process deletes, replaces or truncates the files of an open log, or fills its disk.
+
+use std::path::Path;
+
+use waybill_faultfs::FaultFileSystem;
+use waybill_vfs::{FileSystem, replace_file};
+use waybill_wal::LogOptions;
+
+use crate::harness::*;
+
+#[test]
+fn no_frame_is_witnessed_after_a_written_file_has_changed() {
+    type ChangeFile = fn(&FaultFileSystem, &Path);
+    let changes: [(&str, ChangeFile); _] = [
+        ("deleted", |disk, path| disk.remove_file(path).unwrap()),
+        ("moved", |disk, _| {
+            disk.rename(DIRECTORY.as_ref(), "/old".as_ref()).unwrap()
+        }),
+        ("replaced", |disk, path| {
+            replace_file(disk, path, &disk.snapshot_files()[path]).unwrap()
+        }),
+        ("truncated", |disk, path| cut_file(disk, path, 4096)),
+    ];
+    for (name, change_file) in changes {
+        // The next group continues the first segment, starts the second, or continues that.
+        for (group_count, is_witness) in [(1, false), (3, false), (4, false), (1, true)] {
+            let (file_system, mut log) = TestLog::create(0);
+            log.commit_groups(group_count).unwrap();
+            let durable = log.opened.log.get_durable_position();
+            let segment = list_segments(&file_system).pop().unwrap();
+            change_file(
+                &file_system,
+                if is_witness {
+                    WITNESS_PATH.as_ref()
+                } else {
+                    &segment
+                },
+            );
+
+            let error = log.commit_groups(1).unwrap_err();
+
+            assert!(
+                error.is_corruption() && error.to_string().contains(name),
+                "{error}"
+            );
+            assert_eq!(log.opened.log.get_durable_position(), durable);
+        }
+    }
+}
+
+#[test]
+fn deleted_segment_is_reported_if_it_has_a_required_frame() -> Result {
+    let (file_system, mut log) = TestLog::create(0);
+    log.commit_groups(8)?;
+    log.opened.log.verify_files_exist(0)?;
+
+    // The first segment has LSNs 1 to 6.
+    file_system
+        .remove_file(&list_segments(&file_system)[0])
+        .unwrap();
+
+    log.opened.log.verify_files_exist(6)?;
+    assert!(
+        log.opened
+            .log
+            .verify_files_exist(5)
+            .unwrap_err()
+            .is_corruption()
+    );
+    Ok(())
+}
+
+#[test]
+fn writer_continues_in_short_segments_on_an_almost_full_disk() -> Result {
+    let (file_system, mut log) = TestLog::create_with(0, &LogOptions::default());
+    while log.opened.log.get_retained_bytes() < 16 << 20 {
+        log.commit_frames(&[60_000; 4])?;
+    }
+    // The preferred segment has 2 MiB.
+    file_system.set_capacity(Some(file_system.get_used_bytes() + (1 << 20)));
+    let segment_count = list_segments(&file_system).len();
+    while list_segments(&file_system).len() == segment_count {
+        log.commit_frames(&[60_000])?;
+    }
+    Ok(())
+}
