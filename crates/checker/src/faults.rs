@@ -32,7 +32,7 @@ pub enum FaultKind {
     FlipStreamBit,
     WipeFollower,
     OldFollowerDisk,
-    /// The primary is started on an old or empty disk, and must not answer from it.
+    /// The primary is started on an old copy or an empty disk, and must not answer from it.
     OldPrimaryDisk,
     ClusterPowerLoss,
 }
@@ -357,7 +357,7 @@ fn start_primary_on_old_disk(nodes: &mut [&mut Node], random: &mut SmallRng) -> 
     primary.crash(false)?;
     let image = match random.random_range(0..5) {
         0 => primary.disk.create_empty_image(random.random())?,
-        _ => primary.disk.copy_image(random.random())?,
+        _ => primary.disk.copy_image(false)?,
     };
     primary.start()?;
     let old_lsn = primary.wait_until_serving()?.get_number("durable_lsn")?;

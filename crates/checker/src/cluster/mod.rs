@@ -106,6 +106,33 @@ impl Cluster {
             .try_for_each(|node| node.lock().wait_until_serving().map(drop))
     }
 
+    /// Returns a stopped node with `image` and the command line of the node at `index` of a mesh.
+    /// It advertises an address of its own, or takes over that node's until the proxy is reset.
+    pub fn create_clone(&self, index: usize, image: Image, takes_address: bool) -> Result<Node> {
+        let original = self.nodes[index].lock();
+        let address = TcpListener::bind((original.address.ip(), 0))?.local_addr()?;
+        let mut arguments = original.arguments.clone();
+        if takes_address {
+            original.get_proxy().set_target(address);
+        } else {
+            arguments.retain(|argument| !argument.starts_with("--advertise="));
+        }
+        let mut disk = Disk::create(original.output_path.with_file_name("disk-clone"), 0, true)?;
+        disk.replace_image(image)?;
+        Ok(Node {
+            binary: original.binary.clone(),
+            address,
+            disk,
+            proxy: None,
+            upstream: original.upstream,
+            arguments,
+            output_path: original.output_path.with_file_name("clone.log"),
+            may_exit: true,
+            peak_memory_bytes: 0,
+            process: None,
+        })
+    }
+
     /// Separates the running processes of `side` from the other nodes of a mesh, but not from
     /// clients. An empty `side` ends the partition.
     pub fn partition_nodes(&self, side: &[usize]) {

@@ -29,6 +29,8 @@ pub struct Damage {
 
 #[derive(Default)]
 struct State {
+    /// Replaces the initial target of new connections.
+    target: Mutex<Option<SocketAddr>>,
     is_closed: AtomicBool,
     is_partitioned: AtomicBool,
     /// The processes whose connections are partitioned even if `is_partitioned` is not set.
@@ -63,6 +65,11 @@ impl Proxy {
             }
         });
         Ok(proxy)
+    }
+
+    /// Forwards new connections to `target`.
+    pub fn set_target(&self, target: SocketAddr) {
+        *self.state.target.lock() = Some(target);
     }
 
     /// While partitioned, bytes and new connections are delayed, as by TCP retransmission.
@@ -134,7 +141,8 @@ impl State {
         };
         self.wait_until_connected(origin);
         let generation = self.generation.load(Relaxed);
-        let primary = &TcpStream::connect(primary)?;
+        let target = self.target.lock().unwrap_or(primary);
+        let primary = &TcpStream::connect(target)?;
         thread::scope(|scope| {
             for (source, target, direction) in [
                 (primary, follower, Direction::ToFollower),

@@ -20,6 +20,7 @@ use waybill_replication::{
 use waybill_vfs::StorageError;
 
 use crate::bit_flips::check_random_bit_flip;
+use crate::model::Model;
 use crate::reads::ReadFailure;
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
@@ -293,9 +294,8 @@ impl Machine {
                 self.progress.served_lsn = lsn;
             }
             if self.may_hold_fork {
-                let position =
-                    (node.get_database()).map(|database| database.get_log().get_durable_position());
-                if !position.is_some_and(|position| world.model.contains_position(position)) {
+                let database = node.get_database();
+                if !database.is_some_and(|database| agrees_with_history(&database, &world.model)) {
                     break;
                 }
                 self.may_hold_fork = false;
@@ -372,6 +372,15 @@ impl Machine {
         world.record_event(name, format_args!("node {}: {error}", self.index));
         Ok(())
     }
+}
+
+/// Returns whether the durable log of `database` is a prefix or an extension of the history.
+fn agrees_with_history(database: &Database, model: &Model) -> bool {
+    let (log, last) = (database.get_log(), model.get_last_entry().position);
+    model.contains_position(log.get_durable_position())
+        || log
+            .find_position(last.lsn)
+            .is_ok_and(|position| position == Some(last))
 }
 
 /// Returns an empty disk.

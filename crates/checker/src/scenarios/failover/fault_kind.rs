@@ -1,5 +1,7 @@
 //! The compound faults of the failover scenario.
 
+use FaultKind::*;
+
 /// To destroy a node is to kill it and erase its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum FaultKind {
@@ -20,9 +22,29 @@ pub enum FaultKind {
     /// Destroys the primary. Of the two followers with its last commits, one returns on an empty
     /// or copied old disk and the other is cut off for three seconds, in which no election may succeed.
     DestroyWithOldFollowerDisk,
+    /// The same, but the follower returns on a block-level snapshot. Needs FUSE.
+    DestroyWithRolledBackFollower,
+    /// Cuts the power of all nodes, and rolls back one with the last commits. Needs FUSE.
+    ClusterRestartWithOldDisk,
+    /// A block-level clone acknowledges commits while its original is paused, and vanishes with
+    /// the primary. Needs FUSE.
+    CloneBesideVoter,
+    /// The same, but the clone has the address of its original.
+    CloneInPlaceOfVoter,
+    /// Runs a block-level clone beside the primary. Needs FUSE.
+    CloneBesidePrimary,
+    /// Restarts a voter at once on an empty disk.
+    EmptyVoter,
+    /// Pauses all followers for twice as long as commit ids are retained. Not run by default.
+    QuorumOutage,
+    /// Rolls back the primary to before commits that only one paused follower holds. Needs FUSE.
+    RollBackAsynchronousPrimary,
+    /// Cuts off the primary, promotes another with `--accept-data-loss`, and restarts the deposed
+    /// one, which must refuse `MAXLAG` throughout. Needs FUSE.
+    DeposeAsynchronousPrimary,
     /// Pauses the primary until it has a successor.
     Pause,
-    /// Holds the primary's syncs until it has a successor. Does nothing without FUSE.
+    /// Holds the primary's syncs until it has a successor. Needs FUSE.
     HungDisk,
     /// Cuts off the primary until it has a successor.
     IsolatePrimary,
@@ -41,4 +63,37 @@ pub enum FaultKind {
     Switchover,
     /// Restarts each follower, promotes one, and restarts the old primary.
     RollingRestart,
+}
+
+impl FaultKind {
+    /// Returns whether a run with these settings injects this kind unless `--faults` is given.
+    pub fn is_default(self, is_synchronous: bool) -> bool {
+        match self {
+            DestroyWithRolledBackFollower
+            | ClusterRestartWithOldDisk
+            | CloneBesideVoter
+            | CloneInPlaceOfVoter
+            | CloneBesidePrimary
+            | EmptyVoter
+            | RollBackAsynchronousPrimary
+            | DeposeAsynchronousPrimary
+            | QuorumOutage => false,
+            IsolateFollower | Switchover | RollingRestart => true,
+            _ => is_synchronous,
+        }
+    }
+
+    pub fn needs_fuse(self) -> bool {
+        matches!(
+            self,
+            HungDisk
+                | DestroyWithRolledBackFollower
+                | ClusterRestartWithOldDisk
+                | CloneBesideVoter
+                | CloneInPlaceOfVoter
+                | CloneBesidePrimary
+                | RollBackAsynchronousPrimary
+                | DeposeAsynchronousPrimary
+        )
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::process::Command;
+use std::slice;
 use std::thread;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
 use super::fault_kind::FaultKind::{self, *};
+use super::old_disks::OldDisk;
 use crate::cluster::{Cluster, Image};
 use crate::connection::{Info, wait_until};
 use crate::faults::crash_nodes;
@@ -22,9 +24,11 @@ use crate::load::{
 use crate::scenarios::FOLLOWER_COUNT;
 
 /// Longer than it takes by default to time out a silent upstream and to hold an election.
-const ELECTION_DURATION: Duration = Duration::from_secs(3);
+pub const ELECTION_DURATION: Duration = Duration::from_secs(3);
 /// Shorter than the default election timeout.
-const LAG_DURATION: Duration = Duration::from_millis(400);
+pub const LAG_DURATION: Duration = Duration::from_millis(400);
+/// The `--commit-id-retention` of a run with [`QuorumOutage`]. It exceeds the clients' timeout.
+pub const SHORT_COMMIT_ID_RETENTION: Duration = Duration::from_secs(15);
 /// The time under load before each fault, in which the commit rate is measured.
 const LOAD_DURATION: Duration = Duration::from_millis(700);
 
@@ -52,6 +56,7 @@ pub struct Injector<'a> {
 impl Injector<'_> {
     pub fn inject_faults(&mut self, kinds: &[FaultKind]) -> Result<Vec<Event>> {
         let mut kinds = kinds.to_vec();
+        kinds.retain(|kind| self.cluster.can_lose_power() || !kind.needs_fuse());
         kinds.shuffle(&mut self.random);
         self.wait_for_voters()?;
         let record = |kind| {
@@ -141,9 +146,46 @@ impl Injector<'_> {
                 promote_concurrently(cluster, &[first, second, third]);
             })?,
             DestroyWithOldFollowerDisk => {
-                self.destroy_with_old_follower_disk(primary, followers)?;
+                let disk = choose_item(&mut self.random, &[OldDisk::Empty, OldDisk::Copy]);
+                self.destroy_with_old_follower_disk(primary, followers, disk)?;
                 return Ok(vec![first]);
             }
+            DestroyWithRolledBackFollower => {
+                self.destroy_with_old_follower_disk(primary, followers, OldDisk::Snapshot)?;
+                return Ok(vec![first]);
+            }
+            ClusterRestartWithOldDisk => {
+                self.restart_cluster_with_old_disk(primary, followers)?;
+                return Ok(followers.to_vec());
+            }
+            CloneBesideVoter | CloneInPlaceOfVoter => {
+                self.clone_paused_voter(primary, followers, kind == CloneInPlaceOfVoter)?;
+                return Ok(vec![first]);
+            }
+            CloneBesidePrimary => self.clone_primary(primary)?,
+            EmptyVoter => {
+                cluster.nodes[first].lock().crash(false)?;
+                self.start_on_disk(first, None, primary)?;
+                return Ok(vec![first]);
+            }
+            QuorumOutage => {
+                self.pause_followers(followers)?;
+                return Ok(followers.to_vec());
+            }
+            RollBackAsynchronousPrimary => {
+                self.roll_back_asynchronous_primary(primary, first, delay)?
+            }
+            DeposeAsynchronousPrimary => self.run_with_drained_primary(primary, first, |this| {
+                cluster.partition_nodes(&[primary]);
+                promote_node(cluster, first, &["--accept-data-loss"])?;
+                this.wait_for_successor(primary)?;
+                thread::sleep(ELECTION_DURATION / 2);
+                this.crash_node(primary)?;
+                cluster.nodes[primary].lock().start()?;
+                cluster.partition_nodes(&[primary]);
+                thread::sleep(ELECTION_DURATION / 2);
+                Ok(())
+            })?,
             HungDisk => {
                 let file_system = cluster.nodes[primary]
                     .lock()
@@ -182,12 +224,12 @@ impl Injector<'_> {
                 promote_concurrently(cluster, &[first, second, third]);
                 return Ok(vec![first, second, third]);
             }
-            Switchover => promote_node(cluster, first)?,
+            Switchover => promote_node(cluster, first, &[])?,
             RollingRestart => {
                 followers
                     .iter()
                     .try_for_each(|&node| self.restart_node(node))?;
-                promote_node(cluster, first)?;
+                promote_node(cluster, first, &[])?;
                 self.restart_node(primary)?;
                 return Ok(followers.to_vec());
             }
@@ -196,10 +238,34 @@ impl Injector<'_> {
     }
 
     /// Cuts a node's power. Its peers get neither the bytes in transit nor a closed connection.
-    fn crash_node(&mut self, index: usize) -> Result<()> {
+    pub(super) fn crash_node(&mut self, index: usize) -> Result<()> {
         let mut node = self.cluster.nodes[index].lock();
         node.get_proxy().silence_connections();
         crash_nodes(&mut [&mut node], true, &mut self.random)
+    }
+
+    /// Pauses `followers` for twice the retention of commit ids. The load only resends its commits
+    /// meanwhile, so one more client keeps sending new ones.
+    fn pause_followers(&self, followers: [usize; FOLLOWER_COUNT]) -> Result<()> {
+        let send_signal = |signal| {
+            (followers.iter())
+                .try_for_each(|&node| self.cluster.nodes[node].lock().send_signal(signal))
+        };
+        let mut client = self.recorder.create_client(Target::Primary);
+        client.reply_timeout = Duration::from_secs(1);
+        let (mut commits, mut replies) = (Vec::new(), Vec::new());
+        send_signal(Signal::STOP)?;
+        let end = self.recorder.get_elapsed() + 2 * SHORT_COMMIT_ID_RETENTION;
+        while self.recorder.get_elapsed() < end {
+            let commit = client.build_commit(|request, _| {
+                request.add_words("INCR markers outage count 1");
+            });
+            replies.extend(client.execute_pipeline(slice::from_ref(&commit.request)));
+            commits.push(commit);
+        }
+        send_signal(Signal::CONT)?;
+        client.resolve_commits(&commits, replies);
+        Ok(())
     }
 
     fn restart_node(&self, index: usize) -> Result<()> {
@@ -209,17 +275,13 @@ impl Injector<'_> {
         node.wait_until_serving().map(drop)
     }
 
-    /// Copies the disk of a running node, which is paused meanwhile.
-    fn copy_disk(&self, index: usize, is_block_level: bool) -> Result<Image> {
-        let mut node = self.cluster.nodes[index].lock();
-        node.send_signal(Signal::STOP)?;
-        let image = node.disk.copy_image(is_block_level);
-        node.send_signal(Signal::CONT)?;
-        image
-    }
-
     /// Starts a stopped node on `image`, or on an empty disk, as a follower of `upstream`.
-    fn start_on_disk(&mut self, index: usize, image: Option<Image>, upstream: usize) -> Result<()> {
+    pub(super) fn start_on_disk(
+        &mut self,
+        index: usize,
+        image: Option<Image>,
+        upstream: usize,
+    ) -> Result<()> {
         let upstream = self.cluster.nodes[upstream].lock().get_proxy().address;
         let mut node = self.cluster.nodes[index].lock();
         let empty_image = node.disk.create_empty_image(self.random.random())?;
@@ -257,67 +319,7 @@ impl Injector<'_> {
         })
     }
 
-    fn destroy_with_old_follower_disk(
-        &mut self,
-        primary: usize,
-        [restored, intact, lagging @ ..]: [usize; FOLLOWER_COUNT],
-    ) -> Result<()> {
-        let is_copy: bool = self.random.random();
-        let image = is_copy
-            .then(|| self.copy_disk(restored, false))
-            .transpose()?;
-        self.cluster.partition_nodes(&lagging);
-        thread::sleep(LAG_DURATION);
-        self.crash_node(primary)?;
-        self.crash_node(restored)?;
-        self.cluster.partition_nodes(&[intact]);
-        self.start_on_disk(restored, image, lagging[0])?;
-        self.cluster.partition_nodes(&[intact]);
-        thread::sleep(ELECTION_DURATION);
-        self.cluster.partition_nodes(&[]);
-        let successor = self.wait_for_successor(primary)?;
-        self.start_on_disk(primary, None, successor)
-    }
-
-    fn restart_on_old_disk(
-        &mut self,
-        primary: usize,
-        lagging: &[usize],
-        disk_age: Duration,
-    ) -> Result<()> {
-        let is_block_level = self.random.random();
-        let image = self.copy_disk(primary, is_block_level)?;
-        thread::sleep(disk_age);
-        self.cluster.partition_nodes(lagging);
-        thread::sleep(LAG_DURATION);
-        self.crash_node(primary)?;
-        let start = self.recorder.get_elapsed();
-        let side = [lagging, &[primary]].concat();
-        let mut node = self.cluster.nodes[primary].lock();
-        node.disk.replace_image(image)?;
-        node.write_note(&format!("old disk, is_block_level {is_block_level}"))?;
-        node.start()?;
-        drop(node);
-        if !lagging.is_empty() {
-            self.cluster.partition_nodes(&side);
-            thread::sleep(ELECTION_DURATION);
-            self.cluster.partition_nodes(&[]);
-        }
-        // An outdated primary and the followers that meet it halt, but only until the election.
-        let is_serving = |info: &Result<Info>| info.as_ref().is_ok_and(|info| info.is_serving());
-        let has_rejoined = wait_until(RECOVERY_TIMEOUT, || {
-            Ok(self.fetch_infos().iter().all(is_serving))
-        })?;
-        self.recorder.allow_divergence_since(start);
-        ensure!(
-            has_rejoined,
-            "not all nodes serve: {:?}",
-            self.fetch_infos()
-        );
-        Ok(())
-    }
-
-    fn fetch_infos(&self) -> Vec<Result<Info>> {
+    pub(super) fn fetch_infos(&self) -> Vec<Result<Info>> {
         self.cluster
             .addresses
             .iter()
@@ -332,7 +334,7 @@ impl Injector<'_> {
     }
 
     /// Waits until a node other than `old_primary` has acknowledged a commit, and returns it.
-    fn wait_for_successor(&self, old_primary: usize) -> Result<usize> {
+    pub(super) fn wait_for_successor(&self, old_primary: usize) -> Result<usize> {
         let mut first_lsn = None;
         let has_resumed = wait_until(RECOVERY_TIMEOUT, || {
             let lsn = self.recorder.get_highest_lsn();
@@ -376,10 +378,11 @@ impl Injector<'_> {
     }
 }
 
-fn promote_node(cluster: &Cluster, index: usize) -> Result<()> {
+fn promote_node(cluster: &Cluster, index: usize, flags: &[&str]) -> Result<()> {
     let binary = cluster.nodes[index].lock().binary.clone();
     let output = Command::new(binary)
         .arg("promote")
+        .args(flags)
         .arg(format!("--address={}", cluster.addresses[index]))
         .output()?;
     cluster.nodes[index]
@@ -396,7 +399,7 @@ fn promote_node(cluster: &Cluster, index: usize) -> Result<()> {
 fn promote_concurrently(cluster: &Cluster, indexes: &[usize]) {
     thread::scope(|scope| {
         for &index in indexes {
-            scope.spawn(move || promote_node(cluster, index).is_ok());
+            scope.spawn(move || promote_node(cluster, index, &[]).is_ok());
         }
     });
 }

@@ -7,6 +7,7 @@
 
 mod fault_kind;
 mod injector;
+mod old_disks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,17 +22,18 @@ use crate::availability::Availability;
 use crate::cluster::Topology;
 use crate::run::RunArguments;
 use fault_kind::FaultKind;
-use injector::{Event, Injector};
+use injector::{Event, Injector, SHORT_COMMIT_ID_RETENTION};
 
 #[derive(clap::Args)]
 pub struct Plan {
     /// The number of rounds, which have consecutive seeds.
     #[arg(long, default_value_t = 1)]
     round_count: u64,
-    /// The faults of each round, which are shuffled [default: each kind once]
+    /// The faults of each round, which are shuffled [default: each kind that suits
+    /// `--sync-followers`, once]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<FaultKind>,
-    /// The value of `--sync-followers`. Only switchovers and rolling restarts work with another.
+    /// The value of `--sync-followers`. The faults are made for 2, and a few for 0.
     #[arg(long, default_value_t = 2)]
     sync_followers: u8,
     /// Commits as fast as the cluster can, from before each fault until commits have resumed.
@@ -47,15 +49,20 @@ struct Summary {
 }
 
 pub fn run_scenario(mut arguments: RunArguments, plan: &Plan) -> Result<()> {
-    let kinds = match &plan.faults[..] {
-        [] => FaultKind::value_variants(),
-        kinds => kinds,
-    };
-    let serve_arguments = [
+    let mut kinds = plan.faults.clone();
+    if kinds.is_empty() {
+        let all_kinds = FaultKind::value_variants().iter();
+        kinds.extend(all_kinds.filter(|kind| kind.is_default(plan.sync_followers > 0)));
+    }
+    let mut serve_arguments = vec![
         format!("--sync-followers={}", plan.sync_followers),
         "--memory-limit=1GiB".to_owned(),
         "--log-retention=512MiB".to_owned(),
     ];
+    if kinds.contains(&FaultKind::QuorumOutage) {
+        let seconds = SHORT_COMMIT_ID_RETENTION.as_secs();
+        serve_arguments.push(format!("--commit-id-retention={seconds}s"));
+    }
     let mut summary = Summary::default();
     for _ in 0..plan.round_count {
         arguments.with_cluster(
@@ -74,7 +81,7 @@ pub fn run_scenario(mut arguments: RunArguments, plan: &Plan) -> Result<()> {
                         is_peak_load: plan.peak_load,
                         random,
                     }
-                    .inject_faults(kinds)?;
+                    .inject_faults(&kinds)?;
                     Ok(())
                 })?;
                 let availability = Availability::new(&history);
