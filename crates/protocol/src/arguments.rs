@@ -181,6 +181,11 @@ pub struct OwnedArguments {
 }
 
 impl OwnedArguments {
+    /// Returns the memory that the arguments occupy.
+    pub fn get_size_bytes(&self) -> usize {
+        self.request.len() + size_of_val(&*self.ranges)
+    }
+
     /// Borrows the arguments.
     pub fn get_arguments(&self) -> Arguments<'_> {
         Arguments::new(&self.request, &self.ranges)

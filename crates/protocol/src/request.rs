@@ -7,6 +7,7 @@ use crate::{Arguments, ProtocolVersion, ReplyWriter};
 
 /// Digits of the largest accepted length; small enough that sums of lengths cannot overflow.
 const MAX_LENGTH_DIGITS: usize = 12;
+const MAX_RETAINED_ARGUMENT_COUNT: usize = 256;
 
 /// The input is not RESP. The connection cannot be used further.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,7 +69,6 @@ impl RequestParser {
                 return Ok(Parsed::Ignored(end));
             }
             self.ranges.clear();
-            self.ranges.shrink_to(16 << 10);
             (self.offset, self.remaining_count) = (end, count);
         }
         while self.remaining_count > 0 {
@@ -93,6 +93,14 @@ impl RequestParser {
     /// Returns the arguments of the request that the last `parse` call found in `input`.
     pub fn get_arguments<'a>(&'a self, input: &'a [u8]) -> Arguments<'a> {
         Arguments::new(input, &self.ranges)
+    }
+
+    /// Releases the arguments of an executed or refused request, if it had many.
+    #[inline]
+    pub fn release_memory(&mut self) {
+        if self.ranges.capacity() > MAX_RETAINED_ARGUMENT_COUNT {
+            self.ranges = Vec::new();
+        }
     }
 
     fn discard(&mut self, input: &[u8]) -> Result<Parsed, FramingError> {

@@ -2,16 +2,17 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 use waybill_engine::Database;
+use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
 
 use crate::ServeOptions;
 use crate::budget::MemoryBudget;
+use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
 use crate::import_pacing::ImportPacer;
 use crate::resources::ResourceLimits;
@@ -28,6 +29,9 @@ pub struct ServerContext {
     pub security: Security,
     pub limits: ResourceLimits,
     pub budget: Arc<MemoryBudget>,
+    /// The writes that outlive their connection, for example while they wait for a quorum.
+    pub abandoned_write_budget: Arc<MemoryBudget>,
+    pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
@@ -35,8 +39,8 @@ pub struct ServerContext {
     pub digest_permits: Arc<Semaphore>,
     /// Limits the threads and the memory that pages of the change feed use at once.
     pub feed_permits: Arc<Semaphore>,
-    pub connection_count: AtomicUsize,
-    pub last_connection_id: AtomicU64,
+    /// Limits the reads on blocking threads, each of which loads a row before it knows its size.
+    pub blocking_read_permits: Arc<Semaphore>,
     pub start_time: Instant,
     /// Random, so that it tells this process from any other, also one on a copy of its directory.
     pub run_id: u64,
@@ -48,7 +52,7 @@ impl ServerContext {
         options: ServeOptions,
         security: Security,
         limits: ResourceLimits,
-        budget_bytes: u64,
+        budget_bytes: usize,
     ) -> Self {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
@@ -56,13 +60,14 @@ impl ServerContext {
             options,
             security,
             limits,
-            budget: Arc::new(MemoryBudget::new(budget_bytes as usize)),
+            budget: MemoryBudget::new(budget_bytes),
+            abandoned_write_budget: MemoryBudget::new(budget_bytes / 4),
+            clients: Clients::new(limits.descriptors),
             import_pacer: ImportPacer::new(),
             snapshots: Snapshots::default(),
             feed_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_FEED_PAGE_COUNT)),
             digest_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT)),
-            connection_count: AtomicUsize::new(0),
-            last_connection_id: AtomicU64::new(0),
+            blocking_read_permits: Arc::new(Semaphore::new(budget_bytes.div_ceil(MAX_ROW_BYTES))),
             start_time: Instant::now(),
             run_id: rand::random(),
         }
@@ -73,7 +78,12 @@ impl ServerContext {
     }
 
     pub fn get_writable(&self) -> Result<Arc<Database>, Error> {
-        self.node.get_writable().map_err(convert_unavailable)
+        let database = self.node.get_writable().map_err(convert_unavailable)?;
+        if self.abandoned_write_budget.is_exceeded() {
+            let message = "too many writes of closed connections have no outcome yet";
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        Ok(database)
     }
 
     /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.

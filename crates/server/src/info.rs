@@ -1,11 +1,10 @@
 //! The reply to `INFO`.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use waybill_engine::Database;
 use waybill_replication::NodeStatus;
 
 use crate::context::ServerContext;
+use crate::health::Health;
 
 /// Returns the `name:value` lines of `INFO`.
 pub fn format_info(context: &ServerContext) -> String {
@@ -18,14 +17,19 @@ pub fn format_info(context: &ServerContext) -> String {
 pub fn list_info_fields(context: &ServerContext, status: &NodeStatus) -> Vec<(String, String)> {
     let mut fields = vec![("version".to_owned(), env!("CARGO_PKG_VERSION").to_owned())];
     fields.extend(status.get_info_fields());
+    let health = Health::assess(context, status);
+    fields.push((
+        "health".to_owned(),
+        health.get_severity().as_str().to_owned(),
+    ));
+    for (index, (_, reason)) in health.problems.into_iter().enumerate() {
+        fields.push((format!("problem{index}"), reason));
+    }
     let server_fields = [
         ("process_id", u64::from(std::process::id())),
         ("run_id", context.run_id),
         ("uptime_s", context.start_time.elapsed().as_secs()),
-        (
-            "connection_count",
-            context.connection_count.load(Relaxed) as u64,
-        ),
+        ("connection_count", context.clients.get_count() as u64),
         (
             "connection_buffer_bytes",
             context.budget.get_used_bytes() as u64,

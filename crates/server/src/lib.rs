@@ -5,17 +5,21 @@
 //! asynchronously, and long operations move to a blocking thread.
 
 mod budget;
+mod clients;
 mod cold_reads;
 mod command_docs;
 mod connection;
 mod context;
 mod counters;
+mod health;
 mod http;
 mod import_pacing;
 mod info;
+mod input_buffer;
 mod listener;
 mod memory_governor;
 mod options;
+mod output_buffer;
 mod read;
 mod reply_queue;
 mod resources;
@@ -23,6 +27,7 @@ mod security;
 mod session;
 mod snapshots;
 mod transport;
+mod watchdog;
 
 use std::io;
 use std::net::SocketAddr;
@@ -126,7 +131,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     let database_options = node_options.database.clone();
     memory_governor::prepare_process(&database_options);
     options.advertise = Some(node_options.advertise_address.clone());
-    let budget_bytes = database_options.get_connection_budget_bytes();
+    let budget_bytes = database_options.get_connection_budget_bytes() as usize;
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
     let scheme = if options.security.tls_cert.is_some() {
         "https"

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 
@@ -21,6 +22,10 @@ const LISTEN_BACKLOG: u32 = 4096;
 const BLOCKING_THREAD_COUNT: usize = 32;
 /// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
 const BLOCKING_THREAD_NICENESS: i32 = 10;
+/// A client whose machine has vanished loses its slot after one minute.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 6;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on the first address that `name` resolves to, if `security` allows that address.
@@ -42,7 +47,11 @@ fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit these options.
     socket.set_keepalive(true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE_TIME)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(&socket, KEEPALIVE_PROBE_COUNT)?;
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -59,13 +68,20 @@ pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerConte
         Err(error) => return error,
     };
     for thread in threads.iter().cycle() {
-        let (socket, context) = (accept_socket(&listener).await.into_std(), context.clone());
-        thread.spawn(async move {
-            let serve = async { serve_connection(TcpStream::from_std(socket?)?, &context).await };
+        let socket = accept_socket(&listener).await.into_std();
+        let Some(slot) = context.clients.admit_connection().await else {
+            continue;
+        };
+        let client = slot.client.clone();
+        let context = context.clone();
+        let task = thread.spawn(async move {
+            let serve =
+                async { serve_connection(TcpStream::from_std(socket?)?, slot, &context).await };
             if let Err(error) = serve.await {
                 tracing::debug!(%error, "connection failed");
             }
         });
+        client.task.get_or_init(|| task.abort_handle());
     }
     unreachable!("there is at least one I/O thread")
 }

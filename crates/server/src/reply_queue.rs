@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -9,8 +10,9 @@ use tokio::task::JoinHandle;
 use waybill_engine::{Outcome, PendingOutcomes};
 use waybill_protocol::{ErrorCode, ProtocolVersion, ReplyWriter};
 
-use crate::budget::{GRANULARITY_BYTES, Reservation};
+use crate::budget::{GRANULARITY_BYTES, MemoryBudget, Reservation};
 use crate::counters;
+use crate::output_buffer::OutputBuffer;
 
 /// A reply that another task has encoded, and the reservation of its memory.
 pub type DeferredReply = (Vec<u8>, Reservation);
@@ -22,13 +24,11 @@ enum PendingReply {
     Read(JoinHandle<DeferredReply>),
 }
 
-#[derive(Default)]
 pub struct ReplyQueue {
     /// It may change only while no reply is pending.
     pub version: ProtocolVersion,
-    /// Replies that nothing precedes. The first `sent_length` bytes are sent.
-    output: Vec<u8>,
-    sent_length: usize,
+    /// Replies that nothing precedes.
+    output: OutputBuffer,
     pending: VecDeque<PendingReply>,
     /// The length of the encoded replies in `pending`, except in its last entry.
     queued_bytes: usize,
@@ -37,9 +37,24 @@ pub struct ReplyQueue {
     read_count: usize,
     /// Whether a write has got `UNKNOWN`, and no later one has succeeded.
     pub has_unconfirmed_write: bool,
+    abandoned_write_budget: Arc<MemoryBudget>,
 }
 
 impl ReplyQueue {
+    pub fn new(abandoned_write_budget: Arc<MemoryBudget>) -> Self {
+        Self {
+            version: ProtocolVersion::default(),
+            output: OutputBuffer::default(),
+            pending: VecDeque::new(),
+            queued_bytes: 0,
+            write_count: 0,
+            write_bytes: 0,
+            read_count: 0,
+            has_unconfirmed_write: false,
+            abandoned_write_budget,
+        }
+    }
+
     /// Returns a writer for the reply to the current request.
     #[inline]
     pub fn get_writer(&mut self) -> ReplyWriter<'_> {
@@ -51,7 +66,7 @@ impl ReplyQueue {
         }
         let buffer = match self.pending.back_mut() {
             Some(PendingReply::Encoded(buffer)) => buffer,
-            _ => &mut self.output,
+            _ => self.output.get_last_chunk(),
         };
         ReplyWriter::new(buffer, self.version)
     }
@@ -100,7 +115,14 @@ impl ReplyQueue {
     /// Returns the length of the replies that are encoded but not sent.
     #[inline]
     pub fn get_backlog_bytes(&self) -> usize {
-        self.get_unsent_bytes().len() + self.queued_bytes + self.get_last_encoded_length()
+        self.output.get_length() + self.queued_bytes + self.get_last_encoded_length()
+    }
+
+    /// Returns the memory of the unsent replies and of the pending writes.
+    #[inline]
+    pub fn get_memory_bytes(&self) -> usize {
+        let encoded_bytes = self.queued_bytes + self.get_last_encoded_length();
+        self.output.get_capacity() + encoded_bytes + self.write_bytes
     }
 
     /// Returns whether every reply is sent.
@@ -111,17 +133,11 @@ impl ReplyQueue {
     /// Returns the replies that can be sent now.
     #[inline]
     pub fn get_unsent_bytes(&self) -> &[u8] {
-        &self.output[self.sent_length..]
+        self.output.get_unsent_bytes()
     }
 
     pub fn mark_sent(&mut self, length: usize) {
-        self.sent_length += length;
-        if self.sent_length >= self.output.len() / 2 {
-            self.output.drain(..std::mem::take(&mut self.sent_length));
-            if self.output.is_empty() {
-                self.output.shrink_to(2 * GRANULARITY_BYTES);
-            }
-        }
+        self.output.mark_sent(length);
     }
 
     /// Moves the replies that have become ready to the output, and registers for the next one.
@@ -132,7 +148,7 @@ impl ReplyQueue {
                 None => return,
                 Some(PendingReply::Encoded(buffer)) => {
                     self.queued_bytes -= if is_last { 0 } else { buffer.len() };
-                    self.output.append(buffer);
+                    self.output.append_buffer(std::mem::take(buffer));
                 }
                 Some(PendingReply::Write(outcomes, request_bytes, start_time)) => {
                     let Poll::Ready(outcomes) = Pin::new(outcomes).poll(context) else {
@@ -141,7 +157,7 @@ impl ReplyQueue {
                     let is_commit = |outcome: &&_| matches!(outcome, Ok(Outcome::Committed(_)));
                     let commit_count = outcomes.iter().filter(is_commit).count();
                     counters::record_commits(commit_count as u64, start_time.elapsed());
-                    let mut writer = ReplyWriter::new(&mut self.output, self.version);
+                    let mut writer = ReplyWriter::new(self.output.get_last_chunk(), self.version);
                     for outcome in outcomes {
                         self.has_unconfirmed_write = outcome.as_ref().is_err_and(|error| {
                             self.has_unconfirmed_write || error.code == ErrorCode::Unknown
@@ -163,14 +179,37 @@ impl ReplyQueue {
                         return;
                     };
                     let (buffer, _reservation) = result.expect("a read has panicked");
-                    match self.output.is_empty() {
-                        true => self.output = buffer,
-                        false => self.output.extend_from_slice(&buffer),
-                    }
+                    self.output.append_buffer(buffer);
                     self.read_count -= 1;
                 }
             }
             self.pending.pop_front();
         }
+    }
+}
+
+/// Cancels the pending reads. A submitted write cannot be cancelled, so its memory stays counted
+/// until it has an outcome.
+impl Drop for ReplyQueue {
+    fn drop(&mut self) {
+        let mut writes = Vec::new();
+        for reply in self.pending.drain(..) {
+            match reply {
+                PendingReply::Encoded(_) => {}
+                PendingReply::Write(outcomes, ..) => writes.push(outcomes),
+                PendingReply::Read(task) => task.abort(),
+            }
+        }
+        if writes.is_empty() {
+            return;
+        }
+        let mut reservation = Reservation::new(self.abandoned_write_budget.clone());
+        reservation.resize(self.write_bytes + GRANULARITY_BYTES);
+        tokio::spawn(async move {
+            for outcomes in writes {
+                outcomes.await;
+            }
+            drop(reservation);
+        });
     }
 }

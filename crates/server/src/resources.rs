@@ -29,7 +29,6 @@ pub struct ResourceLimits {
 /// The shares of the descriptor limit. No share can take from another, and what they leave belongs
 /// to the log and to the files that are being written.
 #[derive(Clone, Copy, Debug)]
-#[allow(dead_code, reason = "admission does not use the reserve yet")]
 pub struct DescriptorPlan {
     pub client_count: usize,
     /// Connections beyond `client_count`, which may only administer the node or become peers.

@@ -2,18 +2,22 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, Interval, interval_at, timeout};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use waybill_replication::PeerStream;
 
-use crate::budget::{MemoryBudget, Reservation};
+use crate::budget::{GRANULARITY_BYTES, Reservation};
+use crate::context::ServerContext;
+use crate::input_buffer::{InputBuffer, estimate_input_memory, is_large_input};
 use crate::reply_queue::ReplyQueue;
+use crate::watchdog::{Blocker, Watchdog};
 
 /// No further request is executed while a connection has this many bytes of unsent replies. It is
 /// large because some clients send a whole pipeline before they read any reply.
@@ -23,44 +27,57 @@ const CONGESTED_BACKLOG_BYTES: usize = 256 << 10;
 const MAX_PENDING_WRITE_COUNT: usize = 1024;
 const MAX_PENDING_WRITE_BYTES: usize = 4 << 20;
 const MAX_PENDING_READ_COUNT: usize = 32;
-/// A client that accepts no reply bytes, or sends no more of a large request, for this long is
-/// disconnected.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// The timeout for a stalled client while the memory budget is exceeded.
-const OVERLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\n";
 
 pub struct Transport {
     stream: Box<dyn PeerStream>,
     pub replies: ReplyQueue,
-    reservation: Reservation,
+    watchdog: Watchdog,
+    /// A small input buffer is counted only if the connection is suspended while it holds it.
     input_capacity: usize,
+    input_reservation: Reservation,
+    reply_reservation: Reservation,
+    /// Lets the current request exceed the memory budget.
+    pub overdraft_permit: Option<OwnedSemaphorePermit>,
     /// Whether replies may remain in the buffer of a TLS stream.
     needs_flush: bool,
-    /// While the socket is full: since when, and the timer that checks the timeouts.
-    stall: Option<(Instant, Interval)>,
+    is_socket_full: bool,
 }
 
 impl Transport {
-    pub fn new(stream: Box<dyn PeerStream>, budget: Arc<MemoryBudget>) -> Self {
-        Self {
-            stream,
-            replies: ReplyQueue::default(),
-            reservation: Reservation::new(budget),
+    /// Performs the TLS handshake, if TLS is on.
+    pub async fn accept(socket: TcpStream, context: &ServerContext) -> io::Result<Self> {
+        // SAFETY: `stream` owns the socket, and is neither replaced nor dropped before the watchdog.
+        let watchdog = unsafe { Watchdog::new(socket.as_raw_fd()) };
+        let handshake = context.security.accept_stream(socket, PLAIN_TEXT_REPLY);
+        Ok(Self {
+            stream: handshake.await?,
+            replies: ReplyQueue::new(context.abandoned_write_budget.clone()),
+            watchdog,
             input_capacity: 0,
+            input_reservation: Reservation::new(context.budget.clone()),
+            reply_reservation: Reservation::new(context.budget.clone()),
+            overdraft_permit: None,
             needs_flush: false,
-            stall: None,
-        }
+            is_socket_full: false,
+        })
     }
 
     pub fn into_stream(self) -> Box<dyn PeerStream> {
         self.stream
     }
 
+    #[inline]
+    pub fn is_memory_low(&self) -> bool {
+        self.reply_reservation.get_budget().is_exceeded()
+    }
+
     /// Returns whether the limits allow executing another request.
     #[inline]
     pub fn has_capacity(&self) -> bool {
         let replies = &self.replies;
-        if self.reservation.get_budget().is_exceeded() {
+        if self.is_memory_low() {
             return replies.is_empty();
         }
         replies.get_backlog_bytes() < MAX_BACKLOG_BYTES
@@ -69,56 +86,94 @@ impl Transport {
             && replies.get_read_count() < MAX_PENDING_READ_COUNT
     }
 
-    /// Appends received bytes to `input`, which must have spare capacity. Returns `false` at the
-    /// end of the stream.
-    pub async fn receive(&mut self, input: &mut BytesMut) -> io::Result<bool> {
-        self.input_capacity = input.capacity();
+    /// Returns whether the client reads its replies more slowly than they are produced.
+    #[inline]
+    pub fn is_congested(&self) -> bool {
+        self.is_socket_full && self.replies.get_backlog_bytes() >= CONGESTED_BACKLOG_BYTES
+    }
+
+    /// Appends received bytes to `input`. Returns `false` at the end of the stream.
+    pub async fn receive(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
+        let capacity = input.plan_capacity(self.is_memory_low());
+        if capacity > input.get_capacity() && is_large_input(capacity) {
+            Box::pin(self.reserve_large_input(capacity)).await?;
+            input.prepare_receive(capacity);
+            self.input_capacity = capacity;
+        }
         poll_fn(|context| {
             self.send_replies(context)?;
-            pin!(self.stream.read_buf(input))
-                .poll(context)
-                .map_ok(|length| length > 0)
+            self.poll_receive(context, input)
         })
         .await
     }
 
-    /// Returns whether the client reads its replies more slowly than they are produced.
-    #[inline]
-    pub fn is_congested(&self) -> bool {
-        self.stall.is_some() && self.replies.get_backlog_bytes() >= CONGESTED_BACKLOG_BYTES
+    async fn reserve_large_input(&mut self, capacity: usize) -> io::Result<()> {
+        let size_bytes = estimate_input_memory(capacity);
+        if self.overdraft_permit.is_some() {
+            self.input_reservation.resize(size_bytes);
+            return Ok(());
+        }
+        let empty = Reservation::new(self.input_reservation.get_budget().clone());
+        let mut reservation = std::mem::replace(&mut self.input_reservation, empty);
+        self.input_capacity = 0;
+        let admission = reservation.reserve_request(size_bytes);
+        self.overdraft_permit = self.wait_for(admission).await?;
+        self.input_reservation = reservation;
+        Ok(())
     }
 
-    /// As [`Self::receive`], but also returns `true` once the congestion ends.
-    pub async fn receive_while_congested(&mut self, input: &mut BytesMut) -> io::Result<bool> {
-        self.input_capacity = input.capacity();
+    /// As [`Self::receive`], but also returns `true` once the congestion ends. It stops receiving
+    /// when the budget holds no more input.
+    pub async fn receive_while_congested(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
         poll_fn(|context| {
             self.send_replies(context)?;
             if !self.is_congested() {
                 return Poll::Ready(Ok(true));
             }
-            pin!(self.stream.read_buf(input))
-                .poll(context)
-                .map_ok(|length| length > 0)
+            let size_bytes = estimate_input_memory(input.plan_capacity(false));
+            if self.input_reservation.try_resize(size_bytes) {
+                return self.poll_receive(context, input);
+            }
+            self.suspend(context, Blocker::Node)
         })
         .await
     }
 
-    /// As [`Self::receive`], for a connection whose `input` counts against the memory budget.
-    pub async fn receive_with_timeout(&mut self, input: &mut BytesMut) -> io::Result<bool> {
-        let start_time = Instant::now();
-        loop {
-            if let Ok(result) = timeout(OVERLOAD_STALL_TIMEOUT, self.receive(input)).await {
-                return result;
-            }
-            if is_stall_too_long(start_time, self.reservation.get_budget()) {
-                let request_bytes = input.len();
-                tracing::warn!(
-                    request_bytes,
-                    "disconnecting a client that does not finish its request"
-                );
-                return Err(io::ErrorKind::TimedOut.into());
-            }
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        input: &mut InputBuffer,
+    ) -> Poll<io::Result<bool>> {
+        let is_memory_low = self.is_memory_low();
+        let buffer = input.prepare_receive(input.plan_capacity(is_memory_low));
+        if let Poll::Ready(length) = pin!(self.stream.read_buf(buffer)).poll(context)? {
+            self.watchdog.record_transfer(length);
+            self.input_capacity = input.get_capacity();
+            return Poll::Ready(Ok(length > 0));
         }
+        self.release_input(input);
+        let length = input.get_length();
+        if is_large_input(length) || (length >= GRANULARITY_BYTES && is_memory_low) {
+            return self.suspend(context, Blocker::UnfinishedRequest);
+        }
+        if self.is_socket_full {
+            return self.suspend(context, Blocker::UnreadReplies);
+        }
+        // The read reports it if the client goes.
+        self.watchdog.record_idle();
+        Poll::Pending
+    }
+
+    /// Releases the unused memory of `input`.
+    pub fn release_input(&mut self, input: &mut InputBuffer) {
+        input.release_memory();
+        self.input_capacity = input.get_capacity();
+        self.reserve_input();
+    }
+
+    fn reserve_input(&mut self) {
+        let size_bytes = estimate_input_memory(self.input_capacity);
+        self.input_reservation.resize(size_bytes);
     }
 
     /// Waits for `future`.
@@ -126,7 +181,10 @@ impl Transport {
         let mut future = pin!(future);
         poll_fn(|context| {
             self.send_replies(context)?;
-            future.as_mut().poll(context).map(Ok)
+            match future.as_mut().poll(context) {
+                Poll::Ready(value) => Poll::Ready(Ok(value)),
+                Poll::Pending => self.suspend(context, Blocker::Node),
+            }
         })
         .await
     }
@@ -139,10 +197,9 @@ impl Transport {
         poll_fn(|context| {
             self.send_replies(context)?;
             if condition(self) {
-                Poll::Ready(Ok(()))
-            } else {
-                Poll::Pending
+                return Poll::Ready(Ok(()));
             }
+            self.suspend(context, Blocker::Node)
         })
         .await
     }
@@ -155,93 +212,48 @@ impl Transport {
 
     /// Tells the client that no more replies follow.
     pub async fn close(mut self) -> io::Result<()> {
-        timeout(OVERLOAD_STALL_TIMEOUT, self.stream.shutdown()).await?
+        timeout(CLOSE_TIMEOUT, self.stream.shutdown()).await?
+    }
+
+    /// Returns `Pending`, or the error with which the watchdog ends the connection. A full socket
+    /// takes precedence over `blocker`.
+    fn suspend<T>(&mut self, context: &mut Context<'_>, blocker: Blocker) -> Poll<io::Result<T>> {
+        let blocker = if self.is_socket_full {
+            Blocker::UnreadReplies
+        } else {
+            blocker
+        };
+        self.reserve_input();
+        let budget = self.reply_reservation.get_budget();
+        self.watchdog.check_connection(context, blocker, budget)?;
+        Poll::Pending
     }
 
     /// Sends as much as is ready, and registers for whatever blocks the rest.
     fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         self.replies.collect_replies(context);
-        while !self.replies.get_unsent_bytes().is_empty() {
-            let Poll::Ready(length) =
-                Pin::new(&mut self.stream).poll_write(context, self.replies.get_unsent_bytes())?
-            else {
-                self.check_stall(context)?;
-                break;
-            };
+        self.is_socket_full = self.poll_send(context)?.is_pending();
+        let size_bytes = self.replies.get_memory_bytes();
+        self.reply_reservation.resize(size_bytes);
+        Ok(())
+    }
+
+    fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while let bytes = self.replies.get_unsent_bytes()
+            && !bytes.is_empty()
+        {
+            let length = ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
             if length == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
             self.replies.mark_sent(length);
-            (self.stall, self.needs_flush) = (None, true);
+            self.watchdog.record_transfer(length);
+            self.needs_flush = true;
         }
-        if self.needs_flush && self.replies.get_unsent_bytes().is_empty() {
-            match Pin::new(&mut self.stream).poll_flush(context)? {
-                Poll::Ready(()) => (self.stall, self.needs_flush) = (None, false),
-                Poll::Pending => self.check_stall(context)?,
-            }
+        if self.needs_flush {
+            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+            self.needs_flush = false;
         }
-        self.reservation.resize(
-            self.input_capacity + self.replies.get_backlog_bytes() + self.replies.get_write_bytes(),
-        );
-        Ok(())
-    }
-
-    #[cold]
-    fn check_stall(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        let (start_time, timer) = self.stall.get_or_insert_with(|| {
-            let now = Instant::now();
-            (
-                now,
-                interval_at(now + OVERLOAD_STALL_TIMEOUT, OVERLOAD_STALL_TIMEOUT),
-            )
-        });
-        while timer.poll_tick(context).is_ready() {
-            if is_stall_too_long(*start_time, self.reservation.get_budget()) {
-                let backlog_bytes = self.replies.get_backlog_bytes();
-                tracing::warn!(
-                    backlog_bytes,
-                    "disconnecting a client that does not read its replies"
-                );
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Judges a stall that has lasted for at least `OVERLOAD_STALL_TIMEOUT`.
-fn is_stall_too_long(start_time: Instant, budget: &MemoryBudget) -> bool {
-    budget.is_exceeded() || start_time.elapsed() >= STALL_TIMEOUT
-}
-
-#[cfg(test)]
-mod tests {
-    use std::task::Waker;
-
-    use tokio::io::{BufWriter, duplex};
-
-    use super::*;
-
-    /// Like TLS, `BufWriter` accepts bytes that it has not sent.
-    #[tokio::test]
-    async fn flushes_replies_while_waiting_for_input() {
-        let (stream, mut client) = duplex(2);
-        let budget = Arc::new(MemoryBudget::new(1 << 20));
-        let mut transport = Transport::new(Box::new(BufWriter::new(stream)), budget);
-        transport.replies.get_writer().write_status("OK");
-        let (mut input, mut reply) = (BytesMut::with_capacity(1), Vec::new());
-        let mut receive = pin!(transport.receive(&mut input));
-
-        let mut context = Context::from_waker(Waker::noop());
-        for _ in 0..3 {
-            assert!(receive.as_mut().poll(&mut context).is_pending());
-            assert!(
-                pin!(client.read_buf(&mut reply))
-                    .poll(&mut context)
-                    .is_ready()
-            );
-        }
-
-        assert_eq!(reply, b"+OK\r\n");
+        Poll::Ready(Ok(()))
     }
 }

@@ -123,10 +123,11 @@ impl Node {
         result.unwrap_or_else(|_| Err(AdminError::Unknown(reason.to_owned())))
     }
 
-    /// Serves a connection whose `REPLICATE` command has been answered with `+OK`.
-    pub fn serve_peer(&self, stream: Box<dyn PeerStream>) {
+    /// Serves a connection whose `REPLICATE` command has been answered with `+OK`. The task ends
+    /// when the connection is closed.
+    pub fn serve_peer(&self, stream: Box<dyn PeerStream>) -> tokio::task::JoinHandle<()> {
         self.sender_runtime
-            .spawn(self.driver.clone().run_sender(stream));
+            .spawn(self.driver.clone().run_sender(stream))
     }
 
     /// Returns the error that stopped the node. Never returns if the node is shut down instead.

@@ -8,7 +8,7 @@ use waybill_protocol::{Arguments, Error, ProtocolVersion, ReplyWriter};
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, run_interleaved};
 
 use super::query::{BoundQuery, Lookup, ReadContext, ResultBuffer};
-use super::{Interruption, MAX_INLINE_ARGUMENT_COUNT, MAX_INLINE_REPLY_BYTES};
+use super::{Interruption, MAX_INLINE_ARGUMENT_COUNT};
 use crate::counters;
 
 /// Queries of one or more reads. A read has a limited number in each group, which bounds the work
@@ -73,15 +73,23 @@ impl<'a> Group<'a> {
     /// Calls `note_miss` with the index of each query that would block, right after its last step.
     pub fn look_up(&mut self, mut note_miss: impl FnMut(usize)) {
         (self.lookups).resize_with(self.queries.len(), || Ok(Lookup::Skipped));
-        let finish = |index, lookup| {
+        let context = ReadContext {
+            io_mode: IoMode::CacheOnly,
+            ..self.context
+        };
+        let finish = |index, mut lookup| {
             if matches!(lookup, Err(Interruption::WouldBlock)) {
                 note_miss(index);
+                // Rows from the disk can be large, so they are loaded one at a time.
+                if self.context.io_mode == IoMode::Blocking {
+                    lookup = Ok(Lookup::Skipped);
+                }
             }
             self.lookups[index] = lookup;
         };
         run_interleaved(
             &self.queries,
-            |query| query.look_up(self.context, &self.results),
+            |query| query.look_up(context, &self.results),
             finish,
         );
     }
@@ -112,9 +120,14 @@ impl<'a> Group<'a> {
 }
 
 impl<'a> StartedRead<'a> {
-    /// [`Self::write_reply`] within the limit of an I/O thread.
-    pub fn write_inline_reply(self, group: &mut Group<'a>, writer: &mut ReplyWriter<'_>) -> bool {
-        let end_offset = writer.get_offset() + MAX_INLINE_REPLY_BYTES;
+    /// [`Self::write_reply`] for a reply of at most `max_length` bytes.
+    pub fn write_inline_reply(
+        self,
+        group: &mut Group<'a>,
+        writer: &mut ReplyWriter<'_>,
+        max_length: usize,
+    ) -> bool {
+        let end_offset = writer.get_offset() + max_length;
         self.write_reply(group, writer, |offset| {
             Interruption::check_length(offset, end_offset)
         })

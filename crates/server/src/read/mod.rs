@@ -12,13 +12,13 @@ use std::vec;
 
 use waybill_engine::{View, convert_storage_error};
 use waybill_protocol::limits::MAX_REPLY_BYTES;
-use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ProtocolVersion, ReplyWriter};
+use waybill_protocol::{Arguments, Error, OwnedArguments, ProtocolVersion, ReplyWriter};
 use waybill_store::{IoMode, ReadError};
 use waybill_vfs::CacheMisses;
 
 use self::group::{Group, StartedRead};
 pub use self::rows::write_columns;
-use crate::budget::Reservation;
+use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 
 /// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.
 pub const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
@@ -79,16 +79,20 @@ impl<'a> FirstAttempts<'a> {
     }
 
     /// Writes the reply to the next read, or writes nothing and returns what that read has missed.
-    pub fn write_next_reply(&mut self, writer: &mut ReplyWriter<'_>) -> Result<(), CacheMisses> {
+    pub fn write_next_reply(
+        &mut self,
+        writer: &mut ReplyWriter<'_>,
+        max_length: usize,
+    ) -> Result<(), CacheMisses> {
         let (read, mut misses) = self.reads.next().expect("a read is unanswered");
-        match misses.run_attempt(|| read.write_inline_reply(&mut self.group, writer)) {
+        match misses.run_attempt(|| read.write_inline_reply(&mut self.group, writer, max_length)) {
             true => Ok(()),
             false => Err(misses),
         }
     }
 }
 
-/// Writes the reply without waiting for the disk. Returns `false`, with nothing written, if the
+/// Writes a small reply without waiting for the disk. Returns `false`, with nothing written, if the
 /// read must be repeated with [`write_read_reply`].
 pub fn try_write_read_reply(
     view: &View,
@@ -98,7 +102,7 @@ pub fn try_write_read_reply(
     let mut group = Group::new(view, IoMode::CacheOnly, writer.get_version(), 0);
     let read = group.add_read(queries);
     group.look_up(|_| {});
-    read.write_inline_reply(&mut group, writer)
+    read.write_inline_reply(&mut group, writer, SMALL_BUFFER_BYTES)
 }
 
 /// Returns the encoded reply, whose memory `reservation` accounts for. Blocks on the disk.
@@ -109,21 +113,13 @@ pub fn write_read_reply(
     reservation: &mut Reservation,
 ) -> Vec<u8> {
     let check_length = |length| {
-        reservation.resize(length);
         if length > MAX_REPLY_BYTES {
             let message = format_args!(
                 "the reply exceeds the limit of {MAX_REPLY_BYTES} bytes; use a lower LIMIT and page with AFTER"
             );
             return Err(Error::invalid(message).into());
         }
-        if length > MAX_INLINE_REPLY_BYTES && reservation.is_exceeded_by_others() {
-            return Err(Error::new(
-                ErrorCode::TryAgain,
-                "the node has no memory for another large reply",
-            )
-            .into());
-        }
-        Ok(())
+        Ok(reservation.reserve_reply(length)?)
     };
     let mut output = Vec::new();
     let mut group = Group::new(view, IoMode::Blocking, version, 0);
@@ -134,6 +130,6 @@ pub fn write_read_reply(
     if output.len() < output.capacity() / 2 {
         output.shrink_to_fit();
     }
-    reservation.resize(output.len());
+    reservation.resize(output.capacity());
     output
 }

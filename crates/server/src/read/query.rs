@@ -41,7 +41,7 @@ pub enum Lookup<'a> {
     Buffered(Range<usize>),
     /// The result of a short scan, which grows while other lookups run.
     EncodedRows(Vec<u8>),
-    /// A long scan has no first phase.
+    /// A long scan has no first phase, nor has a query that must wait for the disk.
     Skipped,
 }
 
@@ -166,6 +166,10 @@ impl<'a> BoundQuery<'a> {
             }
             Lookup::Buffered(range) => writer.write_encoded(&results.0.borrow()[range]),
             Lookup::EncodedRows(rows) => writer.write_encoded(&rows),
+            Lookup::Skipped if let Query::Get { key, .. } = self.query => {
+                let row = run_alone(context.view.find_row(self.table.id, key, context.io_mode))?;
+                self.write_result(context, Lookup::Row(row), results, writer, check_length)?;
+            }
             Lookup::Skipped => run_alone(self.write_scan(context, writer, check_length))?,
         }
         Ok(())
@@ -193,7 +197,7 @@ impl<'a> BoundQuery<'a> {
             ..
         } = self.query
         else {
-            unreachable!("the lookup of a GET is never skipped");
+            unreachable!("the query is a SCAN");
         };
         let (table, start_offset) = (self.table, writer.get_offset());
         let rows = writer.begin_unsized_array(limit as usize);

@@ -1,4 +1,4 @@
-//! `AUTH`, and the check of each command's role.
+//! `AUTH`, and the checks of each command's role and slot.
 
 use waybill_protocol::{Command, Credentials, Error, ErrorCode};
 
@@ -16,6 +16,22 @@ impl Session<'_> {
         match Role::get_required(command) {
             required if required <= self.role => Ok(()),
             required => Err(self.reject_role(required)),
+        }
+    }
+
+    /// Fails if the connection is in the reserve, `command` does not belong there, and no client
+    /// slot is free.
+    #[inline]
+    pub(super) fn acquire_slot(&mut self, command: &Command<'_>) -> Result<(), Error> {
+        if !self.slot.is_in_reserve() {
+            return Ok(());
+        }
+        match (Role::get_required(command), command) {
+            (Role::Unauthenticated | Role::Admin, _)
+            | (_, Command::Info | Command::SetClientAttribute | Command::DescribeCommands) => {
+                Ok(())
+            }
+            _ => self.slot.become_client(),
         }
     }
 

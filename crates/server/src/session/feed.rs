@@ -10,6 +10,7 @@ use waybill_protocol::{
 };
 
 use super::{Failure, Session};
+use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::read::write_columns;
 
 /// A page ends once its encoding has reached this length.
@@ -35,13 +36,21 @@ impl Session<'_> {
 
             let permit = self.context.feed_permits.clone().acquire_owned();
             let permit = self.transport.wait_for(permit).await?;
-            let mut page = Page::new(self.transport.replies.version, request.change_limit);
+            // A page that is ready but not yet queued holds `permit`, which bounds its memory.
+            let max_length = if self.transport.is_memory_low() {
+                SMALL_BUFFER_BYTES / 2
+            } else {
+                MAX_PAGE_BYTES
+            };
+            let version = self.transport.replies.version;
+            let mut page = Page::new(version, request.change_limit, max_length);
             let task = spawn_blocking(move || {
-                let _permit = permit;
-                database.read_feed(start, &mut page).map(|end| (page, end))
+                let result = database.read_feed(start, &mut page);
+                result.map(|end| (page, end, permit))
             });
             let result = self.transport.wait_for(task).await?;
-            let (page, end) = result.map_err(io::Error::from)??;
+            let (page, end, _permit) = result.map_err(io::Error::from)??;
+            Reservation::new(self.context.budget.clone()).reserve_reply(page.output.len())?;
             if page.transaction_count > 0 || Instant::now() >= deadline {
                 let mut writer = self.get_writer();
                 writer.begin_array(2);
@@ -61,17 +70,19 @@ struct Page {
     version: ProtocolVersion,
     transaction_count: usize,
     remaining_change_count: u32,
+    max_length: usize,
     /// The changes of the current transaction, and their number.
     changes: Option<(UnsizedArray, usize)>,
 }
 
 impl Page {
-    fn new(version: ProtocolVersion, change_limit: u32) -> Self {
+    fn new(version: ProtocolVersion, change_limit: u32, max_length: usize) -> Self {
         Self {
             output: Vec::new(),
             version,
             transaction_count: 0,
             remaining_change_count: change_limit,
+            max_length,
             changes: None,
         }
     }
@@ -162,7 +173,7 @@ impl FeedSink for Page {
     }
 
     fn is_full(&self) -> bool {
-        self.remaining_change_count == 0 || self.output.len() >= MAX_PAGE_BYTES
+        self.remaining_change_count == 0 || self.output.len() >= self.max_length
     }
 }
 

@@ -13,13 +13,13 @@ mod writes;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
+use crate::clients::Slot;
 use crate::command_docs::write_command_docs;
 use crate::context::ServerContext;
 use crate::counters;
@@ -58,7 +58,7 @@ impl From<io::Error> for Failure {
 pub struct Session<'a> {
     context: &'a Arc<ServerContext>,
     pub transport: Transport,
-    connection_id: u64,
+    pub slot: &'a mut Slot,
     role: Role,
     modes: UnsupportedModes,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
@@ -70,11 +70,11 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(context: &'a Arc<ServerContext>, transport: Transport) -> Self {
+    pub fn new(context: &'a Arc<ServerContext>, transport: Transport, slot: &'a mut Slot) -> Self {
         Self {
             context,
             transport,
-            connection_id: context.last_connection_id.fetch_add(1, Relaxed) + 1,
+            slot,
             role: context.security.get_initial_role(),
             modes: UnsupportedModes::default(),
             commits: None,
@@ -96,6 +96,10 @@ impl<'a> Session<'a> {
         let result = match command {
             Ok(command) if let Err(error) = self.modes.check_command(&command) => Err(error.into()),
             Ok(command) if let Err(error) = self.authorize(&command) => Err(error.into()),
+            Ok(command) if let Err(error) = self.acquire_slot(&command) => {
+                self.reject(&error).await?;
+                return Ok(Disposition::Close);
+            }
             Ok(Command::Commit { id, operations }) => self
                 .commit(id, operations)
                 .await
@@ -237,6 +241,7 @@ impl<'a> Session<'a> {
                     .await?
             }
             Command::Replicate => {
+                self.slot.become_peer()?;
                 self.get_writer().write_status("OK");
                 return Ok(Disposition::Replicate);
             }
@@ -259,7 +264,7 @@ impl<'a> Session<'a> {
         } else {
             "replica"
         };
-        let connection_id = self.connection_id;
+        let connection_id = self.slot.client.id;
         let mut writer = self.get_writer();
         writer.begin_map(7);
         for (name, value) in [

@@ -14,7 +14,7 @@ use waybill_vfs::CacheMisses;
 
 use super::feed::write_column_definition;
 use super::{Failure, Session};
-use crate::budget::Reservation;
+use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::context::ServerContext;
 use crate::counters;
 use crate::read::{FirstAttempts, MAX_INLINE_REPLY_BYTES, try_write_read_reply, write_read_reply};
@@ -90,9 +90,15 @@ impl Session<'_> {
     fn read_from_view(&mut self, view: &Arc<View>, reads: &[OwnedArguments]) -> usize {
         let version = self.transport.replies.version;
         let max_backlog_bytes = self.transport.replies.get_backlog_bytes() + MAX_INLINE_REPLY_BYTES;
+        let max_reply_bytes = if self.transport.is_memory_low() {
+            SMALL_BUFFER_BYTES
+        } else {
+            MAX_INLINE_REPLY_BYTES
+        };
         let mut attempts = FirstAttempts::start(view, reads, version);
         for (index, read) in reads.iter().enumerate() {
-            if let Err(misses) = attempts.write_next_reply(&mut self.get_writer()) {
+            if let Err(misses) = attempts.write_next_reply(&mut self.get_writer(), max_reply_bytes)
+            {
                 let queries = OwnedArguments::from(&read.get_arguments());
                 let read =
                     complete_read(self.context.clone(), view.clone(), queries, version, misses);
@@ -197,7 +203,9 @@ impl Session<'_> {
     pub(super) async fn list_tables(&mut self) -> Result<(), Failure> {
         let view = self.get_database().await?.get_view();
         let tables = view.get_schema().list_tables();
-        let mut writer = self.get_writer();
+        let mut reservation = Reservation::new(self.context.budget.clone());
+        let mut output = Vec::new();
+        let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
         writer.begin_array(2);
         writer.write_integer(view.get_lsn());
         writer.begin_array(tables.len());
@@ -208,7 +216,9 @@ impl Session<'_> {
             for column in &table.definition.columns {
                 write_column_definition(&mut writer, column);
             }
+            reservation.reserve_reply(writer.get_offset())?;
         }
+        self.get_writer().write_encoded(&output);
         Ok(())
     }
 
@@ -256,36 +266,40 @@ impl Session<'_> {
     }
 }
 
-/// Returns the reply to a read whose first attempt has ended with `misses`.
-async fn complete_read(
+/// Reserves memory for a read whose first attempt has ended with `misses`. The future returns its
+/// reply.
+fn complete_read(
     context: Arc<ServerContext>,
     view: Arc<View>,
     queries: OwnedArguments,
     version: ProtocolVersion,
     misses: CacheMisses,
-) -> DeferredReply {
+) -> impl Future<Output = DeferredReply> {
     let mut reservation = Reservation::new(context.budget.clone());
-    let output = Vec::with_capacity(TYPICAL_REPLY_BYTES);
-    let repetition = context.cold_reader.repeat_attempt(
-        misses,
-        (view, queries, version, output),
-        |(view, queries, version, output)| {
-            let mut writer = ReplyWriter::new(output, *version);
-            try_write_read_reply(view, queries.get_arguments(), &mut writer)
-        },
-    );
-    let (view, queries) = match repetition.await {
-        Ok((.., output)) => {
-            reservation.resize(output.len());
-            return (output, reservation);
-        }
-        Err((view, queries, ..)) => (view, queries),
-    };
-    let task = spawn_blocking(move || {
-        let output = write_read_reply(&view, queries.get_arguments(), version, &mut reservation);
-        (output, reservation)
-    });
-    task.await.expect("a read has panicked")
+    reservation.resize(SMALL_BUFFER_BYTES + queries.get_size_bytes());
+    async move {
+        let output = Vec::with_capacity(TYPICAL_REPLY_BYTES);
+        let repetition = context.cold_reader.repeat_attempt(
+            misses,
+            (view, queries, version, output),
+            |(view, queries, version, output)| {
+                let mut writer = ReplyWriter::new(output, *version);
+                try_write_read_reply(view, queries.get_arguments(), &mut writer)
+            },
+        );
+        let (view, queries) = match repetition.await {
+            Ok((.., output)) => return (output, reservation),
+            Err((view, queries, ..)) => (view, queries),
+        };
+        let permit = context.blocking_read_permits.clone().acquire_owned().await;
+        let task = spawn_blocking(move || {
+            let _permit = permit;
+            let queries = queries.get_arguments();
+            let output = write_read_reply(&view, queries, version, &mut reservation);
+            (output, reservation)
+        });
+        task.await.expect("a read has panicked")
+    }
 }
 
 fn check_lag(description: &str, lag: Duration, max_lag: Duration) -> Result<(), Error> {

@@ -21,7 +21,7 @@ impl Session<'_> {
         if self.commits.is_none() {
             self.commits = Some((
                 self.context.get_writable()?,
-                CommitBatch::new(self.connection_id),
+                CommitBatch::new(self.slot.client.id),
             ));
         }
         Ok(self.commits.as_mut().expect("the batch was just created"))
@@ -74,7 +74,7 @@ impl Session<'_> {
         Ok(self
             .submit_from_blocking_thread(
                 database,
-                CommitBatch::new(self.connection_id),
+                CommitBatch::new(self.slot.client.id),
                 Instant::now(),
                 bind,
             )

@@ -40,14 +40,47 @@ pub async fn run(options: Options) -> Result<ExitCode> {
             "DETAIL",
         ];
         print_table(header, &nodes.iter().map(format_row).collect::<Vec<_>>())?;
+        for node in &nodes {
+            for problem in node.info.iter().flat_map(list_problems) {
+                writeln!(io::stderr(), "{}: {problem}", node.address)?;
+            }
+        }
     }
-    let is_serving = |node: &&DiscoveredNode| node.info.as_ref().is_ok_and(Info::is_serving);
-    let (serving_count, node_count) = (nodes.iter().filter(is_serving).count(), nodes.len());
+    check_cluster(&nodes)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Fails unless all `nodes` serve and commits can complete.
+fn check_cluster(nodes: &[DiscoveredNode]) -> Result<()> {
+    let answers = nodes.iter().filter_map(|node| node.info.as_ref().ok());
+    let serving: Vec<&Info> = answers.filter(|info| info.is_serving()).collect();
+    let count_nodes = |name, value| {
+        let has_value = |info: &&&Info| info.get(name) == Some(value);
+        serving.iter().filter(has_value).count()
+    };
+    let (serving_count, node_count) = (serving.len(), nodes.len());
     ensure!(
         serving_count == node_count,
         "{serving_count} of {node_count} nodes are serving"
     );
-    Ok(ExitCode::SUCCESS)
+    let failing_count = count_nodes("health", "failing");
+    ensure!(
+        failing_count == 0,
+        "{failing_count} of {node_count} nodes are failing"
+    );
+    let primary_count = count_nodes("role", "primary");
+    ensure!(primary_count <= 1, "{primary_count} nodes are primaries");
+    // With --no-discovery, the primary need not be among the nodes.
+    ensure!(
+        primary_count == 1 || count_nodes("upstream_address", "") == 0,
+        "no primary was found"
+    );
+    Ok(())
+}
+
+/// Returns the reasons for the node's health, the most severe first.
+fn list_problems(info: &Info) -> impl Iterator<Item = &str> {
+    (0..).map_while(|index| info.get(&format!("problem{index}")))
 }
 
 fn format_row(node: &DiscoveredNode) -> [String; 9] {
@@ -57,7 +90,8 @@ fn format_row(node: &DiscoveredNode) -> [String; 9] {
     };
     let get_cell = |name| get_field(name).unwrap_or_else(|| "-".to_owned());
     let failure = node.info.as_ref().err().map(ToString::to_string);
-    let detail = (failure.or_else(|| get_field("last_error"))).or_else(|| get_field("progress"));
+    let details = ["last_error", "progress", "problem0"];
+    let detail = failure.or_else(|| details.into_iter().find_map(get_field));
     [
         node.address.clone(),
         get_cell("role"),

@@ -8,6 +8,7 @@ mod change_feed;
 mod cluster_commands;
 mod cold_reads;
 mod data_directory;
+mod exhaustion;
 mod failover;
 mod format_fixtures;
 mod harness;

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::Signal;
 use waybill_faultfs::{FaultFileSystem, Survival};
@@ -22,6 +22,8 @@ pub struct Node {
     pub http_url: String,
     /// Further space-separated arguments of the next start.
     pub arguments: String,
+    /// The limit on open files of the next start.
+    pub descriptor_limit: Option<u64>,
     pub disk: Disk,
 }
 
@@ -83,6 +85,7 @@ impl Node {
             address: generate_listen_address(),
             http_url: String::new(),
             arguments: arguments.to_owned(),
+            descriptor_limit: None,
             disk,
         }
     }
@@ -94,7 +97,14 @@ impl Node {
             "serve --io-threads 2 --listen {} {}",
             self.address, self.arguments
         );
-        let mut process = build_command(&arguments)
+        let mut command = build_command(&arguments);
+        if let Some(limit) = self.descriptor_limit {
+            let program = command.get_program().to_owned();
+            command = Command::new("prlimit");
+            command.arg(format!("--nofile={limit}")).arg(program);
+            command.args(arguments.split_whitespace());
+        }
+        let mut process = command
             .arg("--data-dir")
             .arg(self.disk.get_data_directory())
             .stdout(Stdio::piped())

@@ -1,0 +1,143 @@
+//! The open connections, and the slots that bound them.
+//!
+//! A connection that finds no client slot gets a slot of the reserve, in which it may only
+//! administer the node or become a peer. A full reserve closes its least recently used connection,
+//! so idle and unauthenticated sockets cannot hold it.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::AbortHandle;
+use waybill_protocol::{Error, ErrorCode};
+
+use crate::resources::DescriptorPlan;
+
+/// What other tasks know about one connection.
+pub struct Client {
+    pub id: u64,
+    /// Set by the listener before it admits the next connection.
+    pub task: OnceLock<AbortHandle>,
+}
+
+pub struct Clients {
+    plan: DescriptorPlan,
+    last_id: AtomicU64,
+    client_permits: Arc<Semaphore>,
+    reserve_permits: Arc<Semaphore>,
+    peer_permits: Arc<Semaphore>,
+    /// The connections of the reserve that execute no command, least recently used first.
+    idle_reserve: Mutex<VecDeque<Arc<Client>>>,
+}
+
+/// The right of a connection to its descriptor. Drop it after the socket.
+pub struct Slot {
+    pub client: Arc<Client>,
+    clients: Arc<Clients>,
+    permit: OwnedSemaphorePermit,
+    is_in_reserve: bool,
+}
+
+impl Clients {
+    pub fn new(plan: DescriptorPlan) -> Arc<Self> {
+        Arc::new(Self {
+            plan,
+            last_id: AtomicU64::new(0),
+            client_permits: Arc::new(Semaphore::new(plan.client_count)),
+            reserve_permits: Arc::new(Semaphore::new(plan.reserve_count)),
+            peer_permits: Arc::new(Semaphore::new(plan.peer_count)),
+            idle_reserve: Mutex::default(),
+        })
+    }
+
+    /// Returns the number of client slots that are in use.
+    pub fn get_count(&self) -> usize {
+        self.plan.client_count - self.client_permits.available_permits()
+    }
+
+    /// Returns a slot for a new connection, or `None` if the whole reserve is executing commands.
+    pub async fn admit_connection(self: &Arc<Self>) -> Option<Slot> {
+        let client_permit = self.client_permits.clone().try_acquire_owned().ok();
+        let is_in_reserve = client_permit.is_none();
+        let permit = match client_permit {
+            Some(permit) => permit,
+            None => self.acquire_reserve_permit().await?,
+        };
+        let client = Arc::new(Client {
+            id: self.last_id.fetch_add(1, Relaxed) + 1,
+            task: OnceLock::new(),
+        });
+        let slot = Slot {
+            client,
+            clients: self.clone(),
+            permit,
+            is_in_reserve,
+        };
+        slot.allow_eviction();
+        Some(slot)
+    }
+
+    async fn acquire_reserve_permit(&self) -> Option<OwnedSemaphorePermit> {
+        if self.reserve_permits.available_permits() == 0 {
+            let evicted = self.idle_reserve.lock().pop_front()?;
+            evicted.task.get()?.abort();
+        }
+        self.reserve_permits.clone().acquire_owned().await.ok()
+    }
+}
+
+impl Slot {
+    #[inline]
+    pub fn is_in_reserve(&self) -> bool {
+        self.is_in_reserve
+    }
+
+    /// Moves the connection from the reserve to a client slot, or fails if none is free.
+    pub fn become_client(&mut self) -> Result<(), Error> {
+        let limit = self.clients.plan.client_count;
+        self.exchange_permit(self.clients.client_permits.clone(), limit, "connections")
+    }
+
+    /// Moves the connection to the slots of peers, or fails if none is free.
+    pub fn become_peer(&mut self) -> Result<(), Error> {
+        let limit = self.clients.plan.peer_count;
+        self.exchange_permit(self.clients.peer_permits.clone(), limit, "peers")
+    }
+
+    fn exchange_permit(
+        &mut self,
+        permits: Arc<Semaphore>,
+        limit: usize,
+        description: &str,
+    ) -> Result<(), Error> {
+        self.permit = permits.try_acquire_owned().map_err(|_| {
+            let message = format_args!("the limit of {limit} {description} is reached");
+            Error::new(ErrorCode::TryAgain, message)
+        })?;
+        self.prevent_eviction();
+        self.is_in_reserve = false;
+        Ok(())
+    }
+
+    pub fn allow_eviction(&self) {
+        if self.is_in_reserve {
+            let client = self.client.clone();
+            self.clients.idle_reserve.lock().push_back(client);
+        }
+    }
+
+    pub fn prevent_eviction(&self) {
+        if self.is_in_reserve {
+            let mut idle_reserve = self.clients.idle_reserve.lock();
+            idle_reserve.retain(|client| !Arc::ptr_eq(client, &self.client));
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.prevent_eviction();
+    }
+}

@@ -1,0 +1,140 @@
+//! Judges a node, and the cluster as far as the node sees it. `INFO`, `waybill status`, the status
+//! page and the metrics all report this one judgement.
+
+use waybill_replication::{NodeStatus, Peer, Role, State, StreamState, UNKNOWN_LAG};
+use waybill_vfs::{FileSystem, OsFileSystem};
+
+use crate::context::ServerContext;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    Ok,
+    /// Requests are served, but an operator should act.
+    Degraded,
+    /// The node cannot do the job of its role.
+    Failing,
+}
+
+impl Severity {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Ok => "ok",
+            Self::Degraded => "degraded",
+            Self::Failing => "failing",
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// The most severe first.
+    pub problems: Vec<(Severity, String)>,
+}
+
+impl Health {
+    pub fn assess(context: &ServerContext, status: &NodeStatus) -> Self {
+        let mut health = Self::default();
+        health.assess_service(context, status);
+        health.assess_followers(status);
+        health.assess_resources(context, status);
+        health
+            .problems
+            .sort_by_key(|(severity, _)| std::cmp::Reverse(*severity));
+        health
+    }
+
+    pub fn get_severity(&self) -> Severity {
+        self.problems.first().map_or(Severity::Ok, |first| first.0)
+    }
+
+    fn add_problem(&mut self, severity: Severity, reason: impl AsRef<str>) {
+        let reason = reason.as_ref().replace(char::is_control, " ");
+        self.problems.push((severity, reason));
+    }
+
+    fn assess_service(&mut self, context: &ServerContext, status: &NodeStatus) {
+        let database = context.node.get_database();
+        if let Some(error) = database.and_then(|database| database.get_corruption()) {
+            self.add_problem(
+                Severity::Failing,
+                format!("stored data is damaged: {error}"),
+            );
+        }
+        let max_lag = context.options.http.ready_max_lag;
+        let problem = if status.state == State::Halted {
+            "the node has halted".to_owned()
+        } else if status.state != State::Serving {
+            "the node is not serving yet".to_owned()
+        } else if status.role == Role::Primary {
+            return;
+        } else if status.lag >= UNKNOWN_LAG {
+            "the lag is unknown".to_owned()
+        } else if status.lag > max_lag {
+            format!("the lag is {:.1?}, above {max_lag:?}", status.lag)
+        } else if status.upstream_address.is_none() {
+            return self.add_problem(Severity::Degraded, "the node has no upstream");
+        } else {
+            return;
+        };
+        let causes = [&status.progress, &status.last_error].into_iter().flatten();
+        let reason = causes.fold(problem, |reason, cause| format!("{reason}; {cause}"));
+        self.add_problem(Severity::Failing, reason);
+    }
+
+    fn assess_followers(&mut self, status: &NodeStatus) {
+        for follower in &status.followers {
+            if follower.state == StreamState::Stalled {
+                let reason = format!(
+                    "follower {} has not responded for {:.1?}",
+                    follower.peer.address, follower.idle_time
+                );
+                self.add_problem(Severity::Degraded, reason);
+            }
+        }
+        let (Role::Primary, Some(membership)) = (status.role, &status.membership) else {
+            return;
+        };
+        let mut streaming_count = 0;
+        let mut missing_addresses = Vec::new();
+        for Peer { node_id, address } in &membership.voters {
+            let mut followers = status.followers.iter();
+            match followers.find(|follower| follower.peer.node_id == *node_id) {
+                _ if *node_id == status.node_id => {}
+                Some(follower) if follower.state == StreamState::Streaming => streaming_count += 1,
+                Some(_) => missing_addresses.push(address.as_str()),
+                None => {
+                    missing_addresses.push(address.as_str());
+                    let reason = format!("voter {address} is not connected");
+                    self.add_problem(Severity::Degraded, reason);
+                }
+            }
+        }
+        let required_count = membership.sync_follower_count;
+        if streaming_count < required_count {
+            let reason = format!(
+                "commits are blocked: {streaming_count} of the {required_count} required synchronous \
+                 followers respond; missing: [{}]",
+                missing_addresses.join(", ")
+            );
+            self.add_problem(Severity::Failing, reason);
+        }
+    }
+
+    fn assess_resources(&mut self, context: &ServerContext, status: &NodeStatus) {
+        let options = &context.options;
+        let available_bytes = OsFileSystem.get_available_bytes(&options.data_dir);
+        if available_bytes.is_ok_and(|bytes| bytes < options.disk_reserve) {
+            let (severity, effect) = match status.role {
+                Role::Primary => (Severity::Failing, "writes are refused: "),
+                Role::Follower => (Severity::Degraded, ""),
+            };
+            let reason = format!("{effect}the free disk space is below --disk-reserve");
+            self.add_problem(severity, reason);
+        }
+        let max_connections = context.limits.descriptors.client_count;
+        if context.clients.get_count() >= max_connections {
+            let reason = format!("the limit of {max_connections} connections is reached");
+            self.add_problem(Severity::Degraded, reason);
+        }
+    }
+}
