@@ -130,7 +130,7 @@ impl Database {
         self.store.set_checkpoint_scale(self.get_checkpoint_scale());
         let mut retention_bytes = self.options.log_retention_bytes;
         // Log kept for followers is given up before writes are refused: they can re-seed.
-        if self.disk_space.get_available_bytes() < 2 * self.options.disk_reserve_bytes {
+        if self.get_available_disk_bytes() < 2 * self.options.disk_reserve_bytes {
             retention_bytes = retention_bytes.min(self.log.get_retained_bytes() / 2);
         }
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;

@@ -10,7 +10,7 @@
 //! checkpoints, because only those free log and deleted rows.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -56,6 +56,7 @@ pub(crate) struct DiskSpace {
     /// cannot pass a level between two measurements.
     low_appended_bytes: AtomicU64,
     critical_appended_bytes: AtomicU64,
+    is_quorum_low: AtomicBool,
 }
 
 impl DiskSpace {
@@ -65,11 +66,8 @@ impl DiskSpace {
             available_bytes: u64::MAX.into(),
             low_appended_bytes: u64::MAX.into(),
             critical_appended_bytes: u64::MAX.into(),
+            is_quorum_low: AtomicBool::new(false),
         }
-    }
-
-    pub fn get_available_bytes(&self) -> u64 {
-        self.available_bytes.load(Relaxed)
     }
 }
 
@@ -84,6 +82,30 @@ impl Database {
         } else {
             DiskLevel::Critical
         }
+    }
+
+    /// Returns the free disk space at the last measurement.
+    pub fn get_available_disk_bytes(&self) -> u64 {
+        self.disk_space.available_bytes.load(Relaxed)
+    }
+
+    /// Sets whether every quorum of this primary includes a follower with a low disk. The primary
+    /// then accepts only the writes that it accepts on a low disk of its own.
+    pub fn set_quorum_disk_low(&self, is_low: bool) {
+        self.disk_space.is_quorum_low.store(is_low, Relaxed);
+    }
+
+    /// Returns why a primary refuses the writes that free no space, if it does.
+    pub(crate) fn get_disk_refusal(&self) -> Option<&'static str> {
+        if self.get_disk_level() > DiskLevel::Normal {
+            return Some(
+                "the disk has less free space than --disk-reserve or the next checkpoint needs",
+            );
+        }
+        let is_quorum_low = self.disk_space.is_quorum_low.load(Relaxed);
+        (is_quorum_low && self.is_primary() && self.is_synchronous()).then_some(
+            "too few synchronous followers have more free disk space than --disk-reserve",
+        )
     }
 
     pub(crate) fn run_space_check(&self) -> Result<bool, StorageError> {
@@ -152,14 +174,14 @@ impl Database {
     /// Describes the condition of a disk that is not at [`DiskLevel::Normal`].
     pub(crate) fn describe_low_disk(&self) -> Option<String> {
         let effect = match self.get_disk_level() {
-            DiskLevel::Normal => return None,
+            DiskLevel::Normal => return self.get_disk_refusal().map(str::to_owned),
             _ if self.is_primary() => "writes that free no space are refused",
             DiskLevel::Low => "replication will stop if it fills further",
             DiskLevel::Critical => "replication has stopped",
         };
         Some(format!(
             "the disk is almost full, with {} bytes free and a reserve of {}; {effect}",
-            self.disk_space.get_available_bytes(),
+            self.get_available_disk_bytes(),
             self.options.disk_reserve_bytes
         ))
     }

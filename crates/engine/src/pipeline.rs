@@ -21,7 +21,7 @@ use crate::commit::{
 };
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{Replayer, StagedImports};
-use crate::{Database, DatabaseOptions, DiskLevel, WriteRequest};
+use crate::{Database, DatabaseOptions, WriteRequest};
 
 /// The commits of one sequencer step take about this much memory. A whole backlog in one step
 /// would pass the later stages as one group, and leave all but one of them idle.
@@ -245,7 +245,7 @@ impl Database {
             applied_lsn: self.get_applied_lsn(),
             commit_id_expiry_lsn: pipeline.commit_id_expiry_lsn.load(SeqCst),
             unapplied_bytes: pipeline.get_unapplied_bytes() as usize,
-            is_disk_low: self.get_disk_level() > DiskLevel::Normal,
+            disk_refusal: self.get_disk_refusal(),
             staged_imports: &pipeline.staged_imports.load(),
             prefetch_pins: &pipeline.prefetch_pins,
             options: &self.options,

@@ -57,6 +57,25 @@ pub(crate) fn check_address(peer: &Peer) -> Result<(), String> {
     }
 }
 
+/// Returns whether the follower has no disk space for the log, but has enough for a newer checkpoint
+/// and the log after that.
+fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
+    let (Some(remaining_bytes), Some(history)) = (hello.remaining_disk_bytes, &hello.history)
+    else {
+        return false;
+    };
+    let pin = database.pin_checkpoint();
+    let file_bytes: u64 = pin
+        .checkpoint
+        .get_files()
+        .iter()
+        .map(|file| file.length)
+        .sum();
+    let log_bytes = database.get_log().get_bytes_after(pin.replay_after.lsn);
+    // The seed holds its log twice: as it was received, and in the new database.
+    pin.position.lsn > history.position.lsn && file_bytes + 2 * log_bytes < remaining_bytes
+}
+
 impl NodeState {
     /// Judges the follower that sent `hello`. May read the log and write the node file.
     pub(crate) fn admit_follower(&self, hello: &Hello) -> Result<Admission, StorageError> {
@@ -117,6 +136,7 @@ impl NodeState {
 
         let history = hello.history.as_ref();
         let resume_after = match self.compare_histories(role, &source, history)? {
+            Decision::Resume(_) if needs_seed_for_disk_space(&source.database, hello) => None,
             Decision::Resume(_) => history.map(|history| history.position),
             Decision::Seed => None,
             Decision::Postpone => return postpone("the upstream is behind this follower"),

@@ -132,6 +132,7 @@ impl CopyStream {
             history: None,
             purpose: Purpose::Copy(request),
             adopted_epoch_id: None,
+            remaining_disk_bytes: None,
         }));
         let (input_sender, input) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
         let (output, output_receiver) = mpsc::unbounded_channel();
@@ -276,6 +277,7 @@ async fn run_connection(
                             heartbeat_time: None,
                             offers_vote: false,
         has_paused: false,
+        is_disk_low: false,
         downstream_backlog_bytes: 0,
                         }));
                     }

@@ -29,7 +29,8 @@ pub struct SequencerInput<'a> {
     pub commit_id_expiry_lsn: Lsn,
     /// The length of the frames that are sequenced but not applied.
     pub unapplied_bytes: usize,
-    pub is_disk_low: bool,
+    /// Why the writes that free no space are refused, if they are.
+    pub disk_refusal: Option<&'static str>,
     pub staged_imports: &'a StagedImports,
     pub prefetch_pins: &'a PrefetchPins,
     pub options: &'a DatabaseOptions,
@@ -37,13 +38,9 @@ pub struct SequencerInput<'a> {
 
 impl SequencerInput<'_> {
     fn check_disk_space(&self) -> Result<(), Error> {
-        if self.is_disk_low {
-            let reserve_bytes = self.options.disk_reserve_bytes;
-            let message =
-                format_args!("the disk has less than {reserve_bytes} bytes free for new writes");
-            return Err(Error::new(ErrorCode::TryAgain, message));
-        }
-        Ok(())
+        self.disk_refusal.map_or(Ok(()), |reason| {
+            Err(Error::new(ErrorCode::TryAgain, reason))
+        })
     }
 }
 
@@ -358,7 +355,7 @@ impl Sequencer {
             return Err(Error::new(ErrorCode::Expired, message));
         }
         let body = commit.body.as_ref().map_err(Error::clone)?;
-        if input.is_disk_low && !batch.is_allowed_on_low_disk(body) {
+        if input.disk_refusal.is_some() && !batch.is_allowed_on_low_disk(body) {
             input.check_disk_space()?;
         }
         let header = CommitHeader {

@@ -189,7 +189,7 @@ fn low_disk_refuses_writes_but_allows_freeing_space() {
     assert!(
         primary
             .execute("COMMIT - PUT t b 0")
-            .starts_with("TRYAGAIN the disk has less than")
+            .starts_with("TRYAGAIN the disk has less free space")
     );
     assert_eq!(primary.commit("COMMIT first PUT t a 0"), lsn);
     primary.commit("COMMIT - DELETERANGE t a z");

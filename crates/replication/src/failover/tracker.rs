@@ -152,6 +152,12 @@ impl QuorumTracker {
             false => get_report(node_id)?.heartbeat_time,
         });
         progress.confirmed_at = progress.confirmed_at.max(time);
+        // Otherwise ordinary writes would use up the reserve that a remedy needs to commit.
+        let has_disk_space = find_quorum_value(&memberships, |node_id| {
+            Some(node_id == self.node_id || !get_report(node_id)?.is_disk_low)
+        });
+        self.database
+            .set_quorum_disk_low(has_disk_space == Some(false));
     }
 }
 
@@ -211,6 +217,7 @@ mod tests {
                 heartbeat_time: None,
                 offers_vote: true,
                 has_paused: false,
+                is_disk_low: false,
                 downstream_backlog_bytes: 0,
             };
             tracker.record_report(Duration::ZERO, &create_peer(index), report);

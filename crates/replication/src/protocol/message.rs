@@ -120,6 +120,9 @@ pub struct Hello {
     /// The follower has saved its frames that a history with this epoch lacks, and accepts a seed
     /// from that history.
     pub adopted_epoch_id: Option<u64>,
+    /// The free disk space, if it is too little to append frames. A checkpoint that fits is sent
+    /// instead, because the frames that would free space may be out of reach.
+    pub remaining_disk_bytes: Option<u64>,
 }
 
 /// What a follower asks for.
@@ -220,6 +223,8 @@ pub struct Report {
     pub offers_vote: bool,
     /// Whether the follower has paused reading since its last report, because it could not keep up.
     pub has_paused: bool,
+    /// Whether the follower is using its disk reserve.
+    pub is_disk_low: bool,
     /// The longest backlog on any path below the follower; see [`crate::NodeState::get_backlog_bytes`].
     pub downstream_backlog_bytes: u64,
 }

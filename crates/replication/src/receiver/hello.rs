@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use waybill_engine::DiskLevel;
+
 use crate::NodeState;
 use crate::protocol::{EpochIdentity, Hello, History, Message, Purpose};
 
@@ -35,5 +37,9 @@ pub(crate) fn create_hello(
         history,
         purpose,
         adopted_epoch_id,
+        remaining_disk_bytes: node.get_database().and_then(|database| {
+            (database.get_disk_level() == DiskLevel::Critical)
+                .then(|| database.get_available_disk_bytes())
+        }),
     })
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use waybill_engine::DiskLevel;
 use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
 use waybill_wal::{FrameBatch, Lsn};
@@ -58,6 +59,8 @@ pub(crate) struct Receiver {
     received_bytes: u64,
     /// Whether the follower has stopped reading since its last report.
     has_paused: bool,
+    /// Since when a full disk has kept the follower from appending.
+    disk_full_since: Option<Duration>,
     next_report_at: Duration,
     last_heartbeat: Option<Heartbeat>,
     /// The durable LSN and the heartbeat time in the last report.
@@ -97,6 +100,7 @@ impl Receiver {
             last_received_at: now,
             received_bytes: 0,
             has_paused: false,
+            disk_full_since: None,
             next_report_at: now,
             catch_up_target: None,
             caught_up_at: None,
@@ -163,9 +167,24 @@ impl Receiver {
         let database = self.node.get_database().filter(|_| is_current);
         if let (Some(database), None) = (&database, seed) {
             self.check_catch_up(now, database);
+            self.check_disk_level(now, database.get_disk_level())?;
         }
         self.send_report_if_due(now, database.as_deref());
         Ok(self.next_report_at)
+    }
+
+    /// Ends a connection on which a full disk has stopped the stream for long. The next `Hello`
+    /// then asks for a checkpoint that fits.
+    fn check_disk_level(&mut self, now: Duration, level: DiskLevel) -> Result<(), Interruption> {
+        if level < DiskLevel::Critical {
+            self.disk_full_since = None;
+        } else if now
+            >= *self.disk_full_since.get_or_insert(now) + self.node.options.timings.upstream_timeout
+        {
+            let reason = "the disk is almost full; replication has stopped";
+            return Err(Interruption::Connection(reason.to_owned()));
+        }
+        Ok(())
     }
 
     fn decode_message(&mut self) -> Result<Option<(Message, Bytes)>, Interruption> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Buf;
-use waybill_engine::Database;
+use waybill_engine::{Database, DiskLevel};
 use waybill_wal::Lsn;
 
 use super::Receiver;
@@ -63,6 +63,8 @@ impl Receiver {
             heartbeat_time: self.reported.1,
             offers_vote,
             has_paused: std::mem::take(&mut self.has_paused),
+            is_disk_low: database
+                .is_some_and(|database| database.get_disk_level() > DiskLevel::Normal),
             downstream_backlog_bytes: self.node.get_backlog_bytes(),
         }));
     }

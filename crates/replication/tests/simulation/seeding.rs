@@ -291,6 +291,7 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
         history: None,
         purpose: Purpose::Stream,
         adopted_epoch_id: None,
+        remaining_disk_bytes: None,
     }));
     let (_, manifest) = &answers[1];
     let file_offsets = vec![0; Checkpoint::decode(manifest).unwrap().get_files().len()];
