@@ -76,7 +76,7 @@ Five mounts at once, each appending synced direct writes; the range covers all m
 | 1 MiB | 296 to 514 | 310 to 539 | 0.8 to 3.1 ms | 4.8 to 11.9 ms |
 
 40,000 commits/s of 500 bytes need 20 MB/s per node, so we did not split the one mutex per disk. All figures are
-from `cargo run --release -p waybill-faultfs --features fuse --example measure_faultfs` on a 32-core VM with
+from `cargo run --release -p waybill-faultfs --features fuse --example measure_faultfs` (deleted; `2bc7889` has it) on a 32-core VM with
 a load average of about 10 from other builds, so they are noisy.
 
 ## Checking the model

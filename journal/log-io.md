@@ -11,7 +11,7 @@ cargo run --release -p waybill-wal --example sync_strategies -- DIRECTORY [--spa
 cargo run --release -p waybill-wal --example log_throughput -- DIRECTORY
 ```
 
-`sync_strategies` uses plain system calls. Each node receives bytes at a fixed rate, writes whatever arrived during its last sync, and syncs a witness on a second thread. Latency runs from the arrival of a group's oldest byte to the end of its witness sync. The machine is a 32-core VM with ext4 (no journal) on a virtio disk with one queue and no FUA.
+`sync_strategies` has been deleted; `2bc7889` has it. It uses plain system calls. Each node receives bytes at a fixed rate, writes whatever arrived during its last sync, and syncs a witness on a second thread. Latency runs from the arrival of a group's oldest byte to the end of its witness sync. The machine is a 32-core VM with ext4 (no journal) on a virtio disk with one queue and no FUA.
 
 Tables list three alternating runs of 1 s each. **All figures are noisy:** other jobs kept the load average between 7 and 37 and used the same disk. Differences below about 30% mean nothing.
 

@@ -104,7 +104,7 @@ seed 40241189 takes 136 s, mostly to encode manifests.
 
 ## Planted bugs
 
-`scripts/plant-bugs.sh` applies each patch to a temporary copy and runs only the simulation's quick tests.
+`scripts/test-mutations.sh` (at first `plant-bugs.sh`) applies each patch to a temporary copy and runs only the simulation's quick tests.
 The table is from `e2ec3fe`, except for `cut-at-quorum-lsn` and `publish-before-witness` (`verification.md`). The last three must also fail a directed test, because which seeds reach a rule
 changes with the code.
 

@@ -34,7 +34,7 @@ Wrong guess: overlapping was expected to hide most of the second sync. It helps 
 ### In the server
 
 Five nodes, 300 connections with one commit in flight each, alternating, on a host whose disk seemed to stall in all but the last two runs
-(140 and 135). The trailing witness is `scripts/plant-bugs/publish-before-witness.patch`, and the fault suite fails with it. "No witness" is 14b7e59, removed in 00f856b.
+(140 and 135). The trailing witness is `scripts/mutation-tests/publish-before-witness.patch`, and the fault suite fails with it. "No witness" is 14b7e59, removed in 00f856b.
 
 | | Thousand commits/s | Commit p50, ms |
 |---|---|---|
@@ -47,7 +47,7 @@ So the promise costs about a tenth of this rate. Writing the witness on the writ
 
 ## Sector checksums
 
-Built in 8cbab80, and kept as a strategy of the example. Each 512-byte sector ends in the offset and the length of its group, and a checksum.
+Built in 8cbab80, and kept as a strategy of the example, which `2bc7889` has. Each 512-byte sector ends in the offset and the length of its group, and a checksum.
 Recovery halts at a sector that is neither valid nor zero, or if a later group follows an incomplete one. Otherwise it trims the incomplete group.
 
 ```sh

@@ -83,6 +83,16 @@ install_s3_server() {
         echo "warning: cannot install rclone, so the S3 test will be skipped" >&2
 }
 
+# Installs cargo-fuzz in the target directory, if it is missing, and adds it to PATH.
+install_fuzzer() {
+    local prefix
+    prefix=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/cargo-fuzz")
+    PATH=$prefix/bin:$PATH
+    # libFuzzer is written in C++.
+    has_command c++ || install_package g++ gcc-c++ gcc g++
+    has_command cargo-fuzz || cargo install --quiet --locked --root "$prefix" cargo-fuzz
+}
+
 # Builds the release binary and stores its path in $waybill.
 build_waybill() {
     cargo build --release --locked --package waybill-db

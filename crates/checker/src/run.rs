@@ -102,7 +102,7 @@ impl RunArguments {
         })?;
         if !cluster.can_lose_power() {
             println!(
-                "  plain directories, no FUSE: simulated power loss and I/O errors are skipped"
+                "  skipped: power loss, I/O errors and block-level snapshots, which need FUSE"
             );
         }
         let result = run(&cluster, directory.path());

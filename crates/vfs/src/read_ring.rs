@@ -220,6 +220,7 @@ fn create_read_entry(read: &mut RangeRead) -> squeue::Entry {
 #[cfg(test)]
 mod tests {
     use std::fs::File;
+    use std::io::Write;
     use std::os::unix::fs::FileExt;
     use std::sync::mpsc;
 
@@ -245,8 +246,9 @@ mod tests {
     /// Returns `None` where a sandbox forbids `io_uring`.
     fn start_ring() -> Option<Arc<ReadRing>> {
         let result = ReadRing::start(|| {});
+        // Unlike `eprintln!`, a direct write is not captured by the test runner.
         result
-            .inspect_err(|error| eprintln!("skipped: {error}"))
+            .inspect_err(|error| writeln!(std::io::stderr(), "skipped: {error}").unwrap())
             .ok()
     }
 

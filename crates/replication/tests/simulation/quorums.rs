@@ -1,4 +1,4 @@
-//! The rules that make a failover lossless, one at a time. `scripts/plant-bugs.sh` breaks each.
+//! The rules that make a failover lossless, one at a time. `scripts/test-mutations.sh` breaks each.
 
 use std::time::Duration;
 

@@ -264,6 +264,8 @@ impl Injector<'_> {
             commits.push(commit);
         }
         send_signal(Signal::CONT)?;
+        // Only a resend that follows the application of its commit depends on the retention.
+        wait_for_recovery(self.recorder)?;
         client.resolve_commits(&commits, replies);
         Ok(())
     }

@@ -1,21 +1,40 @@
 #!/usr/bin/env bash
-# Shows that the simulation's checks can fail. Applies each patch in scripts/plant-bugs/ to a
+# Shows that the simulation's checks can fail. Applies each patch in scripts/mutation-tests/ to a
 # temporary copy of the tree, and requires a violation there. The working tree is never changed.
 # A patch with a line `Directed test: NAME` must also fail that test of waybill-replication.
 # Arguments name the patches to run, without `.patch`; the default is all of them.
+# `--check` only checks that all patches apply.
 set -euo pipefail
 # shellcheck source=scripts/toolchain.sh
 source "$(dirname "$0")/toolchain.sh"
 install_toolchain
 
-patch_directory=$PWD/scripts/plant-bugs
+patch_directory=$PWD/scripts/mutation-tests
 names=("$@")
-if ((${#names[@]} == 0)); then
+if [[ ${1:---check} == --check ]]; then
     mapfile -t names < <(basename --suffix=.patch "$patch_directory"/*.patch)
 fi
 
+exit_with_error() {
+    echo "error: $1" >&2
+    exit 1
+}
+
+# The patches have no context, so that edits to neighboring lines do not invalidate them.
+apply_patch() {
+    git apply --unidiff-zero "${@:2}" "$patch_directory/$1.patch"
+}
+
+for name in "${names[@]}"; do
+    apply_patch "$name" --check || exit_with_error "$name.patch no longer applies"
+done
+if [[ ${1:-} == --check ]]; then
+    echo "all ${#names[@]} patches apply"
+    exit
+fi
+
 # Separate from other builds, and kept so that the next run reuses the dependencies.
-CARGO_TARGET_DIR=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/plant-bugs")
+CARGO_TARGET_DIR=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/mutation-tests")
 export CARGO_TARGET_DIR
 
 copy=$(mktemp --directory)
@@ -38,26 +57,15 @@ check_directed_test() {
     grep --quiet --line-regexp --fixed-strings "test $test_name ... $2" output.log
 }
 
-exit_with_error() {
-    echo "error: $1" >&2
-    exit 1
-}
-
 exit_with_output() {
     tail -n 40 output.log >&2
     exit_with_error "$1"
 }
 
-# The patches have no context, so that edits to neighboring lines do not invalidate them.
-apply_patch() {
-    git apply --unidiff-zero "${@:2}" "$patch_directory/$1.patch"
-}
-
 for name in "${names[@]}"; do
-    apply_patch "$name" --check || exit_with_error "$name.patch no longer applies"
     check_directed_test "$name" ok || exit_with_output "the directed test of $name.patch does not pass"
 done
-run_tests || exit_with_output "the tests fail without a planted bug"
+run_tests || exit_with_output "the tests fail without a mutation"
 
 for name in "${names[@]}"; do
     apply_patch "$name"
