@@ -10,6 +10,7 @@ use waybill_store::TableId;
 use waybill_wal::Lsn;
 
 use crate::format::FormatError;
+use crate::format::schema::{self, SchemaChange};
 
 /// The hidden table that maps the hash of a commit id to the fingerprint of its operations. The
 /// version of a row is the LSN of that commit.
@@ -17,14 +18,6 @@ pub(crate) const COMMIT_ID_TABLE: TableId = 0;
 
 /// A table with more columns finds them by hash.
 const LINEAR_SEARCH_COLUMN_COUNT: usize = 16;
-
-/// A logged change of the catalog. The variant order is part of the log format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum SchemaChange {
-    CreateTable(TableId, TableDefinition),
-    AddColumn(TableId, Column),
-    DropTable(TableId),
-}
 
 /// What the sequencer must do for a schema command.
 pub(crate) enum SchemaPlan {
@@ -39,6 +32,7 @@ pub struct Table {
     /// The id in log records. It is never reused.
     pub id: TableId,
     /// The name, the current columns and the key prefix.
+    #[serde(with = "schema::definition")]
     pub definition: TableDefinition,
     created_lsn: Lsn,
     /// The commit LSN of each column that `TABLE.ADDCOLUMN` added.

@@ -7,6 +7,7 @@ use waybill_vfs::StorageError;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::View;
+use crate::format::schema::StoredDefinition;
 use crate::format::{append_bytes, append_varint};
 
 /// Hashes the definition of every table, and the key, version and value of every row. It reads all
@@ -17,7 +18,8 @@ pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
     for table in view.get_schema().list_tables() {
         append_bytes(
             &mut buffer,
-            &postcard::to_stdvec(&table.definition).expect("a table is serializable"),
+            &postcard::to_stdvec(&StoredDefinition::from(&table.definition))
+                .expect("a table is serializable"),
         );
         view.scan(
             table.id,

@@ -12,13 +12,14 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Column, Error, ErrorCode, FeedCursor, TableDefinition};
 use waybill_store::TableId;
-use waybill_wal::{CursorError, Frame, FrameKind, Lsn};
+use waybill_wal::{CursorError, Frame, Lsn};
 
-use crate::catalog::SchemaChange;
-use crate::format::payload::{CommitHeader, EpochPayload, FENCED_FINGERPRINT};
+use crate::format::Decoder;
+use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload};
+use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::row::is_valid_row;
-use crate::format::{Decoder, FormatError};
+use crate::format::schema::SchemaChange;
 use crate::{Catalog, Database, convert_storage_error};
 
 const READ_BYTES: usize = 256 << 10;
@@ -66,27 +67,6 @@ pub trait FeedSink {
 
     /// Returns whether the page should end. The records of one commit frame are never split.
     fn is_full(&self) -> bool;
-}
-
-/// Returns the wall time of a commit frame in microseconds since the Unix epoch.
-pub fn get_commit_time(frame: &Frame<'_>) -> Option<u64> {
-    Some(decode_commit_header(frame)?.unix_time_us)
-}
-
-/// Returns the uptime of a commit frame: the running time of primaries, which no clock step changes.
-pub fn get_commit_uptime_ms(frame: &Frame<'_>) -> Option<u64> {
-    Some(decode_commit_header(frame)?.uptime_ms)
-}
-
-/// Returns the id of the epoch that an epoch frame starts.
-pub fn get_epoch_id(frame: &Frame<'_>) -> Option<u64> {
-    let payload = (frame.kind == FrameKind::Epoch).then_some(frame.payload)?;
-    Some(EpochPayload::decode(payload).ok()?.id)
-}
-
-fn decode_commit_header<'a>(frame: &Frame<'a>) -> Option<CommitHeader<'a>> {
-    let payload = (frame.kind == FrameKind::Commit).then_some(frame.payload)?;
-    CommitHeader::decode(&mut Decoder(payload)).ok()
 }
 
 impl Database {
@@ -155,8 +135,10 @@ impl<'a> PageReader<'a> {
             }
         };
         let progress = self.visit_frames(after_lsn, last_lsn, |reader, frame| {
-            if frame.kind == FrameKind::Commit {
-                if let Break(cursor) = reader.read_transaction(frame, resume_at.take())? {
+            if let Ok(Payload::Commit { header, records }) = Payload::decode(frame) {
+                let progress =
+                    reader.read_transaction(frame.lsn, &header, records, resume_at.take());
+                if let Break(cursor) = progress? {
                     return Ok(Break(cursor));
                 }
             } else if resume_at.is_some() {
@@ -170,26 +152,31 @@ impl<'a> PageReader<'a> {
         Ok((progress.break_value()).unwrap_or(FeedCursor::After(last_lsn)))
     }
 
-    fn read_transaction(&mut self, commit: &Frame, resume_at: Option<(Lsn, usize)>) -> Progress {
-        let mut decoder = Decoder(commit.payload);
-        let header = CommitHeader::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
+    fn read_transaction(
+        &mut self,
+        commit_lsn: Lsn,
+        header: &CommitHeader,
+        records: &[u8],
+        resume_at: Option<(Lsn, usize)>,
+    ) -> Progress {
         // `COMMIT.RESOLVE` logs a commit frame for an id that has not committed.
         if (header.id).is_some_and(|(_, fingerprint)| *fingerprint == FENCED_FINGERPRINT) {
             return Ok(Continue(()));
         }
         let first_lsn =
-            (header.import.or(header.chunks)).map_or(commit.lsn, |chain| chain.first_lsn);
+            (header.import.or(header.chunks)).map_or(commit_lsn, |chain| chain.first_lsn);
         let start = resume_at.unwrap_or((first_lsn, 0));
-        if !(first_lsn..=commit.lsn).contains(&start.0) {
+        if !(first_lsn..=commit_lsn).contains(&start.0) {
             return Err(self.reject_cursor());
         }
         let id = header.id.map(|(id, _)| id);
         self.sink
-            .begin_transaction(commit.lsn, header.unix_time_us, id);
-        let progress = self.read_chains(commit.lsn, &header, start)?;
+            .begin_transaction(commit_lsn, header.unix_time_us, id);
+        let progress = self.read_chains(commit_lsn, header, start)?;
+        let mut decoder = Decoder(records);
         while progress.is_continue() && !decoder.0.is_empty() {
             let record = Record::decode(&mut decoder).map_err(|_| self.reject_cursor())?;
-            self.add_record(&record, commit.lsn)?;
+            self.add_record(&record, commit_lsn)?;
         }
         self.sink.end_transaction(progress.is_continue());
         Ok(progress)
@@ -209,32 +196,28 @@ impl<'a> PageReader<'a> {
                 offset,
             }))
         };
-        // The start of a record that continues in the next frame.
-        let mut pending = Vec::new();
+        let mut record_reader = RecordReader::default();
         let progress = self.visit_frames(start_lsn - 1, commit_lsn - 1, |reader, frame| {
-            if let Some(records) = get_chain_records(frame, header) {
-                let unread = records.get(std::mem::take(&mut start_offset)..);
-                pending.extend_from_slice(unread.ok_or_else(|| reader.reject_cursor())?);
-                let (mut decoder, mut rest_length) = (Decoder(&pending), pending.len());
-                loop {
-                    match Record::decode(&mut decoder) {
-                        Ok(record) => reader.add_record(&record, frame.lsn)?,
-                        Err(FormatError::Incomplete) if rest_length <= MAX_RECORD_BYTES => break,
-                        Err(_) => return Err(reader.reject_cursor()),
-                    }
-                    rest_length = decoder.0.len();
+            if let Some(chunk) = get_chunk(frame, header) {
+                let unread = chunk.get(std::mem::take(&mut start_offset)..);
+                let mut records =
+                    record_reader.read_chunk(unread.ok_or_else(|| reader.reject_cursor())?);
+                while let Some(record) =
+                    records.read_record().map_err(|_| reader.reject_cursor())?
+                {
+                    reader.add_record(&record, frame.lsn)?;
                     if reader.is_full() {
-                        return break_at(frame.lsn, records.len() - rest_length);
+                        return break_at(frame.lsn, chunk.len() - records.get_unread_length());
                     }
                 }
-                pending.drain(..pending.len() - rest_length);
             }
-            if pending.is_empty() && reader.is_full() {
-                return break_at(frame.lsn + 1, 0);
+            match record_reader.get_unread_length() {
+                0 if reader.is_full() => break_at(frame.lsn + 1, 0),
+                0..=MAX_RECORD_BYTES => Ok(Continue(())),
+                _ => Err(reader.reject_cursor()),
             }
-            Ok(Continue(()))
         })?;
-        if progress.is_continue() && !pending.is_empty() {
+        if progress.is_continue() && record_reader.check_end().is_err() {
             return Err(self.reject_cursor());
         }
         Ok(progress)
@@ -342,13 +325,12 @@ impl<'a> PageReader<'a> {
 }
 
 /// Returns the record bytes of `frame` if it belongs to a chain of the commit with `header`.
-fn get_chain_records<'a>(frame: &Frame<'a>, header: &CommitHeader) -> Option<&'a [u8]> {
-    match frame.kind {
-        FrameKind::ImportChunk => {
-            let import_id = header.import?.first_lsn;
-            frame.payload.strip_prefix(&import_id.to_le_bytes())
+fn get_chunk<'a>(frame: &Frame<'a>, header: &CommitHeader) -> Option<&'a [u8]> {
+    match Payload::decode(frame).ok()? {
+        Payload::ImportChunk { import_id, chunk } => {
+            (import_id == header.import?.first_lsn).then_some(chunk)
         }
-        FrameKind::CommitChunk => (frame.lsn >= header.chunks?.first_lsn).then_some(frame.payload),
+        Payload::CommitChunk(chunk) => (frame.lsn >= header.chunks?.first_lsn).then_some(chunk),
         _ => None,
     }
 }

@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use waybill_wal::{BatchBuilder, FrameKind, Lsn};
+use waybill_wal::{BatchBuilder, Lsn};
 
 use crate::commit::Sequencer;
-use crate::format::payload::EpochPayload;
+use crate::format::payload::{EpochHeader, Payload};
 use crate::{Database, LoggedMembership, Membership};
 
 /// The contents of an epoch frame.
@@ -81,7 +81,7 @@ impl Database {
 impl Database {
     /// Logs an epoch frame and returns its LSN. The database must not be accepting writes.
     pub fn append_epoch(&self, start: &EpochStart) -> Lsn {
-        let payload = EpochPayload {
+        let header = EpochHeader {
             id: start.id,
             term: start.term,
             commit_id_retention_ms: self.options.commit_id_retention.as_millis() as u64,
@@ -91,8 +91,8 @@ impl Database {
         if let Some(jump_lsn) = start.jump_lsn {
             builder.jump_to(jump_lsn);
         }
-        let parts = [&*payload.encode(), &membership.unwrap_or_default()];
-        let lsn = builder.append(FrameKind::Epoch, &parts);
+        let membership = &membership.unwrap_or_default();
+        let lsn = Payload::Epoch { header, membership }.append_to(&mut builder);
         self.enqueue_frames(builder.take_batch());
         lsn
     }
@@ -104,12 +104,12 @@ impl Database {
         let payload = membership.encode();
         let frames = match &mut *sequencer {
             Some(sequencer) => {
-                sequencer.append_frame(FrameKind::Membership, &payload);
+                sequencer.append_frame(Payload::Membership(&payload));
                 sequencer.take_frames()
             }
             None => {
                 let mut builder = BatchBuilder::new(self.get_appended_position());
-                builder.append(FrameKind::Membership, &[&payload]);
+                Payload::Membership(&payload).append_to(&mut builder);
                 builder.take_batch()
             }
         };

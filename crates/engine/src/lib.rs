@@ -42,7 +42,8 @@ pub use commit::{ClientId, CommitBatch, ImportPart, Outcome, PendingOutcomes, Wr
 pub use database::{CheckpointPin, Database};
 pub use digest::compute_digest;
 pub use disk_space::{DiskLevel, release_reserve_file};
-pub use feed::{Change, FeedSink, get_commit_time, get_commit_uptime_ms, get_epoch_id};
+pub use feed::{Change, FeedSink};
+pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id};
 pub use format::row::{Value, decode_row};
 pub use leadership::EpochStart;
 pub use membership::{LoggedMembership, Membership, NodeId, Peer};

@@ -3,10 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use waybill_wal::{Frame, FrameKind, Lsn};
+use waybill_wal::Lsn;
 
 use crate::format::FormatError;
-use crate::format::payload::EpochPayload;
 
 /// The random identifier of a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,18 +65,12 @@ impl Membership {
 }
 
 impl LoggedMembership {
-    /// Returns the membership in an epoch frame or a membership frame. An epoch frame without one
-    /// starts a history that has no members yet.
-    pub(crate) fn decode(frame: &Frame<'_>) -> Result<Option<Self>, FormatError> {
-        let bytes = match frame.kind {
-            FrameKind::Epoch => match frame.payload.get(EpochPayload::LENGTH..) {
-                None | Some([]) => return Ok(None),
-                Some(bytes) => bytes,
-            },
-            _ => frame.payload,
-        };
+    /// Decodes the membership in the epoch frame or membership frame at `lsn`, if it has one.
+    pub(crate) fn decode(lsn: Lsn, bytes: &[u8]) -> Result<Option<Self>, FormatError> {
+        if bytes.is_empty() {
+            return Ok(None);
+        }
         let membership = postcard::from_bytes(bytes).map_err(FormatError::invalid)?;
-        let lsn = frame.lsn;
         Ok(Some(Self { lsn, membership }))
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use waybill_wal::{FrameBatch, FrameKind, Lsn};
 
-use crate::format::payload::EpochPayload;
+use crate::format::payload::Payload;
 use crate::replay::ReplayState;
 use crate::{Epoch, LoggedMembership};
 
@@ -61,12 +61,16 @@ impl QuorumGate {
             if !matches!(frame.kind, FrameKind::Epoch | FrameKind::Membership) {
                 continue;
             }
-            if frame.kind == FrameKind::Epoch
-                && let Ok(payload) = EpochPayload::decode(frame.payload)
-            {
-                Arc::make_mut(&mut self.epochs).push(Epoch::new(&payload, frame.lsn, previous_lsn));
-            }
-            if let Ok(logged) = LoggedMembership::decode(&frame) {
+            let membership = match Payload::decode(&frame) {
+                Ok(Payload::Epoch { header, membership }) => {
+                    let epoch = Epoch::new(&header, frame.lsn, previous_lsn);
+                    Arc::make_mut(&mut self.epochs).push(epoch);
+                    membership
+                }
+                Ok(Payload::Membership(membership)) => membership,
+                _ => continue,
+            };
+            if let Ok(logged) = LoggedMembership::decode(frame.lsn, membership) {
                 self.record_membership(logged, previous_lsn);
             }
         }

@@ -1,13 +1,12 @@
 //! Table definitions and their grammar.
 
-use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
 use crate::limits::{MAX_COLUMN_COUNT, MAX_KEY_BYTES};
 use crate::{Arguments, Error};
 
-/// The type of a column. The variant order is part of the log format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, VariantArray)]
+/// The type of a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum ColumnType {
     /// A signed 64-bit integer.
     Int,
@@ -35,7 +34,7 @@ impl ColumnType {
 }
 
 /// A column definition.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     /// The name, unique in its table.
     pub name: String,
@@ -44,7 +43,7 @@ pub struct Column {
 }
 
 /// The arguments of `TABLE.CREATE`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TableDefinition {
     /// The table name.
     pub name: String,

@@ -203,6 +203,16 @@ impl BatchBuilder {
     /// If the payload exceeds [`MAX_PAYLOAD_BYTES`], or if a frame other than an epoch follows
     /// [`jump_to`](Self::jump_to).
     pub fn append(&mut self, kind: FrameKind, payload_parts: &[&[u8]]) -> Lsn {
+        self.append_with(kind, |output| {
+            for part in payload_parts {
+                output.extend_from_slice(part);
+            }
+        })
+    }
+
+    /// As [`append`](Self::append), with the payload that `encode` appends to its argument.
+    #[inline]
+    pub fn append_with(&mut self, kind: FrameKind, encode: impl FnOnce(&mut Vec<u8>)) -> Lsn {
         let lsn = self.next_lsn;
         assert!(
             kind == FrameKind::Epoch || lsn == self.last.lsn + 1,
@@ -210,9 +220,7 @@ impl BatchBuilder {
         );
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
-        for part in payload_parts {
-            self.buffer.extend_from_slice(part);
-        }
+        encode(&mut self.buffer);
         let (header_bytes, payload) = self.buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
         assert!(
             payload.len() <= MAX_PAYLOAD_BYTES,

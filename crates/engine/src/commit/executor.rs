@@ -10,9 +10,9 @@ use super::action::BoundAction;
 use super::batch::{CommitBatch, RowSlot, Transaction};
 use super::recent_writes::{RecentWrites, find_imported_row};
 use crate::catalog::Catalog;
+use crate::format::reader::get_row_version;
 use crate::format::record::Record;
 use crate::format::row::{Value, check_row_size, decode_row, get_column, merge_rows};
-use crate::replay::get_row_version;
 
 /// Bounds the time for which one commit occupies the sequencer, in bytes copied or compared.
 const MAX_WORK_BYTES: usize = 192 << 20;

@@ -6,19 +6,18 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use waybill_protocol::{Arguments, Error, ErrorCode, Operation, RowAction};
 use waybill_store::TableId;
-use waybill_wal::{BatchBuilder, FrameKind, Lsn, MAX_PAYLOAD_BYTES};
+use waybill_wal::{BatchBuilder, Lsn};
 
 use super::action::encode_row;
 use super::{Completion, Outcome, Outcomes, SequencerInput};
 use crate::DatabaseOptions;
 use crate::catalog::Catalog;
-use crate::format::payload::ChainSummary;
+use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
 
 const MAX_OPEN_IMPORT_COUNT: usize = 512;
 /// Limit on the parts of all open imports together, each of which costs 8 bytes of memory.
 const MAX_PART_COUNT: usize = 4 << 20;
-const CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES - size_of::<u64>();
 /// Staging a row costs about as much as writing and copying this many bytes.
 const ROW_COST_BYTES: usize = 256;
 /// The cost of the import frames that may be logged but not yet staged. It bounds how long a small
@@ -143,7 +142,7 @@ impl OpenImports {
                 format_args!("{MAX_OPEN_IMPORT_COUNT} imports are open, which is the limit");
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
-        let import_id = builder.append(FrameKind::ImportBegin, &[]);
+        let import_id = Payload::ImportBegin.append_to(builder);
         let import = OpenImport {
             summary: ChainSummary::new(builder.get_last()),
             part_fingerprints: Vec::new(),
@@ -246,15 +245,15 @@ impl OpenImports {
                 import.last_part_time = input.now;
                 let cost_per_byte =
                     1 + (part.row_count * ROW_COST_BYTES).div_ceil(part.records.len().max(1));
-                let chunk_length = CHUNK_BYTES.min(STEP_COST_BYTES / cost_per_byte).max(1);
+                let chunk_length = MAX_IMPORT_CHUNK_BYTES
+                    .min(STEP_COST_BYTES / cost_per_byte)
+                    .max(1);
                 for chunk in part.records[*logged_length..].chunks(chunk_length) {
                     if budget == 0 {
                         return;
                     }
-                    let lsn = builder.append(
-                        FrameKind::ImportChunk,
-                        &[&part.import_id.to_le_bytes(), chunk],
-                    );
+                    let import_id = part.import_id;
+                    let lsn = Payload::ImportChunk { import_id, chunk }.append_to(builder);
                     import.summary.add_frame(builder.get_last());
                     *logged_length += chunk.len();
                     self.window.push_back((lsn, chunk.len() * cost_per_byte));
@@ -353,7 +352,7 @@ impl OpenImports {
         predicate: impl Fn(&OpenImport) -> bool,
     ) {
         for (import_id, _) in self.imports.extract_if(.., |_, import| predicate(import)) {
-            builder.append(FrameKind::ImportAbort, &[&import_id.to_le_bytes()]);
+            Payload::ImportAbort { import_id }.append_to(builder);
             tracing::info!(import_id, reason, "import aborted");
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_protocol::{Error, ErrorCode, Quoted};
-use waybill_wal::{BatchBuilder, FrameBatch, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
+use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Lsn};
 
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
@@ -15,9 +15,10 @@ use super::recent_writes::{PrefetchPins, RecentWrites};
 use super::uptime::UptimeClock;
 use super::{Completion, Outcome, Outcomes, Submission, WriteRequest};
 use crate::DatabaseOptions;
-use crate::catalog::{Catalog, SchemaChange, SchemaPlan};
-use crate::format::payload::{ChainSummary, CommitHeader, FENCED_FINGERPRINT};
+use crate::catalog::{Catalog, SchemaPlan};
+use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
 use crate::format::record::Record;
+use crate::format::schema::SchemaChange;
 use crate::replay::{ReplayState, StagedImports};
 
 /// What the sequencer knows about the rest of the node during one step.
@@ -44,40 +45,9 @@ impl SequencerInput<'_> {
     }
 }
 
-/// Appends the frames of commits.
-struct CommitLogger {
-    builder: BatchBuilder,
-    header_bytes: Vec<u8>,
-}
-
-impl CommitLogger {
-    /// Logs a commit, chained if it exceeds one frame. Returns the LSN at which `records` start
-    /// and the commit LSN.
-    #[inline]
-    fn append_commit(&mut self, mut header: CommitHeader<'_>, mut records: &[u8]) -> (Lsn, Lsn) {
-        let first_lsn = self.builder.get_last().lsn + 1;
-        if records.len() > MAX_PAYLOAD_BYTES - CommitHeader::MAX_BYTES {
-            for chunk in std::mem::take(&mut records).chunks(MAX_PAYLOAD_BYTES) {
-                self.builder.append(FrameKind::CommitChunk, &[chunk]);
-                match &mut header.chunks {
-                    Some(summary) => summary.add_frame(self.builder.get_last()),
-                    None => header.chunks = Some(ChainSummary::new(self.builder.get_last())),
-                }
-            }
-        }
-        self.header_bytes.clear();
-        header.encode(&mut self.header_bytes);
-        (
-            first_lsn,
-            self.builder
-                .append(FrameKind::Commit, &[&self.header_bytes, records]),
-        )
-    }
-}
-
 /// The serial part of the commit path, for one epoch.
 pub struct Sequencer {
-    logger: CommitLogger,
+    builder: BatchBuilder,
     /// The bytes of all frames that earlier steps produced.
     log_offset: u64,
     /// The catalog after the last sequenced commit, which may not be applied yet.
@@ -102,10 +72,7 @@ impl Sequencer {
         now: Duration,
     ) -> Self {
         Self {
-            logger: CommitLogger {
-                builder: BatchBuilder::new(position),
-                header_bytes: Vec::new(),
-            },
+            builder: BatchBuilder::new(position),
             log_offset: 0,
             catalog: state.catalog.clone(),
             recent_writes: RecentWrites::new(
@@ -136,8 +103,8 @@ impl Sequencer {
     }
 
     /// Appends a frame that belongs to no transaction.
-    pub fn append_frame(&mut self, kind: FrameKind, payload: &[u8]) {
-        self.logger.builder.append(kind, &[payload]);
+    pub fn append_frame(&mut self, payload: Payload<'_>) {
+        payload.append_to(&mut self.builder);
     }
 
     /// Makes each of `completions` wait for a frame after `previous_lsn`, the end of the log before
@@ -146,8 +113,8 @@ impl Sequencer {
         if !completions.iter().any(Completion::depends_on_state) {
             return;
         }
-        if self.logger.builder.get_last().lsn == previous_lsn {
-            self.append_frame(FrameKind::Barrier, &[]);
+        if self.builder.get_last().lsn == previous_lsn {
+            self.append_frame(Payload::Barrier);
         }
         for completion in completions {
             completion.lsn = completion.lsn.max(previous_lsn + 1);
@@ -156,7 +123,7 @@ impl Sequencer {
 
     /// Returns the frames that were appended since the last call.
     pub fn take_frames(&mut self) -> FrameBatch {
-        let frames = self.logger.builder.take_batch();
+        let frames = self.builder.take_batch();
         self.log_offset += frames.as_bytes().len() as u64;
         frames
     }
@@ -168,16 +135,12 @@ impl Sequencer {
         input: &SequencerInput<'_>,
         submissions: &mut VecDeque<Submission>,
     ) -> Vec<Completion> {
-        let next_lsn = self.logger.builder.get_last().lsn + 1;
+        let next_lsn = self.builder.get_last().lsn + 1;
         self.uptime_ms = self
             .uptime_clock
             .advance_uptime(input.now, input.applied_lsn, next_lsn);
-        self.imports.abort_expired(
-            &mut self.logger.builder,
-            input.options,
-            input.now,
-            self.log_offset,
-        );
+        self.imports
+            .abort_expired(&mut self.builder, input.options, input.now, self.log_offset);
         submissions.iter().for_each(Submission::load_into_cache);
         let mut completions = Vec::with_capacity(submissions.len());
         for submission in std::mem::take(&mut self.deferred) {
@@ -193,7 +156,7 @@ impl Sequencer {
             self.run_backlog_turn(input, submission, &mut completions);
         }
         self.imports
-            .log_queued_parts(&mut self.logger.builder, input, &mut completions);
+            .log_queued_parts(&mut self.builder, input, &mut completions);
         self.recent_writes
             .drop_unneeded_writes(input.applied_lsn, input.prefetch_pins);
         completions
@@ -201,7 +164,7 @@ impl Sequencer {
 
     /// Returns a total of the bytes that the sequencer has logged, copied or compared.
     fn get_work_bytes(&self) -> usize {
-        let logged_bytes = self.log_offset as usize + self.logger.builder.get_length();
+        let logged_bytes = self.log_offset as usize + self.builder.get_length();
         logged_bytes + self.executor.get_total_work_bytes()
     }
 
@@ -239,7 +202,7 @@ impl Sequencer {
         };
         let client_id = batch.client_id;
         let unfinished = self.sequence_submission(input, submission, completions);
-        let lsn = self.logger.builder.get_last().lsn;
+        let lsn = self.builder.get_last().lsn;
         self.backlog.end_turn(client_id, unfinished, lsn);
     }
 
@@ -270,7 +233,7 @@ impl Sequencer {
             outcomes,
             sender,
         } = submission;
-        let builder = &mut self.logger.builder;
+        let builder = &mut self.builder;
         let outcomes = match request {
             WriteRequest::Commits(_) => outcomes,
             WriteRequest::BeginImport => {
@@ -295,7 +258,7 @@ impl Sequencer {
             WriteRequest::AbortImport(import_id) => vec![self.imports.abort(builder, import_id)],
         };
         completions.push(Completion {
-            lsn: self.logger.builder.get_last().lsn,
+            lsn: self.builder.get_last().lsn,
             outcomes,
             sender,
         });
@@ -371,7 +334,7 @@ impl Sequencer {
             CommitBody::Transaction(transaction) => {
                 self.commit_transaction(input, batch, prefetch_lsn, transaction, header)?
             }
-            CommitBody::Resolve => self.logger.append_commit(header, &[]).1,
+            CommitBody::Resolve => append_commit(&mut self.builder, header, &[]).1,
             CommitBody::CreateTable(definition) => {
                 self.commit_schema_plan(self.catalog.plan_create_table(definition)?, header)
             }
@@ -382,8 +345,7 @@ impl Sequencer {
             ),
             CommitBody::DropTable(table) => {
                 let table = self.catalog.find_table(table.get_bytes(&batch.arena))?.id;
-                self.imports
-                    .abort_imports_into(&mut self.logger.builder, table);
+                self.imports.abort_imports_into(&mut self.builder, table);
                 self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
             }
         };
@@ -430,7 +392,7 @@ impl Sequencer {
             import,
         };
         let records = self.executor.execute(&context, transaction)?;
-        let (first_lsn, commit_lsn) = self.logger.append_commit(header, records);
+        let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
         if let Some((summary, view)) = header.import.zip(import) {
             self.imports.finish(summary.first_lsn);
             self.recent_writes.record_import(view.clone(), commit_lsn);
@@ -452,7 +414,7 @@ impl Sequencer {
         };
         let mut records = Vec::new();
         Record::Schema(Box::new(change.clone())).encode(&mut records);
-        let (_, lsn) = self.logger.append_commit(header, &records);
+        let (_, lsn) = append_commit(&mut self.builder, header, &records);
         Arc::make_mut(&mut self.catalog)
             .apply_change(&change, lsn)
             .expect("the change was planned on this catalog");

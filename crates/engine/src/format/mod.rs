@@ -1,8 +1,12 @@
-//! Encodings of frame payloads, records and rows, as specified in `docs/log-format.md`.
+//! Every byte of a frame's payload, as specified in `docs/log-format.md`. No other module reads or
+//! writes those bytes.
 
+pub mod inspect;
 pub mod payload;
+pub mod reader;
 pub mod record;
 pub mod row;
+pub mod schema;
 
 /// A checksummed frame does not follow the format.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

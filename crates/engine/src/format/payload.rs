@@ -1,6 +1,6 @@
-//! The payloads of epoch and commit frames, and the summary that binds a commit to its chain.
+//! The payload of each kind of frame, and the summary that binds a commit to its chain.
 
-use waybill_wal::{LogPosition, Lsn};
+use waybill_wal::{BatchBuilder, Frame, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::{Decoder, FormatError, append_bytes, append_varint};
@@ -18,33 +18,121 @@ pub fn get_commit_id_key(id: &[u8]) -> [u8; 16] {
     xxh3_128(id).to_le_bytes()
 }
 
-/// The payload of an epoch frame.
+/// The most record bytes in one import frame.
+pub const MAX_IMPORT_CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES - size_of::<u64>();
+
+/// The contents of a frame. Records and memberships stay encoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EpochPayload {
+pub enum Payload<'a> {
+    /// An empty `membership` starts a history that has no members yet.
+    Epoch {
+        header: EpochHeader,
+        membership: &'a [u8],
+    },
+    Commit {
+        header: CommitHeader<'a>,
+        records: &'a [u8],
+    },
+    CommitChunk(&'a [u8]),
+    ImportBegin,
+    ImportChunk {
+        import_id: u64,
+        chunk: &'a [u8],
+    },
+    ImportAbort {
+        import_id: u64,
+    },
+    Membership(&'a [u8]),
+    Barrier,
+}
+
+impl<'a> Payload<'a> {
+    #[inline]
+    pub fn decode(frame: &Frame<'a>) -> Result<Self, FormatError> {
+        let mut decoder = Decoder(frame.payload);
+        Ok(match frame.kind {
+            FrameKind::Epoch => Self::Epoch {
+                header: EpochHeader {
+                    id: decoder.take_u64()?,
+                    term: decoder.take_u64()?,
+                    commit_id_retention_ms: decoder.take_u64()?,
+                },
+                membership: decoder.0,
+            },
+            FrameKind::Commit => Self::Commit {
+                header: CommitHeader::decode(&mut decoder)?,
+                records: decoder.0,
+            },
+            FrameKind::CommitChunk => Self::CommitChunk(decoder.0),
+            FrameKind::ImportBegin => Self::ImportBegin,
+            FrameKind::ImportChunk => Self::ImportChunk {
+                import_id: decoder.take_u64()?,
+                chunk: decoder.0,
+            },
+            FrameKind::ImportAbort => Self::ImportAbort {
+                import_id: decoder.take_u64()?,
+            },
+            FrameKind::Membership => Self::Membership(decoder.0),
+            FrameKind::Barrier => Self::Barrier,
+        })
+    }
+
+    /// Appends one frame with this payload, and returns its LSN.
+    #[inline]
+    pub fn append_to(&self, builder: &mut BatchBuilder) -> Lsn {
+        match *self {
+            Self::Epoch { header, membership } => {
+                let fields = [header.id, header.term, header.commit_id_retention_ms];
+                let fields = fields.map(u64::to_le_bytes);
+                builder.append(FrameKind::Epoch, &[fields.as_flattened(), membership])
+            }
+            Self::Commit { header, records } => builder.append_with(FrameKind::Commit, |output| {
+                header.encode(output);
+                output.extend_from_slice(records);
+            }),
+            Self::CommitChunk(chunk) => builder.append(FrameKind::CommitChunk, &[chunk]),
+            Self::ImportBegin => builder.append(FrameKind::ImportBegin, &[]),
+            Self::ImportChunk { import_id, chunk } => {
+                builder.append(FrameKind::ImportChunk, &[&import_id.to_le_bytes(), chunk])
+            }
+            Self::ImportAbort { import_id } => {
+                builder.append(FrameKind::ImportAbort, &[&import_id.to_le_bytes()])
+            }
+            Self::Membership(membership) => builder.append(FrameKind::Membership, &[membership]),
+            Self::Barrier => builder.append(FrameKind::Barrier, &[]),
+        }
+    }
+}
+
+/// Appends a commit, chained if it exceeds one frame. Returns the LSN at which `records` start and
+/// the commit LSN.
+#[inline]
+pub fn append_commit(
+    builder: &mut BatchBuilder,
+    mut header: CommitHeader<'_>,
+    mut records: &[u8],
+) -> (Lsn, Lsn) {
+    let first_lsn = builder.get_last().lsn + 1;
+    if records.len() > MAX_PAYLOAD_BYTES - CommitHeader::MAX_BYTES {
+        for chunk in std::mem::take(&mut records).chunks(MAX_PAYLOAD_BYTES) {
+            Payload::CommitChunk(chunk).append_to(builder);
+            match &mut header.chunks {
+                Some(summary) => summary.add_frame(builder.get_last()),
+                None => header.chunks = Some(ChainSummary::new(builder.get_last())),
+            }
+        }
+    }
+    let commit_lsn = Payload::Commit { header, records }.append_to(builder);
+    (first_lsn, commit_lsn)
+}
+
+/// The part of an epoch frame's payload that precedes its membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EpochHeader {
     pub id: u64,
     pub term: u64,
     /// Logged so that all nodes remember commit ids for as long as the primary does.
     pub commit_id_retention_ms: u64,
-}
-
-impl EpochPayload {
-    /// The encoded length. A membership may follow in the frame.
-    pub const LENGTH: usize = 24;
-
-    pub fn encode(&self) -> Vec<u8> {
-        [self.id, self.term, self.commit_id_retention_ms]
-            .map(u64::to_le_bytes)
-            .concat()
-    }
-
-    pub fn decode(payload: &[u8]) -> Result<Self, FormatError> {
-        let mut decoder = Decoder(payload);
-        Ok(Self {
-            id: decoder.take_u64()?,
-            term: decoder.take_u64()?,
-            commit_id_retention_ms: decoder.take_u64()?,
-        })
-    }
 }
 
 /// Identifies the frames of a chain. The sequencer and the replayer compute it independently.
@@ -96,10 +184,10 @@ pub struct CommitHeader<'a> {
 
 impl<'a> CommitHeader<'a> {
     /// An upper bound of the encoded length.
-    pub const MAX_BYTES: usize = 256;
+    const MAX_BYTES: usize = 256;
 
     #[inline]
-    pub fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut Vec<u8>) {
         output.push(
             self.id.map_or(0, |_| HAS_ID)
                 | self.import.map_or(0, |_| HAS_IMPORT)
@@ -119,7 +207,7 @@ impl<'a> CommitHeader<'a> {
     }
 
     #[inline]
-    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
+    fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
         let flags = decoder.take_byte()?;
         if flags & !(HAS_ID | HAS_IMPORT | HAS_CHUNKS) != 0 {
             return Err(FormatError::invalid(format_args!(

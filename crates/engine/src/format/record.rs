@@ -2,8 +2,8 @@
 
 use waybill_store::TableId;
 
+use super::schema::SchemaChange;
 use super::{Decoder, FormatError, append_bytes, append_varint};
-use crate::catalog::SchemaChange;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;

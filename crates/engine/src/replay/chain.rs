@@ -1,29 +1,26 @@
 //! Chains whose commit frame has not been replayed yet.
 
 use waybill_store::{RowWrite, Staging, StoreWriter};
-use waybill_wal::{Frame, LogPosition};
+use waybill_wal::{Frame, LogPosition, Lsn};
 
 use crate::catalog::Catalog;
+use crate::format::FormatError;
 use crate::format::payload::ChainSummary;
+use crate::format::reader::RecordReader;
 use crate::format::record::Record;
-use crate::format::{Decoder, FormatError};
 
 /// The frames of a chain so far.
 pub struct Chain {
     /// The frame before the chain's first frame.
     pub previous: LogPosition,
     pub summary: ChainSummary,
-    /// Record bytes that are not applied yet: all of a large commit, or the part of an import's
-    /// record that continues in the next frame.
-    pub pending_bytes: Vec<u8>,
 }
 
 impl Chain {
-    pub fn new(previous: LogPosition, first: &Frame<'_>) -> Self {
+    fn new(previous: LogPosition, first: &Frame<'_>) -> Self {
         Self {
             previous,
             summary: ChainSummary::new(first.get_position()),
-            pending_bytes: first.payload.to_vec(),
         }
     }
 
@@ -41,28 +38,57 @@ impl Chain {
     }
 }
 
+/// The chunks of a commit that exceeds one frame. No other frame interrupts them.
+pub struct LargeCommit {
+    pub chain: Chain,
+    /// Each with the LSN of its frame.
+    pub chunks: Vec<(Lsn, Vec<u8>)>,
+}
+
+impl LargeCommit {
+    pub fn new(previous: LogPosition, first: &Frame<'_>, chunk: &[u8]) -> Self {
+        Self {
+            chain: Chain::new(previous, first),
+            chunks: vec![(first.lsn, chunk.to_vec())],
+        }
+    }
+
+    pub fn add_chunk(&mut self, frame: &Frame<'_>, chunk: &[u8]) {
+        self.chain.summary.add_frame(frame.get_position());
+        self.chunks.push((frame.lsn, chunk.to_vec()));
+    }
+}
+
 /// An import, staged as far as its frames have been replayed.
 pub struct StagedImport {
     pub chain: Chain,
     pub staging: Staging,
+    reader: RecordReader,
 }
 
 impl StagedImport {
-    /// Stages the rows that end in `frame`. `records` is its payload after the import id.
-    pub fn stage_frame(
+    pub fn new(previous: LogPosition, first: &Frame<'_>, staging: Staging) -> Self {
+        Self {
+            chain: Chain::new(previous, first),
+            staging,
+            reader: RecordReader::default(),
+        }
+    }
+
+    /// Stages the rows that end in `chunk`, the record bytes of `frame`.
+    pub fn stage_chunk(
         &mut self,
         frame: &Frame<'_>,
-        records: &[u8],
+        chunk: &[u8],
         catalog: &Catalog,
         writer: &mut StoreWriter<Catalog>,
     ) -> Result<(), FormatError> {
         self.chain.summary.add_frame(frame.get_position());
-        let bytes = &mut self.chain.pending_bytes;
-        bytes.extend_from_slice(records);
-        let (mut decoder, mut rows, mut staged_length) = (Decoder(bytes), Vec::new(), 0);
-        loop {
-            match Record::decode(&mut decoder) {
-                Ok(Record::Row { table, key, value }) if catalog.get_table(table).is_some() => {
+        let mut records = self.reader.read_chunk(chunk);
+        let mut rows = Vec::new();
+        while let Some(record) = records.read_record()? {
+            match record {
+                Record::Row { table, key, value } if catalog.get_table(table).is_some() => {
                     rows.push(RowWrite {
                         table,
                         key,
@@ -70,19 +96,20 @@ impl StagedImport {
                         version: frame.lsn,
                         commit_lsn: 0,
                     });
-                    staged_length = bytes.len() - decoder.0.len();
                 }
-                Ok(_) => {
+                _ => {
                     return Err(FormatError::invalid(
                         "an import holds a record that is not a row of a table",
                     ));
                 }
-                Err(FormatError::Incomplete) => break,
-                Err(error) => return Err(error),
             }
         }
         writer.stage_rows(&mut self.staging, &rows);
-        bytes.drain(..staged_length);
         Ok(())
+    }
+
+    /// Returns the staged rows, unless the last record is incomplete.
+    pub fn finish(self) -> Result<Staging, FormatError> {
+        self.reader.check_end().map(|()| self.staging)
     }
 }

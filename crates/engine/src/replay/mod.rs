@@ -15,14 +15,16 @@ use std::sync::Arc;
 
 use waybill_store::{KeyPrefix, RowWrite, StagedView, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
-use waybill_wal::{Frame, FrameBatch, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
+use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
 
 use crate::LoggedMembership;
-use crate::catalog::{COMMIT_ID_TABLE, Catalog, SchemaChange};
-use crate::format::payload::{ChainSummary, CommitHeader, EpochPayload, get_commit_id_key};
+use crate::catalog::{COMMIT_ID_TABLE, Catalog};
+use crate::format::payload::{ChainSummary, CommitHeader, EpochHeader, Payload, get_commit_id_key};
+use crate::format::reader::RecordReader;
 use crate::format::record::Record;
+use crate::format::schema::SchemaChange;
 use crate::format::{Decoder, FormatError};
-use chain::{Chain, StagedImport};
+use chain::{Chain, LargeCommit, StagedImport};
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
 /// The staged frames of each open import, by import id.
@@ -66,8 +68,7 @@ pub struct Replayer {
     checkpoint_imports: Vec<Lsn>,
     imports: BTreeMap<Lsn, StagedImport>,
     has_changed_imports: bool,
-    /// The chunks of a large commit, which no other frame interrupts.
-    commit_chunks: Option<Chain>,
+    large_commit: Option<LargeCommit>,
     bytes_since_checkpoint: u64,
     /// Names the log in errors.
     log_directory: PathBuf,
@@ -87,7 +88,7 @@ impl Replayer {
             checkpoint_imports: metadata.open_imports,
             imports: BTreeMap::new(),
             has_changed_imports: false,
-            commit_chunks: None,
+            large_commit: None,
             bytes_since_checkpoint: 0,
             log_directory,
         }
@@ -163,8 +164,8 @@ impl Replayer {
     /// Starts a checkpoint of the published state.
     pub fn begin_checkpoint(&mut self) {
         let mut state = self.state.clone();
-        if let Some(chunks) = &self.commit_chunks {
-            state.position = chunks.previous;
+        if let Some(commit) = &self.large_commit {
+            state.position = commit.chain.previous;
         }
         let metadata = CheckpointMetadata {
             replay_after: self
@@ -196,15 +197,18 @@ impl Replayer {
                 "the checkpoint belongs to another history",
             ));
         }
-        let import_id = match frame.kind {
-            FrameKind::ImportBegin => frame.lsn,
-            FrameKind::ImportChunk => Decoder(frame.payload).take_u64()?,
-            _ => return Ok(()),
-        };
-        if self.checkpoint_imports.contains(&import_id) {
-            self.apply_import_frame(frame)?;
+        match Payload::decode(frame)? {
+            Payload::ImportBegin if self.checkpoint_imports.contains(&frame.lsn) => {
+                self.begin_import(frame);
+                Ok(())
+            }
+            Payload::ImportChunk { import_id, chunk }
+                if self.checkpoint_imports.contains(&import_id) =>
+            {
+                self.stage_import_chunk(frame, import_id, chunk)
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     #[inline]
@@ -213,36 +217,36 @@ impl Replayer {
         frame: &Frame<'a>,
         pending: &mut PendingRows<'a>,
     ) -> Result<(), FormatError> {
-        match frame.kind {
-            FrameKind::Commit => self.apply_commit(frame, pending),
-            FrameKind::CommitChunk => {
-                match &mut self.commit_chunks {
-                    Some(chunks) => {
-                        chunks.summary.add_frame(frame.get_position());
-                        chunks.pending_bytes.extend_from_slice(frame.payload);
-                    }
-                    None => self.commit_chunks = Some(Chain::new(self.position, frame)),
-                }
-                Ok(())
+        match Payload::decode(frame)? {
+            Payload::Commit { header, records } => {
+                self.apply_commit(frame.lsn, &header, records, pending)?;
             }
-            FrameKind::Epoch => self.apply_epoch(frame),
-            _ if self.commit_chunks.is_some() => {
-                Err(FormatError::invalid("it interrupts the chunks of a commit"))
+            Payload::CommitChunk(chunk) => match &mut self.large_commit {
+                Some(commit) => commit.add_chunk(frame, chunk),
+                None => self.large_commit = Some(LargeCommit::new(self.position, frame, chunk)),
+            },
+            Payload::Epoch { header, membership } => {
+                self.state.membership = LoggedMembership::decode(frame.lsn, membership)?;
+                self.apply_epoch(frame.lsn, &header);
             }
-            FrameKind::Membership => {
-                self.state.membership = LoggedMembership::decode(frame)?;
-                Ok(())
+            _ if self.large_commit.is_some() => {
+                return Err(FormatError::invalid("it interrupts the chunks of a commit"));
             }
-            FrameKind::Barrier => Ok(()),
-            FrameKind::ImportBegin | FrameKind::ImportChunk | FrameKind::ImportAbort => {
-                self.apply_import_frame(frame)
+            Payload::Membership(membership) => {
+                self.state.membership = LoggedMembership::decode(frame.lsn, membership)?;
             }
+            Payload::Barrier => {}
+            Payload::ImportBegin => self.begin_import(frame),
+            Payload::ImportChunk { import_id, chunk } => {
+                self.stage_import_chunk(frame, import_id, chunk)?;
+            }
+            Payload::ImportAbort { import_id } => drop(self.close_import(import_id)?),
         }
+        Ok(())
     }
 
     /// An epoch frame aborts all open chains.
-    fn apply_epoch(&mut self, frame: &Frame<'_>) -> Result<(), FormatError> {
-        let payload = EpochPayload::decode(frame.payload)?;
+    fn apply_epoch(&mut self, lsn: Lsn, header: &EpochHeader) {
         if self.state.epochs.is_empty() {
             let options = TableOptions {
                 key_prefix: KeyPrefix::None,
@@ -250,125 +254,119 @@ impl Replayer {
             };
             self.writer.create_table(COMMIT_ID_TABLE, options);
         }
-        self.state
-            .epochs
-            .push(Epoch::new(&payload, frame.lsn, self.position.lsn));
-        self.state.membership = LoggedMembership::decode(frame)?;
-        self.state.commit_ids.retention_ms = payload.commit_id_retention_ms;
-        self.commit_chunks = None;
+        let epoch = Epoch::new(header, lsn, self.position.lsn);
+        self.state.epochs.push(epoch);
+        self.state.commit_ids.retention_ms = header.commit_id_retention_ms;
+        self.large_commit = None;
         self.imports.clear();
         self.has_changed_imports = true;
-        Ok(())
     }
 
-    fn apply_import_frame(&mut self, frame: &Frame<'_>) -> Result<(), FormatError> {
+    fn begin_import(&mut self, frame: &Frame<'_>) {
+        let import = StagedImport::new(self.position, frame, self.writer.begin_staging());
+        self.imports.insert(frame.lsn, import);
         self.has_changed_imports = true;
-        if frame.kind == FrameKind::ImportBegin {
-            let chain = Chain::new(self.position, frame);
-            self.imports.insert(
-                frame.lsn,
-                StagedImport {
-                    chain,
-                    staging: self.writer.begin_staging(),
-                },
-            );
-            return Ok(());
-        }
-        let mut decoder = Decoder(frame.payload);
-        let import_id = decoder.take_u64()?;
+    }
+
+    fn stage_import_chunk(
+        &mut self,
+        frame: &Frame<'_>,
+        import_id: u64,
+        chunk: &[u8],
+    ) -> Result<(), FormatError> {
+        self.has_changed_imports = true;
         let import = self.imports.get_mut(&import_id);
-        let import = import
-            .ok_or_else(|| FormatError::invalid(format_args!("import {import_id} is not open")))?;
-        if frame.kind == FrameKind::ImportChunk {
-            return import.stage_frame(frame, decoder.0, &self.state.catalog, &mut self.writer);
-        }
-        self.imports.remove(&import_id);
-        Ok(())
+        let import = import.ok_or_else(|| reject_unknown_import(import_id))?;
+        import.stage_chunk(frame, chunk, &self.state.catalog, &mut self.writer)
+    }
+
+    fn close_import(&mut self, import_id: u64) -> Result<StagedImport, FormatError> {
+        self.has_changed_imports = true;
+        let import = self.imports.remove(&import_id);
+        import.ok_or_else(|| reject_unknown_import(import_id))
     }
 
     #[inline]
     fn apply_commit<'a>(
         &mut self,
-        frame: &Frame<'a>,
+        lsn: Lsn,
+        header: &CommitHeader<'a>,
+        records: &'a [u8],
         pending: &mut PendingRows<'a>,
     ) -> Result<(), FormatError> {
-        let mut decoder = Decoder(frame.payload);
-        let header = CommitHeader::decode(&mut decoder)?;
-        Chain::check_summary(self.commit_chunks.as_ref(), header.chunks)?;
+        let chunks = self.large_commit.as_ref().map(|commit| &commit.chain);
+        Chain::check_summary(chunks, header.chunks)?;
         if let Some(summary) = header.import {
-            let import = self.imports.remove(&summary.first_lsn);
-            Chain::check_summary(import.as_ref().map(|import| &import.chain), header.import)?;
-            let import = import.filter(|import| import.chain.pending_bytes.is_empty());
+            let import = self.close_import(summary.first_lsn)?;
+            Chain::check_summary(Some(&import.chain), header.import)?;
             pending.write_to(&mut self.writer);
-            self.writer
-                .commit_staging(import.ok_or(FormatError::Incomplete)?.staging, frame.lsn);
-            self.has_changed_imports = true;
+            self.writer.commit_staging(import.finish()?, lsn);
         }
-        if let Some(chunks) = self.commit_chunks.take() {
+        if let Some(commit) = self.large_commit.take() {
             pending.write_to(&mut self.writer);
-            let mut chunk_rows = PendingRows::default();
-            self.apply_records(
-                &chunks.pending_bytes,
-                chunks.summary.first_lsn,
-                frame.lsn,
-                &mut chunk_rows,
-            )?;
-            chunk_rows.write_to(&mut self.writer);
+            self.apply_large_commit(commit, lsn)?;
         }
-        self.apply_records(decoder.0, frame.lsn, frame.lsn, pending)?;
+        let mut decoder = Decoder(records);
+        while !decoder.0.is_empty() {
+            self.apply_record(Record::decode(&mut decoder)?, lsn, lsn, pending)?;
+        }
         if let Some((id, fingerprint)) = header.id {
-            pending
-                .commit_ids
-                .push((get_commit_id_key(id), fingerprint, frame.lsn));
+            let key = get_commit_id_key(id);
+            pending.commit_ids.push((key, fingerprint, lsn));
         }
-        self.state
-            .commit_ids
-            .record_commit(header.uptime_ms, frame.lsn);
-        self.state.commit_lsn = frame.lsn;
+        self.state.commit_ids.record_commit(header.uptime_ms, lsn);
+        self.state.commit_lsn = lsn;
         Ok(())
     }
 
-    /// Applies `records`, which start in the frame at `first_lsn`.
+    fn apply_large_commit(&mut self, commit: LargeCommit, lsn: Lsn) -> Result<(), FormatError> {
+        let mut reader = RecordReader::default();
+        for (version, chunk) in commit.chunks {
+            let mut records = reader.read_chunk(&chunk);
+            let mut rows = PendingRows::default();
+            while let Some(record) = records.read_record()? {
+                self.apply_record(record, version, lsn, &mut rows)?;
+            }
+            rows.write_to(&mut self.writer);
+        }
+        reader.check_end()
+    }
+
+    /// Applies a record that ends in the frame at `version`.
     #[inline]
-    fn apply_records<'a>(
+    fn apply_record<'a>(
         &mut self,
-        records: &'a [u8],
-        first_lsn: Lsn,
+        record: Record<'a>,
+        version: Lsn,
         commit_lsn: Lsn,
         pending: &mut PendingRows<'a>,
     ) -> Result<(), FormatError> {
-        let mut decoder = Decoder(records);
-        while !decoder.0.is_empty() {
-            match Record::decode(&mut decoder)? {
-                Record::Row { table, .. } | Record::DeleteRange { table, .. }
-                    if self.state.catalog.get_table(table).is_none() =>
-                {
-                    return Err(FormatError::invalid(format_args!(
-                        "table {table} does not exist"
-                    )));
-                }
-                Record::Row { table, key, value } => {
-                    let version = get_row_version(first_lsn, records.len() - decoder.0.len());
-                    pending.rows.push(RowWrite {
-                        table,
-                        key,
-                        value,
-                        version,
-                        commit_lsn,
-                    });
-                }
-                Record::DeleteRange {
-                    table,
-                    from,
-                    before,
-                } => {
-                    pending.write_to(&mut self.writer);
-                    self.writer.delete_range(table, from, before, commit_lsn);
-                }
-                Record::Schema(change) => {
-                    pending.write_to(&mut self.writer);
-                    self.apply_schema_change(&change, commit_lsn)?;
-                }
+        match record {
+            Record::Row { table, .. } | Record::DeleteRange { table, .. }
+                if self.state.catalog.get_table(table).is_none() =>
+            {
+                return Err(FormatError::invalid(format_args!(
+                    "table {table} does not exist"
+                )));
+            }
+            Record::Row { table, key, value } => pending.rows.push(RowWrite {
+                table,
+                key,
+                value,
+                version,
+                commit_lsn,
+            }),
+            Record::DeleteRange {
+                table,
+                from,
+                before,
+            } => {
+                pending.write_to(&mut self.writer);
+                self.writer.delete_range(table, from, before, commit_lsn);
+            }
+            Record::Schema(change) => {
+                pending.write_to(&mut self.writer);
+                self.apply_schema_change(&change, commit_lsn)?;
             }
         }
         Ok(())
@@ -396,9 +394,6 @@ impl Replayer {
     }
 }
 
-/// Returns the LSN of the frame in which a commit's record ends, given the LSN at which the
-/// records start and the record's end offset in them. All chunks but the last are full.
-#[inline]
-pub fn get_row_version(first_lsn: Lsn, end_offset: usize) -> Lsn {
-    first_lsn + ((end_offset - 1) / MAX_PAYLOAD_BYTES) as u64
+fn reject_unknown_import(import_id: u64) -> FormatError {
+    FormatError::invalid(format_args!("import {import_id} is not open"))
 }

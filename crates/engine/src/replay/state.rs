@@ -11,7 +11,7 @@ use waybill_wal::{LogPosition, Lsn};
 
 use crate::LoggedMembership;
 use crate::catalog::Catalog;
-use crate::format::payload::EpochPayload;
+use crate::format::payload::EpochHeader;
 
 /// The frames that one start of a primary logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +27,10 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    pub(crate) fn new(payload: &EpochPayload, first_lsn: Lsn, previous_lsn: Lsn) -> Self {
+    pub(crate) fn new(header: &EpochHeader, first_lsn: Lsn, previous_lsn: Lsn) -> Self {
         Self {
-            id: payload.id,
-            term: payload.term,
+            id: header.id,
+            term: header.term,
             first_lsn,
             previous_lsn,
         }

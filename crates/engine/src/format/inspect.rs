@@ -1,0 +1,30 @@
+//! Single fields of a frame, for tools that copy the log without replaying it.
+
+use waybill_wal::Frame;
+
+use super::payload::{CommitHeader, Payload};
+
+/// Returns the wall time of a commit frame in microseconds since the Unix epoch.
+pub fn get_commit_time(frame: &Frame<'_>) -> Option<u64> {
+    Some(decode_commit_header(frame)?.unix_time_us)
+}
+
+/// Returns the uptime of a commit frame: the running time of primaries, which no clock step changes.
+pub fn get_commit_uptime_ms(frame: &Frame<'_>) -> Option<u64> {
+    Some(decode_commit_header(frame)?.uptime_ms)
+}
+
+/// Returns the id of the epoch that an epoch frame starts.
+pub fn get_epoch_id(frame: &Frame<'_>) -> Option<u64> {
+    match Payload::decode(frame) {
+        Ok(Payload::Epoch { header, .. }) => Some(header.id),
+        _ => None,
+    }
+}
+
+fn decode_commit_header<'a>(frame: &Frame<'a>) -> Option<CommitHeader<'a>> {
+    match Payload::decode(frame) {
+        Ok(Payload::Commit { header, .. }) => Some(header),
+        _ => None,
+    }
+}
