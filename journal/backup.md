@@ -25,7 +25,7 @@ running, so a copy is judged by its reports alone, which a separate task keeps s
 - **Each file is spooled and verified before its upload.** The node sends files as stored. Streaming them
   through would save a local write, but damage under the intact file's name would be shared by all later
   checkpoints.
-- **A `head` object** doubles the number of writes. Without it, losing the last log object turns "restore
+- **A `head` object.** Without it, losing the last log object turns "restore
   everything" into a silent restore of less.
 - **The log is traced backwards.** A crash between an object and the head leaves overlapping objects, and a
   lossy promotion leaves two successors of one frame. Forwards needs a search; backwards there is one path,
@@ -36,6 +36,56 @@ A mistake, found by reading before it was landed: `--keep-checkpoints` kept the 
 highest LSNs. After a lossy promotion the highest belongs to the discarded history, so keeping one removed
 the only checkpoint that led to the head. Those on the head's path now rank first, and
 `backup_continues_after_promotion_that_discards_archived_commits` covers it.
+
+## One writer, and late requests
+
+The first version only documented "one writer at a time". Two overlapping runs with `--keep-checkpoints 1` left a
+repository that did not restore in 12 of 24 rounds, and both exited with 0: each removed the tables that the other had
+uploaded or skipped. The options were compared by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| `flock` for a directory, a conditional put for S3 | Two mechanisms, and not every S3 service has conditional puts. A killed holder needs a timeout, and after it a paused holder's `DELETE` still arrives: it cannot be made conditional on another key |
+| The newest writer always wins | No timeout, but two supervised backups displace each other for ever, and a job that overruns its schedule never ends |
+| One head per writer | Makes a late head harmless, but the head must then follow each log object, or the loss bound grows |
+| **A lease from listings, and requests that are harmless when late** | The timeout only decides who may try. It costs 6 s after a kill, and one listing and one put every 2 s |
+
+Three changes make late requests harmless:
+
+- **No name is used twice,** so a late `DELETE` cannot hit an object that was uploaded again.
+- **A removal is announced, and then the lease is checked.** A successor writes its lease, and then reads the announcements. One
+  of them sees the other. The first draft let the successor complete an announced removal at its start. That is wrong: a displaced
+  writer can announce from an old listing, fail its check and be killed, and the next writer would remove live tables.
+- **The end of the backup comes from the listing,** and `head` is only a lower bound. That also let the head drop from one write per
+  log object to one every 2 s.
+
+Releasing a lease by deleting it was also wrong: a predecessor that was paused just before a renewal would become the newest again.
+
+## Trusting the repository
+
+A backup used to continue from `head` without looking at anything else. After a lifecycle rule had expired old log objects, it
+exited with 0 and the restore with 3. It now ends with the restore's own planner. Reading every object back would cost 2 TB
+of downloads per hourly checkpoint, so lengths are in the names, and only objects with a new modification time and a
+64 MiB sample are read. Bit rot that keeps the time is the remaining case; the sample finds it only eventually.
+
+Behind a gap there is no checksum to compare, and a forked copy of the database was accepted. The epoch of the last archived
+frame must now be the node's epoch at that LSN.
+
+## Stale nodes
+
+`is_serving` is true on a follower that has lost its upstream and on a deposed primary. Polling `lag_ms` would need a second
+connection and a limit, and any limit above zero can miss a commit. The stream's marks are exact: a mark that is later than the
+connection's start bounds every commit acknowledged before it. Staleness is measured on the node's clock, so a slow upload
+does not count against the node. A primary that has lost its followers cannot be told from a deposed one, and that is when a
+backup matters most. So the backup stores its data, and then fails.
+
+## Times
+
+One commit stamped a day ahead made `--time` restore 0 of the next 1,000 commits. Refusing when a later commit has an earlier
+time covers only that case. A step forward that is never corrected leaves the times in order, and so does a time after a
+step back. The first shows against the uptime in each commit and against the object's upload time, and the second against the
+running maximum. Making the primary's times monotonic was rejected: one bad stamp would hold all later ones a day ahead.
+A clock that is wrong by a constant leaves no trace if it is behind, or ahead by less than the wait for the upload.
 
 ## A restored history
 

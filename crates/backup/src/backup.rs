@@ -1,30 +1,36 @@
-//! Copies checkpoints and the log from a node to a repository.
+//! Copies checkpoints and the log from a node to a repository, and decides what follows a failure.
 //!
-//! Invariant: the head always names a frame that can be restored. After a gap in the log, it stays
-//! before the gap until a checkpoint behind the gap is complete. The head is also the only state, so
-//! a backup that is interrupted anywhere resumes from it, on any node.
+//! Invariants:
+//! - A backup succeeds only after an audit has shown that its end can be restored.
+//! - A single backup succeeds only with every commit that was acknowledged before its start.
+//! - The repository is the only state, so a backup that is interrupted resumes on any node.
 
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::Result;
 use tokio::sync::watch;
-use waybill_replication::protocol::CopyRequest;
-use waybill_replication::{CopyError, CopyEvent, CopyStream};
-use waybill_vfs::StorageError;
-use waybill_wal::{DatabaseId, Lsn};
+use waybill_replication::CopyError;
+use waybill_replication::protocol::CloseReason;
+use waybill_wal::Lsn;
 
-use crate::checkpoint_upload::CheckpointUpload;
-use crate::log_upload::LogUpload;
-use crate::repository::Head;
-use crate::retention::remove_old_objects;
-use crate::{Repository, Sources};
+use crate::archive::{Archive, FailedAudit};
+use crate::continuity::HistoryConflict;
+use crate::lease::LeaseLost;
+use crate::session::{Backup, UnsuitableNode};
+use crate::writer::Writer;
+use crate::{Repository, Sources, is_corruption};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A single backup fails once each node has failed this often.
-const ATTEMPTS_PER_NODE: usize = 3;
+/// A failure that persists is logged this often.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// A single backup fails once each node has failed this often. The second attempt accepts a gap.
+const ATTEMPTS_PER_NODE: usize = 2;
+/// A single backup fails once the repository has failed, or lacked objects, this often.
+const REPOSITORY_ATTEMPT_COUNT: usize = 4;
 
 /// The settings of [`run_backup`].
 #[derive(Clone, Debug)]
@@ -66,249 +72,124 @@ impl fmt::Display for BackupReport {
     }
 }
 
-/// Backs up the first of `sources` that works. Once `is_stopped`, it archives the frames that it has
-/// received and ends; a single backup then fails.
+/// Backs up the first of `sources` that works and is current. Once `is_stopped`, it archives the
+/// frames that it has received and ends; a single backup then fails.
 pub async fn run_backup(
     repository: &Repository,
     sources: &Sources,
     options: &BackupOptions,
     is_stopped: watch::Receiver<bool>,
 ) -> Result<BackupReport> {
-    let mut backup = Backup {
-        repository,
-        sources,
-        options,
-        is_stopped,
-        database_id: repository.read_database_id().await?,
-        head: repository.read_head().await?,
-        last_checkpoint_time: None,
-        recent_failure_count: 0,
-        report: BackupReport::default(),
+    let writer = Arc::new(Writer::open(repository).await?);
+    let copy = async {
+        let backup = Backup {
+            archive: Archive::load(writer.clone()).await?,
+            sources,
+            options,
+            is_stopped,
+            last_checkpoint_time: None,
+            recent_failure_count: 0,
+            report: BackupReport::default(),
+        };
+        copy_with_retries(backup).await
     };
-    let (mut failure_count, mut last_message) = (0, String::new());
+    let result = tokio::select! {
+        result = copy => result,
+        error = writer.lease.renew_until_lost() => return Err(error),
+    };
+    // The next backup takes over an unreleased lease after its timeout.
+    if let Err(error) = writer.lease.release().await {
+        tracing::debug!("cannot release the lease: {error:#}");
+    }
+    result
+}
+
+async fn copy_with_retries(mut backup: Backup<'_>) -> Result<BackupReport> {
+    let (addresses, options) = (&backup.sources.addresses, backup.options);
+    let (mut node_failure_count, mut repository_failure_count) = (0, 0);
+    let (mut needs_reload, mut last_warning) = (false, None);
     loop {
-        let address = &sources.addresses[failure_count % sources.addresses.len()];
-        let result = backup.copy_from_node(address).await;
-        let is_stopped = *backup.is_stopped.borrow();
-        match result.with_context(|| format!("cannot back up {address}")) {
-            Ok(()) if options.is_continuous && !is_stopped => {}
-            Ok(()) => {
-                backup.report.last_lsn = backup.head.map_or(0, |head| head.position.lsn);
-                return Ok(backup.report);
-            }
-            Err(error) => {
-                failure_count += 1;
-                backup.recent_failure_count += 1;
-                let has_attempts = options.is_continuous
-                    || failure_count < ATTEMPTS_PER_NODE * sources.addresses.len();
-                if is_stopped || !has_attempts || is_permanent(&error) {
-                    return Err(error);
-                }
-                let message = format!("{error:#}");
-                if message != last_message {
-                    tracing::warn!("{message}; retrying");
-                    last_message = message;
-                }
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-        }
-    }
-}
-
-/// Another node must not hide damage or a conflicting history.
-fn is_permanent(error: &anyhow::Error) -> bool {
-    (error.downcast_ref()).is_some_and(StorageError::is_corruption)
-        || (error.downcast_ref::<CopyError>())
-            .is_some_and(|error| error.is_corruption() || error.is_conflict())
-}
-
-struct Backup<'a> {
-    repository: &'a Repository,
-    sources: &'a Sources,
-    options: &'a BackupOptions,
-    is_stopped: watch::Receiver<bool>,
-    /// As stored in the repository, like `head`.
-    database_id: Option<DatabaseId>,
-    head: Option<Head>,
-    last_checkpoint_time: Option<Instant>,
-    /// The failures since a node last continued the head.
-    recent_failure_count: usize,
-    report: BackupReport,
-}
-
-/// The state of one connection.
-struct Session {
-    stream: CopyStream,
-    log: LogUpload,
-    checkpoint: Option<CheckpointUpload>,
-    /// Whether the stream continues the head, so that archived frames can be restored.
-    continues_head: bool,
-}
-
-impl Backup<'_> {
-    /// Returns when a single backup is complete, the next checkpoint is due, or it is stopped.
-    async fn copy_from_node(&mut self, address: &str) -> Result<()> {
-        let mut session = self.open_session(address).await?;
-        let result = self.receive_events(&mut session).await;
-        // Whatever ended the session, the frames and files so far need not be copied again. After a
-        // failed upload, later ones must not advance the head.
-        if result
-            .as_ref()
-            .err()
-            .is_none_or(|error| error.is::<CopyError>())
-        {
-            session.log.flush().await?;
-            self.advance_head(&session).await?;
-            if let Some(checkpoint) = &mut session.checkpoint {
-                checkpoint.collect_uploads(0).await?;
-            }
-        }
-        self.report.log_bytes += session.log.archived_bytes;
-        result
-    }
-
-    async fn open_session(&mut self, address: &str) -> Result<Session> {
-        let request = CopyRequest {
-            database_id: self.database_id,
-            after: self.head.map(|head| head.position),
-            includes_checkpoint: self.is_checkpoint_due(),
+        let address = &addresses[node_failure_count % addresses.len()];
+        let mut error = match copy_once(&mut backup, address, &mut needs_reload).await {
+            Ok(Some(report)) => return Ok(report),
+            Ok(None) => continue,
+            Err(error) => error.context(format!("cannot back up {address}")),
         };
-        let (stream, mut offered) =
-            CopyStream::open(&self.sources.connector, address, request).await?;
-        if let (None, Some(offered)) = (self.database_id, &offered) {
-            self.repository
-                .write_database_id(offered.offer.database_id)
-                .await?;
-            self.database_id = Some(offered.offer.database_id);
-        }
-        let start = stream.get_position();
-        let continued_head = self.head.filter(|head| head.position == start);
-        tracing::info!(address, after_lsn = start.lsn, "archiving the log");
-        if let (Some(head), None) = (self.head, continued_head) {
-            let (lsn, node_count) = (head.position.lsn, self.sources.addresses.len());
-            let has_tried_all_nodes = node_count == 1 || self.recent_failure_count >= node_count;
-            ensure!(has_tried_all_nodes, "its log does not hold LSN {lsn}");
-            tracing::warn!(
-                "no node's log continues after LSN {lsn}; the backup has a gap up to a new checkpoint"
-            );
+        needs_reload |= error.is::<FailedAudit>();
+        if error.is::<CopyError>() || error.is::<UnsuitableNode>() {
+            node_failure_count += 1;
+            backup.recent_failure_count += 1;
         } else {
-            self.recent_failure_count = 0;
+            repository_failure_count += 1;
         }
-        // Another node's checkpoint can be older than the archived log, and so of no use.
-        let start_lsn = continued_head.map_or(0, |head| head.start_lsn);
-        if offered
-            .take_if(|upload| upload.offer.replay_after.lsn < start_lsn)
-            .is_some()
-        {
-            stream.release_checkpoint();
-            self.last_checkpoint_time = Some(Instant::now());
+        // Another database may have taken one node's address, so the others are tried first.
+        let is_refused = backup.recent_failure_count >= addresses.len() && is_refusal(&error);
+        let has_attempts = options.is_continuous
+            || (node_failure_count < ATTEMPTS_PER_NODE * addresses.len()
+                && repository_failure_count < REPOSITORY_ATTEMPT_COUNT);
+        if *backup.is_stopped.borrow() || !has_attempts || is_refused || is_permanent(&error) {
+            if let Some(end) = backup.archive.end.filter(|_| error.is::<UnsuitableNode>()) {
+                backup.archive.write_head().await?;
+                let lsn = end.position.lsn;
+                error = error.context(format!(
+                    "the backup ends at LSN {lsn} and may be incomplete"
+                ));
+            }
+            return Err(error);
         }
-        let spool_directory = &self.options.spool_directory;
-        let checkpoint = match offered {
-            Some(offered) => Some(
-                CheckpointUpload::start(self.repository, &stream, offered, spool_directory).await?,
-            ),
-            None => None,
+        let message = format!("{error:#}");
+        let is_repeated = |(last_message, time): &(String, Instant)| {
+            *last_message == message && time.elapsed() < WARNING_INTERVAL
         };
-        Ok(Session {
-            stream,
-            log: LogUpload::new(self.repository.clone(), start),
-            checkpoint,
-            continues_head: continued_head.is_some(),
-        })
-    }
-
-    async fn receive_events(&mut self, session: &mut Session) -> Result<()> {
-        let (mut quorum_lsn, mut first_quorum_lsn) = (0, None);
-        loop {
-            match session.stream.receive_event().await? {
-                CopyEvent::Heartbeat(heartbeat) => {
-                    ensure!(heartbeat.is_serving, "the node is not serving");
-                    quorum_lsn = heartbeat.quorum_lsn;
-                    first_quorum_lsn.get_or_insert(quorum_lsn);
-                }
-                CopyEvent::Frames(batch) => session.log.push_frames(batch),
-                CopyEvent::FileChunk {
-                    file_index,
-                    offset,
-                    bytes,
-                } => match &mut session.checkpoint {
-                    Some(checkpoint) => checkpoint.write_chunk(file_index, offset, &bytes).await?,
-                    None => bail!("a chunk arrived that was not requested"),
-                },
-            }
-            session
-                .log
-                .advance(quorum_lsn, self.options.log_interval)
-                .await?;
-            self.advance_head(session).await?;
-            let committed_lsn = session.log.get_committed_lsn();
-            let is_complete = |checkpoint: &mut CheckpointUpload| {
-                checkpoint.has_all_files()
-                    && checkpoint.offer.checkpoint_position.lsn <= committed_lsn
-            };
-            if let Some(checkpoint) = session.checkpoint.take_if(is_complete) {
-                self.finish_checkpoint(session, checkpoint).await?;
-            }
-            if *self.is_stopped.borrow() {
-                ensure!(
-                    self.options.is_continuous && self.head.is_some(),
-                    "interrupted"
-                );
-                return Ok(());
-            }
-            // Each session catches up once, so frequent checkpoints cannot starve the log.
-            let has_caught_up = first_quorum_lsn.is_some_and(|lsn| lsn <= committed_lsn);
-            if has_caught_up
-                && session.checkpoint.is_none()
-                && (!self.options.is_continuous || self.is_checkpoint_due())
-            {
-                return Ok(());
-            }
+        if !last_warning.as_ref().is_some_and(is_repeated) {
+            tracing::warn!("{message}; retrying");
+            last_warning = Some((message, Instant::now()));
         }
+        tokio::time::sleep(RETRY_DELAY).await;
     }
+}
 
-    async fn finish_checkpoint(
-        &mut self,
-        session: &mut Session,
-        checkpoint: CheckpointUpload,
-    ) -> Result<()> {
-        session.stream.release_checkpoint();
-        session.log.flush().await?;
-        let (offer, new_bytes) = (checkpoint.offer, checkpoint.new_bytes);
-        let lsn = checkpoint.finish().await?;
-        let continued_head = self.head.filter(|_| session.continues_head);
-        let mut head = Head {
-            start_lsn: continued_head.map_or(offer.replay_after.lsn, |head| head.start_lsn),
-            position: session.log.archived,
-        };
-        self.repository.write_head(&head).await?;
-        (self.head, session.continues_head) = (Some(head), true);
-        self.last_checkpoint_time = Some(Instant::now());
-        self.report.table_bytes += new_bytes;
-        tracing::info!(lsn, new_bytes, "stored a checkpoint");
-        if let Some(count) = self.options.kept_checkpoint_count {
-            let result = remove_old_objects(self.repository, &mut head, count.get()).await;
-            self.head = Some(head);
-            result?;
-        }
-        Ok(())
+/// Runs one connection. Returns the report if that was the last.
+async fn copy_once(
+    backup: &mut Backup<'_>,
+    address: &str,
+    needs_reload: &mut bool,
+) -> Result<Option<BackupReport>> {
+    if *needs_reload {
+        backup.archive.reload().await?;
+        backup.last_checkpoint_time = None;
+        *needs_reload = false;
     }
+    backup.copy_from_node(address).await?;
+    if backup.options.is_continuous && !*backup.is_stopped.borrow() {
+        return Ok(None);
+    }
+    backup.report.last_lsn = backup.archive.finish(backup.options).await?;
+    Ok(Some(backup.report))
+}
 
-    async fn advance_head(&mut self, session: &Session) -> Result<()> {
-        let position = session.log.archived;
-        if let Some(head) =
-            (self.head).filter(|head| session.continues_head && head.position != position)
-        {
-            let head = Head { position, ..head };
-            self.repository.write_head(&head).await?;
-            self.head = Some(head);
-        }
-        Ok(())
-    }
+/// Returns whether the node refuses the password or holds another database.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(CopyError::Unauthorized(_) | CopyError::Closed(CloseReason::Foreign { .. }))
+    )
+}
 
-    fn is_checkpoint_due(&self) -> bool {
-        (self.last_checkpoint_time)
-            .is_none_or(|time| time.elapsed() >= self.options.checkpoint_interval)
-    }
+/// Another node must not hide damage or a forked history, and no retry helps with the other errors.
+fn is_permanent(error: &anyhow::Error) -> bool {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    is_corruption(error)
+        || error.is::<HistoryConflict>()
+        || error.is::<LeaseLost>()
+        || matches!(
+            error.downcast_ref(),
+            Some(CopyError::Closed(
+                CloseReason::StoredDamage(_) | CloseReason::Forked { .. }
+            ))
+        )
+        || matches!(
+            error.downcast_ref(),
+            Some(PermissionDenied { .. } | Unauthenticated { .. })
+        )
 }

@@ -9,15 +9,15 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use waybill_replication::protocol::SeedOffer;
 use waybill_replication::{CopyStream, OfferedCheckpoint};
-use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
-use crate::file_receiver::{CheckpointDirectory, FileReceiver};
-use crate::inventory::CheckpointObject;
-use crate::repository::format_table_name;
-use crate::{Repository, convert_to_unix_us};
+use crate::file_receiver::{FileReceiver, create_spool};
+use crate::objects::{CheckpointObject, TableObject};
+use crate::writer::Writer;
+use crate::{convert_to_unix_us, ignore_corruption};
 
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 4;
 
@@ -25,27 +25,26 @@ pub struct CheckpointUpload {
     pub offer: SeedOffer,
     /// The length of the files that the repository lacked.
     pub new_bytes: u64,
-    repository: Repository,
+    writer: Arc<Writer>,
     receiver: FileReceiver,
     uploads: JoinSet<Result<()>>,
+    is_cancelled: watch::Sender<bool>,
     _spool_directory: TempDir,
 }
 
 impl CheckpointUpload {
     /// Requests the missing files on `stream`. They are spooled below `spool_parent`.
     pub async fn start(
-        repository: &Repository,
+        writer: &Arc<Writer>,
         stream: &CopyStream,
         offered: OfferedCheckpoint,
         spool_parent: &Path,
     ) -> Result<Self> {
-        let spool_directory = TempDir::with_prefix_in("waybill-backup-", spool_parent)?;
-        let file_system: SharedFileSystem = Arc::new(OsFileSystem);
-        let directory =
-            CheckpointDirectory::create(&file_system, spool_directory.path(), offered.checkpoint)?;
-        let (stored_names, mut new_bytes) = (repository.list_table_names().await?, 0);
+        let (spool_directory, directory) = create_spool(spool_parent, offered.checkpoint)?;
+        let stored_tables = writer.list_objects::<TableObject>().await?.index_tables();
+        let mut new_bytes = 0;
         let (receiver, file_offsets) = FileReceiver::new(directory, |file| {
-            let is_new = !stored_names.contains(&format_table_name(file));
+            let is_new = !stored_tables.contains_key(&file.into());
             new_bytes += if is_new { file.length } else { 0 };
             is_new
         });
@@ -53,9 +52,10 @@ impl CheckpointUpload {
         Ok(Self {
             offer: offered.offer,
             new_bytes,
-            repository: repository.clone(),
+            writer: writer.clone(),
             receiver,
             uploads: JoinSet::new(),
+            is_cancelled: watch::Sender::new(false),
             _spool_directory: spool_directory,
         })
     }
@@ -70,54 +70,57 @@ impl CheckpointUpload {
         let Some(file) = self.receiver.write_chunk(file_index, offset, bytes)? else {
             return Ok(());
         };
-        self.collect_uploads(MAX_CONCURRENT_UPLOAD_COUNT - 1)
-            .await?;
-        let (repository, directory) = (self.repository.clone(), self.receiver.directory.clone());
+        if self.uploads.len() >= MAX_CONCURRENT_UPLOAD_COUNT {
+            self.uploads.join_next().await.expect("an upload runs")??;
+        }
+        let (writer, directory) = (self.writer.clone(), self.receiver.directory.clone());
+        let mut is_cancelled = self.is_cancelled.subscribe();
         self.uploads.spawn(async move {
             let name = file.listing.name.clone();
             let file = (directory.verify_file(file).await)
                 .with_context(|| format!("cannot verify the node's checkpoint file {name}"))?;
-            repository
-                .write_table(&file.listing, &*file.contents)
-                .await?;
+            let cancellation = async { is_cancelled.wait_for(|&is_set| is_set).await.map(drop) };
+            (writer.write_table(&file.listing, &*file.contents, cancellation)).await?;
             Ok(directory.file_system.remove_file(&file.path)?)
         });
         Ok(())
     }
 
-    pub fn has_all_files(&self) -> bool {
-        self.receiver.is_complete()
-    }
-
-    /// Waits until at most `max_running_count` uploads are running.
-    pub async fn collect_uploads(&mut self, max_running_count: usize) -> Result<()> {
-        while self.uploads.len() > max_running_count {
-            self.uploads
-                .join_next()
-                .await
-                .expect("an upload is running")??;
+    pub fn has_stored_all_files(&mut self) -> Result<bool> {
+        while let Some(result) = self.uploads.try_join_next() {
+            result??;
         }
-        Ok(())
+        Ok(self.receiver.is_complete() && self.uploads.is_empty())
     }
 
-    /// Uploads the manifest, and returns its commit LSN. The log must be archived up to its position.
-    pub async fn finish(mut self) -> Result<u64> {
-        self.collect_uploads(0).await?;
-        let checkpoint = &self.receiver.directory.checkpoint;
+    /// Lets each running upload finish or, if `is_urgent`, remove its parts.
+    pub async fn abandon(mut self, is_urgent: bool) {
+        self.is_cancelled.send_replace(is_urgent);
+        // A later attempt uploads the files that have failed.
+        while self.uploads.join_next().await.is_some() {}
+    }
+
+    /// Returns the commit LSN. All files must be stored, and the log up to the manifest's position.
+    pub async fn write_manifest(self) -> Result<u64> {
+        let (writer, checkpoint) = (&self.writer, &self.receiver.directory.checkpoint);
+        let (position_lsn, bytes) = (self.offer.checkpoint_position.lsn, checkpoint.encode());
+        let stored = writer.list_objects::<CheckpointObject>().await?.objects;
+        let repeats = stored.iter().filter(|old| old.position_lsn == position_lsn);
+        if let Some(repeat) = repeats.max()
+            && let Some(pin) = ignore_corruption(writer.repository.read_checkpoint(repeat).await)?
+            && pin.checkpoint.encode() == bytes
+        {
+            return Ok(checkpoint.lsn);
+        }
         let object = CheckpointObject {
-            position_lsn: self.offer.checkpoint_position.lsn,
+            position_lsn,
+            upload_id: writer.create_upload_id(),
             commit_lsn: checkpoint.lsn,
             replay_after_lsn: self.offer.replay_after.lsn,
             upload_time_us: convert_to_unix_us(SystemTime::now()),
         };
-        // A repeat would displace an older checkpoint from those that are kept.
-        let stored = self.repository.read_inventory().await?.checkpoints;
-        let repeated = stored
-            .into_iter()
-            .find(|checkpoint| checkpoint.position_lsn == object.position_lsn);
-        self.repository
-            .write_checkpoint(&repeated.unwrap_or(object), checkpoint)
-            .await?;
+        writer.lease.check_held().await?;
+        writer.write_object(&object, bytes).await?;
         Ok(checkpoint.lsn)
     }
 }

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 use waybill_store::{Checkpoint, CheckpointFile, verify_checkpoint_file};
-use waybill_vfs::{File, IoContext, OpenMode, SharedFileSystem, StorageError};
+use waybill_vfs::{File, IoContext, OpenMode, OsFileSystem, SharedFileSystem, StorageError};
 
 /// The directory that receives the files of one checkpoint.
 #[derive(Clone)]
@@ -22,6 +23,17 @@ pub struct ReceivedFile {
     pub path: PathBuf,
     pub contents: Arc<dyn File>,
     length: u64,
+}
+
+/// Creates a directory below `parent` that is removed with the first value.
+pub fn create_spool(
+    parent: &Path,
+    checkpoint: Arc<Checkpoint>,
+) -> Result<(TempDir, CheckpointDirectory)> {
+    let spool = TempDir::with_prefix_in("waybill-backup-", parent)?;
+    let file_system: SharedFileSystem = Arc::new(OsFileSystem);
+    let directory = CheckpointDirectory::create(&file_system, spool.path(), checkpoint)?;
+    Ok((spool, directory))
 }
 
 impl CheckpointDirectory {

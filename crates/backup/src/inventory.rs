@@ -1,83 +1,16 @@
-//! The names of a repository's objects, and what they say can be restored. Performs no I/O.
+//! What the names of a repository's objects say can be restored. Performs no I/O.
 //!
 //! A log object holds consecutive LSNs, and no LSN has two meanings, so an LSN identifies a frame in
 //! any object that spans it. Objects may overlap, and a lossy promotion makes the log a tree. A path
-//! is therefore traced backwards, where it is unique.
+//! is therefore traced backwards, where it is unique. It leads only to earlier uploads, so it avoids
+//! what a displaced writer has added late.
 
 use std::fmt;
 
-use waybill_wal::{LogPosition, Lsn};
+use waybill_wal::Lsn;
 
 use crate::format_unix_us;
-
-/// Parses a name that consists of `N` decimal numbers and dashes.
-fn parse_numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
-    let numbers: Option<Vec<u64>> = name.split('-').map(|part| part.parse().ok()).collect();
-    numbers?.try_into().ok()
-}
-
-/// An object of consecutive frames, exactly as a log stores them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LogObject {
-    pub first_lsn: Lsn,
-    pub last_lsn: Lsn,
-    /// The frame before the first. A jump lies between them if their LSNs are not consecutive.
-    pub previous: LogPosition,
-    /// The latest time of a commit in the object, or 0 if it has none.
-    pub commit_time_us: u64,
-}
-
-impl LogObject {
-    pub fn format_name(&self) -> String {
-        let LogPosition { lsn, checksum } = self.previous;
-        let (first_lsn, last_lsn) = (self.first_lsn, self.last_lsn);
-        format!(
-            "{first_lsn:016}-{last_lsn}-{lsn}-{checksum}-{}",
-            self.commit_time_us
-        )
-    }
-
-    pub fn parse_name(name: &str) -> Option<Self> {
-        let [first_lsn, last_lsn, lsn, checksum, commit_time_us] = parse_numbers(name)?;
-        Some(Self {
-            first_lsn,
-            last_lsn,
-            previous: LogPosition { lsn, checksum },
-            commit_time_us,
-        })
-    }
-}
-
-/// An object that holds the manifest of a checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CheckpointObject {
-    /// The last frame that the checkpoint covers.
-    pub position_lsn: Lsn,
-    /// The last commit at or below it.
-    pub commit_lsn: Lsn,
-    /// Recovery from the checkpoint needs the frames after this LSN.
-    pub replay_after_lsn: Lsn,
-    pub upload_time_us: u64,
-}
-
-impl CheckpointObject {
-    pub fn format_name(&self) -> String {
-        format!(
-            "{:016}-{}-{}-{}",
-            self.position_lsn, self.commit_lsn, self.replay_after_lsn, self.upload_time_us
-        )
-    }
-
-    pub fn parse_name(name: &str) -> Option<Self> {
-        let [position_lsn, commit_lsn, replay_after_lsn, upload_time_us] = parse_numbers(name)?;
-        Some(Self {
-            position_lsn,
-            commit_lsn,
-            replay_after_lsn,
-            upload_time_us,
-        })
-    }
-}
+use crate::objects::{CheckpointObject, LogObject};
 
 /// The archived frames that lead to `end_lsn` without a gap.
 #[derive(Debug)]
@@ -94,6 +27,11 @@ impl LogPath {
         let span = self.spans.get(index);
         lsn == self.end_lsn
             || span.is_some_and(|(object, _)| lsn >= object.first_lsn || lsn == object.previous.lsn)
+    }
+
+    /// Returns the spans that have frames after `lsn`.
+    pub fn get_spans_after(&self, lsn: Lsn) -> &[(LogObject, Lsn)] {
+        &self.spans[self.spans.partition_point(|span| span.1 <= lsn)..]
     }
 
     /// Returns the LSN after which the path starts.
@@ -113,6 +51,18 @@ pub struct RestorableRange {
     last_time_us: u64,
 }
 
+impl RestorableRange {
+    pub(crate) fn new(oldest_checkpoint: &CheckpointObject, path: &LogPath) -> Self {
+        let commit_times = path.spans.iter().map(|span| span.0.max_time_us);
+        Self {
+            first_lsn: oldest_checkpoint.commit_lsn,
+            last_lsn: path.end_lsn,
+            first_time_us: oldest_checkpoint.upload_time_us,
+            last_time_us: commit_times.max().unwrap_or(0),
+        }
+    }
+}
+
 impl fmt::Display for RestorableRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "LSN {} to {}", self.first_lsn, self.last_lsn)?;
@@ -124,14 +74,25 @@ impl fmt::Display for RestorableRange {
     }
 }
 
-/// The log objects and checkpoints of a repository, each in LSN order.
+/// The log objects and checkpoints of a repository.
 #[derive(Debug)]
 pub struct Inventory {
+    /// In the order of their upload.
     pub log_objects: Vec<LogObject>,
+    /// In LSN order.
     pub checkpoints: Vec<CheckpointObject>,
 }
 
 impl Inventory {
+    pub fn new(mut log_objects: Vec<LogObject>, mut checkpoints: Vec<CheckpointObject>) -> Self {
+        log_objects.sort_by_key(LogObject::get_upload_order);
+        checkpoints.sort();
+        Self {
+            log_objects,
+            checkpoints,
+        }
+    }
+
     pub fn trace_path(&self, end_lsn: Lsn) -> LogPath {
         let (mut spans, mut lsn) = (Vec::new(), end_lsn);
         for object in self.log_objects.iter().rev() {
@@ -154,69 +115,115 @@ impl Inventory {
             .collect()
     }
 
-    /// Returns all checkpoints, the most valuable last. Those that lead to `head_lsn` outrank the
+    /// Returns all checkpoints, the most valuable first. Those that are usable on `path` outrank the
     /// others: after a lossy promotion, the highest LSN can belong to the discarded history.
-    pub fn rank_checkpoints(&self, head_lsn: Lsn) -> Vec<CheckpointObject> {
-        let usable = self.list_usable_checkpoints(&self.trace_path(head_lsn));
+    pub fn rank_checkpoints(&self, path: &LogPath) -> Vec<CheckpointObject> {
+        let usable = self.list_usable_checkpoints(path);
         let mut checkpoints = self.checkpoints.clone();
         checkpoints.sort_by_key(|checkpoint| usable.binary_search(checkpoint).is_ok());
+        checkpoints.reverse();
         checkpoints
     }
 
-    /// Returns the restorable ranges, oldest first. They overlap where a promotion forked the log.
-    pub fn list_ranges(&self) -> Vec<RestorableRange> {
-        let mut end_lsns: Vec<_> = (self.log_objects.iter().map(|object| object.last_lsn))
-            .chain(
-                self.checkpoints
-                    .iter()
-                    .map(|checkpoint| checkpoint.position_lsn),
-            )
-            .collect();
-        end_lsns.sort_unstable();
-        let mut ranges = Vec::new();
-        while let Some(last_lsn) = end_lsns.pop() {
-            let path = self.trace_path(last_lsn);
-            end_lsns.retain(|&lsn| !path.contains(lsn));
-            if let Some(checkpoint) = self.list_usable_checkpoints(&path).first() {
-                let commit_times = path.spans.iter().map(|span| span.0.commit_time_us);
-                ranges.push(RestorableRange {
-                    first_lsn: checkpoint.commit_lsn,
-                    last_lsn,
-                    first_time_us: checkpoint.upload_time_us,
-                    last_time_us: commit_times.max().unwrap_or(0),
+    /// Returns the longest paths that have a usable checkpoint, by the generation and LSN of their end.
+    pub fn list_paths(&self) -> Vec<LogPath> {
+        let get_end = |object: &LogObject| (object.upload_id.generation, object.last_lsn);
+        let mut objects = self.log_objects.clone();
+        objects.sort_by_key(get_end);
+        let mut paths = Vec::new();
+        while let Some(last) = objects.pop() {
+            let path = self.trace_path(last.last_lsn);
+            if self.list_usable_checkpoints(&path).is_empty() {
+                // Another object with these LSNs may lead further back.
+                let get_order = |span: &(LogObject, Lsn)| span.0.get_upload_order();
+                objects.retain(|object| {
+                    (path
+                        .spans
+                        .binary_search_by_key(&object.get_upload_order(), get_order))
+                    .is_err()
                 });
+            } else {
+                objects.retain(|object| !path.contains(object.last_lsn));
+                paths.push((get_end(&last), path));
             }
         }
-        ranges.reverse();
-        ranges
+        for checkpoint in self.checkpoints.iter().rev() {
+            let lsn = checkpoint.position_lsn;
+            if !paths.iter().any(|(_, path)| path.contains(lsn))
+                && let path = self.trace_path(lsn)
+                && path.contains(checkpoint.replay_after_lsn)
+            {
+                paths.push(((checkpoint.upload_id.generation, lsn), path));
+            }
+        }
+        paths.sort_by_key(|(end, _)| *end);
+        paths.into_iter().map(|(_, path)| path).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::objects::Object;
 
     /// `log` has the previous, first and last LSN of each object, and `checkpoints` the LSN after
     /// which each replays and its position.
     fn create_inventory(log: &[[Lsn; 3]], checkpoints: &[[Lsn; 2]]) -> Inventory {
         let log_objects = log.iter().map(|[previous, first, last]| {
-            LogObject::parse_name(&format!("{first}-{last}-{previous}-0-0")).unwrap()
+            LogObject::parse_name(&format!("{first}-{last}-{previous}-0-0"), 0).unwrap()
         });
         let checkpoints = checkpoints.iter().map(|[replay_after, position]| {
-            CheckpointObject::parse_name(&format!("{position}-{position}-{replay_after}-0"))
+            CheckpointObject::parse_name(&format!("{position}-{position}-{replay_after}-0"), 0)
                 .unwrap()
         });
-        Inventory {
-            log_objects: log_objects.collect(),
-            checkpoints: checkpoints.collect(),
-        }
+        Inventory::new(log_objects.collect(), checkpoints.collect())
+    }
+
+    /// `log` has the first and last LSN, the generation and the sequence number of each object.
+    fn create_inventory_with_ids(log: &[[u64; 4]]) -> Inventory {
+        let log_objects = log.iter().map(|[first, last, generation, sequence]| {
+            let name = format!(
+                "{first}-{last}-{}-0-0-0-0-0-{generation}-{sequence}",
+                first - 1
+            );
+            LogObject::parse_name(&name, 0).unwrap()
+        });
+        Inventory::new(
+            log_objects.collect(),
+            create_inventory(&[], &[[0, 0]]).checkpoints,
+        )
     }
 
     fn list_bounds(inventory: &Inventory) -> Vec<(Lsn, Lsn)> {
-        let ranges = inventory.list_ranges().into_iter();
-        ranges
-            .map(|range| (range.first_lsn, range.last_lsn))
-            .collect()
+        let get_bounds = |path: LogPath| {
+            let checkpoints = inventory.list_usable_checkpoints(&path);
+            (checkpoints[0].commit_lsn, path.end_lsn)
+        };
+        inventory.list_paths().into_iter().map(get_bounds).collect()
+    }
+
+    #[test]
+    fn last_path_avoids_late_uploads_of_displaced_writer() {
+        let log = [
+            [1, 10, 1, 0],
+            [11, 30, 1, 1],
+            [11, 15, 2, 0],
+            [16, 20, 2, 1],
+        ];
+        let path = create_inventory_with_ids(&log).list_paths().pop().unwrap();
+        let last_lsns: Vec<_> = path.spans.iter().map(|span| span.0.last_lsn).collect();
+        assert_eq!(last_lsns, [10, 15, 20]);
+    }
+
+    #[test]
+    fn uploads_behind_failed_one_do_not_hide_its_retry() {
+        let log = [
+            [1, 10, 1, 0],
+            [21, 30, 1, 2],
+            [31, 40, 1, 3],
+            [11, 30, 1, 4],
+        ];
+        assert_eq!(list_bounds(&create_inventory_with_ids(&log)), [(0, 30)]);
     }
 
     #[test]

@@ -10,16 +10,27 @@
 //! None of them interprets a record. The running checksum proves that frames from different
 //! sources form one history, and ordinary recovery replays them.
 
+mod archive;
+mod audit;
 mod backup;
 mod checkpoint_upload;
+mod continuity;
 mod file_receiver;
+mod freshness;
 mod inventory;
+mod lease;
+mod location;
 mod log_copy;
 mod log_upload;
+mod objects;
+mod planner;
 mod repair;
 mod repository;
 mod restore;
 mod retention;
+mod session;
+mod time_target;
+mod writer;
 
 pub use backup::{BackupOptions, BackupReport, run_backup};
 pub use inventory::RestorableRange;
@@ -29,7 +40,9 @@ pub use restore::{RestoreReport, RestoreTarget, restore_database};
 
 use std::time::{Duration, SystemTime};
 
+use anyhow::Result;
 use waybill_net::Connector;
+use waybill_vfs::StorageError;
 
 /// The nodes from which frames and checkpoints may be copied.
 #[derive(Clone, Debug)]
@@ -38,6 +51,21 @@ pub struct Sources {
     pub addresses: Vec<String>,
     /// The trusted certificates and the admin password.
     pub connector: Connector,
+}
+
+fn is_corruption(error: &anyhow::Error) -> bool {
+    (error.downcast_ref()).is_some_and(StorageError::is_corruption)
+}
+
+/// Logs corruption and returns `None` for it. Any other error says nothing about the data.
+fn ignore_corruption<T>(result: Result<T, impl Into<anyhow::Error>>) -> Result<Option<T>> {
+    match result.map_err(Into::into) {
+        Err(error) if is_corruption(&error) => {
+            tracing::warn!("{error}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 /// Returns `time` in microseconds since the Unix epoch, as commit frames hold it.

@@ -5,15 +5,16 @@
 //! - An object holds consecutive LSNs: an LSN jump starts a new one.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::task::JoinHandle;
 use waybill_engine::get_commit_time;
-use waybill_wal::{FrameBatch, LogPosition, Lsn};
+use waybill_wal::{FrameBatch, FrameKind, LogPosition, Lsn};
 
-use crate::Repository;
-use crate::inventory::LogObject;
+use crate::objects::LogObject;
+use crate::writer::Writer;
 
 const OBJECT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 4;
@@ -25,23 +26,23 @@ struct OpenObject {
 }
 
 pub struct LogUpload {
-    repository: Repository,
+    writer: Arc<Writer>,
     /// Bounded by the primary, which stops committing when its quorum lags.
     uncommitted: VecDeque<FrameBatch>,
     /// The last committed frame.
     position: LogPosition,
     open_object: Option<OpenObject>,
-    /// The last frame, the length and the task of each running upload, in LSN order.
-    uploads: VecDeque<(LogPosition, usize, JoinHandle<Result<()>>)>,
+    /// The object, last frame and task of each running upload, in LSN order.
+    uploads: VecDeque<(LogObject, LogPosition, JoinHandle<Result<()>>)>,
     /// All frames through this one are in the repository.
     pub archived: LogPosition,
     pub archived_bytes: u64,
 }
 
 impl LogUpload {
-    pub fn new(repository: Repository, start: LogPosition) -> Self {
+    pub fn new(writer: Arc<Writer>, start: LogPosition) -> Self {
         Self {
-            repository,
+            writer,
             uncommitted: VecDeque::new(),
             position: start,
             open_object: None,
@@ -96,7 +97,12 @@ impl LogUpload {
                         first_lsn: frame.lsn,
                         last_lsn: frame.lsn,
                         previous: self.position,
-                        commit_time_us: 0,
+                        max_time_us: 0,
+                        min_time_us: 0,
+                        epoch_count: 0,
+                        length: 0,
+                        upload_id: self.writer.create_upload_id(),
+                        modified_time_us: 0,
                     },
                     bytes: Vec::new(),
                     opened_at: Instant::now(),
@@ -104,28 +110,37 @@ impl LogUpload {
             bytes.extend_from_slice(&batch.as_bytes()[offset..][..frame.get_length()]);
             offset += frame.get_length();
             object.last_lsn = frame.lsn;
-            object.commit_time_us =
-                (object.commit_time_us).max(get_commit_time(&frame).unwrap_or(0));
+            object.length = bytes.len() as u64;
+            object.epoch_count += u64::from(frame.kind == FrameKind::Epoch);
+            if let Some(time_us) = get_commit_time(&frame) {
+                if object.max_time_us == 0 || time_us < object.min_time_us {
+                    object.min_time_us = time_us;
+                }
+                object.max_time_us = object.max_time_us.max(time_us);
+            }
             self.position = frame.get_position();
         }
     }
 
     fn start_upload(&mut self) {
         if let Some(OpenObject { object, bytes, .. }) = self.open_object.take() {
-            let (repository, length) = (self.repository.clone(), bytes.len());
-            let task = tokio::spawn(async move { repository.write_frames(&object, bytes).await });
-            self.uploads.push_back((self.position, length, task));
+            let writer = self.writer.clone();
+            let task = tokio::spawn(async move { writer.write_object(&object, bytes).await });
+            self.uploads.push_back((object, self.position, task));
         }
     }
 
     async fn collect_uploads(&mut self, max_running_count: usize) -> Result<()> {
         while let is_over_limit = self.uploads.len() > max_running_count
-            && let Some((position, length, task)) =
+            && let Some((object, position, task)) =
                 (self.uploads).pop_front_if(|upload| is_over_limit || upload.2.is_finished())
         {
             task.await??;
-            self.archived = position;
-            self.archived_bytes += length as u64;
+            self.archived_bytes += object.length;
+            // After a failed upload, later ones leave a gap.
+            if object.previous == self.archived {
+                self.archived = position;
+            }
         }
         Ok(())
     }

@@ -17,9 +17,9 @@ use waybill_store::{install_checkpoint, read_checkpoint, verify_checkpoint_file}
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{FrameKind, LogPosition, LogSalvager, LogScanner, Lsn};
 
-use crate::Sources;
 use crate::file_receiver::{CheckpointDirectory, FileReceiver};
 use crate::log_copy::LogCopy;
+use crate::{Sources, ignore_corruption};
 
 /// What the operator allows [`repair_node`] to do.
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,12 +102,12 @@ pub async fn repair_node(
     }
     let log_directory = directory.join(LOG_DIRECTORY_NAME);
     let salvager = LogSalvager::open(file_system, &log_directory)?;
-    let own_checkpoint = log_corruption(verify_store(
+    let own_checkpoint = ignore_corruption(verify_store(
         file_system,
         &directory.join(STORE_DIRECTORY_NAME),
     ))?;
     if let Some(pin) = &own_checkpoint
-        && log_corruption(verify_log(file_system, &log_directory, pin))?.is_some()
+        && ignore_corruption(verify_log(file_system, &log_directory, pin))?.is_some()
     {
         return Ok(RepairReport::Intact);
     }
@@ -144,17 +144,6 @@ pub async fn repair_node(
         has_new_checkpoint,
         damaged_directory: node.switch_to_replacements(!has_witness)?,
     })
-}
-
-/// Logs corruption and returns `None` for it. Any other error says nothing about the data.
-fn log_corruption<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
-    match result {
-        Err(error) if error.is_corruption() => {
-            tracing::warn!("{error}");
-            Ok(None)
-        }
-        result => result.map(Some),
-    }
 }
 
 fn verify_store(

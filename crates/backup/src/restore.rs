@@ -4,16 +4,16 @@
 //! - The directory is marked usable last, after every byte was verified and the log was replayed.
 //! - The result is a new history. Nodes tell by its new database id. Clients tell by its LSN jump.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use waybill_engine::{
-    CheckpointPin, Database, DatabaseOptions, EpochStart, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME,
-    SystemClock, get_commit_time,
+    Database, DatabaseOptions, EpochStart, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, SystemClock,
 };
 use waybill_replication::{JUMP_LENGTH, NewPrimary, NodeId};
 use waybill_store::install_checkpoint;
@@ -21,9 +21,11 @@ use waybill_vfs::SharedFileSystem;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use crate::file_receiver::CheckpointDirectory;
-use crate::inventory::{CheckpointObject, Inventory, LogPath};
 use crate::log_copy::LogCopy;
-use crate::{Repository, convert_to_unix_us, format_unix_us};
+use crate::objects::{LogObject, Object};
+use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
+use crate::time_target::{find_last_commit, find_lsn_at_time};
+use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption};
 
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 
@@ -34,7 +36,7 @@ pub enum RestoreTarget {
     Latest,
     /// The last commit at or below this LSN.
     Lsn(Lsn),
-    /// The state before the first commit that is later than this time.
+    /// The state before the first commit that is later than this time, if that is unambiguous.
     Time(SystemTime),
 }
 
@@ -45,6 +47,8 @@ pub struct RestoreReport {
     pub database_id: DatabaseId,
     /// The last commit that it has from the backup.
     pub commit_lsn: Lsn,
+    /// That commit's time in microseconds since the Unix epoch, if its frame is archived.
+    pub commit_time_us: Option<u64>,
     /// The LSN at which its new history starts.
     pub jump_lsn: Lsn,
 }
@@ -54,12 +58,17 @@ impl fmt::Display for RestoreReport {
         let Self {
             database_id,
             commit_lsn,
+            commit_time_us,
             jump_lsn,
         } = self;
         write!(
             formatter,
             "restored the commit at LSN {commit_lsn} as database {database_id}, which continues at LSN {jump_lsn}"
-        )
+        )?;
+        if let Some(time) = commit_time_us.map(format_unix_us) {
+            write!(formatter, "\nthe time of that commit is {time}")?;
+        }
+        Ok(())
     }
 }
 
@@ -72,23 +81,8 @@ pub async fn restore_database(
     options: DatabaseOptions,
 ) -> Result<RestoreReport> {
     let head = repository.require_head().await?;
-    let inventory = repository.read_inventory().await?;
-    let lsn = match target {
-        RestoreTarget::Latest => head.position.lsn,
-        RestoreTarget::Lsn(lsn) => lsn,
-        RestoreTarget::Time(time) => {
-            find_lsn_at_time(repository, &inventory, convert_to_unix_us(time)).await?
-        }
-    };
-    let Some((checkpoint, path)) = plan_restore(&inventory, lsn) else {
-        let ranges = describe_ranges(&inventory);
-        if lsn == head.position.lsn {
-            return Err(repository.create_log_corruption_error(format_args!(
-                "the backup ends at LSN {lsn}, but a log object or checkpoint before it is missing; {ranges}"
-            )));
-        }
-        bail!("cannot restore LSN {lsn}: {ranges}");
-    };
+    let plan = plan_restore(repository, target, head.position.lsn).await?;
+    let path = &plan.path;
     // The backup cannot know how far the old history went, or whether it was restored before. The
     // clock has passed both, because it advances faster than any log.
     let jump_lsn = convert_to_unix_us(SystemTime::now())
@@ -101,17 +95,20 @@ pub async fn restore_database(
         database_id: DatabaseId(rand::random()),
     };
     let result = async {
-        let pin = restore.download_checkpoint(&checkpoint).await?;
-        restore.download_log(&pin, &path, head.position).await?;
-        restore.start_new_history(jump_lsn, options).await
+        restore.download_checkpoint(&plan.checkpoint).await?;
+        restore.download_log(&plan, head.position).await?;
+        // The restore itself does not need the frames before the checkpoint.
+        let commit = ignore_corruption(find_last_commit(repository, path).await)?.flatten();
+        anyhow::Ok((restore.start_new_history(jump_lsn, options).await?, commit))
     };
     match result.await {
-        Ok((commit_lsn, term)) => {
+        Ok(((commit_lsn, term), commit)) => {
             let database_id = restore.database_id;
             primary.finish(database_id, term)?;
             Ok(RestoreReport {
                 database_id,
                 commit_lsn,
+                commit_time_us: commit.map(|commit| commit.time_us),
                 jump_lsn,
             })
         }
@@ -122,75 +119,34 @@ pub async fn restore_database(
     }
 }
 
-/// Returns the newest checkpoint from which the state at `lsn` can be reached, and the log to it.
-fn plan_restore(inventory: &Inventory, lsn: Lsn) -> Option<(CheckpointObject, LogPath)> {
-    // A checkpoint also covers the frames of open imports after its commit, which change no row.
-    let checkpoints = inventory
-        .checkpoints
-        .iter()
-        .filter(|checkpoint| checkpoint.commit_lsn == lsn);
-    let mut end_lsns = checkpoints
-        .map(|checkpoint| checkpoint.position_lsn)
-        .chain([lsn]);
-    end_lsns.find_map(|end_lsn| {
-        let path = inventory.trace_path(end_lsn);
-        Some((inventory.list_usable_checkpoints(&path).pop()?, path))
-    })
-}
-
-fn describe_ranges(inventory: &Inventory) -> String {
-    let ranges: Vec<_> = inventory
-        .list_ranges()
-        .iter()
-        .map(ToString::to_string)
-        .collect();
-    match ranges.is_empty() {
-        true => "nothing can be restored".to_owned(),
-        false => format!("the backup covers {}", ranges.join("; ")),
-    }
-}
-
-/// Returns the LSN before the first commit that is later than `time_us`.
-async fn find_lsn_at_time(
+async fn plan_restore(
     repository: &Repository,
-    inventory: &Inventory,
-    time_us: u64,
-) -> Result<Lsn> {
-    let describe_refusal = |reason| {
-        format!(
-            "cannot restore {}: {reason}; {}",
-            format_unix_us(time_us),
-            describe_ranges(inventory)
-        )
+    target: RestoreTarget,
+    head_lsn: Lsn,
+) -> Result<RestorePlan> {
+    let mut planner = Planner::load(repository, &HashSet::new()).await?;
+    let lsn = match target {
+        RestoreTarget::Latest => None,
+        RestoreTarget::Lsn(lsn) => Some(lsn),
+        RestoreTarget::Time(time) => {
+            Some(find_lsn_at_time(&mut planner, convert_to_unix_us(time)).await?)
+        }
     };
-    let object = (inventory
-        .log_objects
-        .iter()
-        .find(|object| object.commit_time_us > time_us))
-    .with_context(|| {
-        describe_refusal("no archived commit is later, so the backup may end before it")
-    })?;
-    let batch = repository.read_frames(object).await?;
-    let commits: Vec<_> = (batch.iter())
-        .filter_map(|frame| Some((frame.lsn, get_commit_time(&frame)?)))
-        .collect();
-    let index = commits.iter().position(|commit| commit.1 > time_us);
-    let index = index
-        .ok_or_else(|| repository.create_log_corruption_error("an object has the wrong name"))?;
-    let lsn = commits[index].0 - 1;
-    // Unless something on the path is earlier, the time may lie in a gap before the path.
-    let path = inventory.trace_path(lsn);
-    let checkpoints = inventory.list_usable_checkpoints(&path);
-    let mut times = (path.spans.iter().map(|span| span.0.commit_time_us)).chain(
-        checkpoints
-            .iter()
-            .map(|checkpoint| checkpoint.upload_time_us),
+    let plan = match lsn {
+        Some(lsn) => planner.plan_lsn(lsn).await?,
+        None => planner.plan_end(head_lsn).await?,
+    };
+    if let Some(plan) = plan {
+        return Ok(plan);
+    }
+    let contents = planner.describe_contents().await?;
+    if let Some(lsn) = lsn.filter(|&lsn| lsn != head_lsn) {
+        bail!("cannot restore LSN {lsn}: {contents}");
+    }
+    let reason = format!(
+        "the backup reached LSN {head_lsn}, but an object before it is missing or damaged; {contents}"
     );
-    ensure!(
-        index > 0 || path.get_start_lsn() == 0 || times.any(|time| (1..=time_us).contains(&time)),
-        describe_refusal("the log of that time is not archived")
-    );
-    Ok(lsn)
+    Err(repository.create_corruption_error(&LogObject::PREFIX.into(), reason))
 }
 
 struct Restore<'a> {
@@ -201,40 +157,26 @@ struct Restore<'a> {
 }
 
 impl Restore<'_> {
-    async fn download_checkpoint(&self, object: &CheckpointObject) -> Result<CheckpointPin> {
+    async fn download_checkpoint(&self, complete: &CompleteCheckpoint) -> Result<()> {
         let path = self.directory.join(STORE_DIRECTORY_NAME);
-        let checkpoint = Arc::new(self.repository.read_checkpoint(object).await?);
+        let checkpoint = &complete.pin.checkpoint;
         let directory = &CheckpointDirectory::create(self.file_system, &path, checkpoint.clone())?;
-        let files = checkpoint.get_files();
         tracing::info!(
             lsn = checkpoint.lsn,
-            file_count = files.len(),
+            file_count = complete.tables.len(),
             "downloading a checkpoint"
         );
-        let downloads = stream::iter(&files).map(async |listing| {
-            let mut file = directory.create_file(listing)?;
-            (self
-                .repository
-                .read_table(listing, |chunk| Ok(file.append_bytes(&chunk)?)))
-            .await?;
-            let verified = directory.verify_file(file).await;
-            verified.map_err(|error| self.repository.set_table_error_path(listing, error))?;
-            anyhow::Ok(())
+        let downloads = stream::iter(&complete.tables).map(async |(listing, object)| {
+            let download = self.repository.download_table(object, listing, directory);
+            download.await.map(drop)
         });
-        (downloads
-            .buffer_unordered(MAX_CONCURRENT_DOWNLOAD_COUNT)
-            .try_collect::<()>())
-        .await?;
-        install_checkpoint(self.file_system, &path, &checkpoint)?;
-        Ok(CheckpointPin::new(checkpoint, &path)?)
+        let downloads = downloads.buffer_unordered(MAX_CONCURRENT_DOWNLOAD_COUNT);
+        downloads.try_collect::<()>().await?;
+        Ok(install_checkpoint(self.file_system, &path, checkpoint)?)
     }
 
-    async fn download_log(
-        &self,
-        pin: &CheckpointPin,
-        path: &LogPath,
-        head: LogPosition,
-    ) -> Result<()> {
+    async fn download_log(&self, plan: &RestorePlan, head: LogPosition) -> Result<()> {
+        let (pin, path) = (&plan.checkpoint.pin, &plan.path);
         let (directory, start) = (self.directory.join(LOG_DIRECTORY_NAME), pin.replay_after);
         let mut required = vec![pin.position];
         required.extend((head.lsn == path.end_lsn).then_some(head));
@@ -251,7 +193,7 @@ impl Restore<'_> {
             last_lsn = path.end_lsn,
             "downloading the log"
         );
-        let spans = path.spans.iter().filter(|span| span.1 > start.lsn);
+        let spans = plan.get_needed_spans();
         let downloads = stream::iter(spans).map(async |(object, last_lsn)| {
             let batch = self.repository.read_frames(object).await?;
             anyhow::Ok(batch.split_after(*last_lsn).0.split_after(start.lsn).1)

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
+use rustix::fs::Mode;
+use rustix::process::umask;
 use tokio::sync::watch;
 use waybill_backup::{BackupOptions, Repository, run_backup};
 
@@ -23,10 +25,10 @@ pub struct Options {
     #[arg(long)]
     continuous: bool,
     /// The longest time for which a commit waits for its upload.
-    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_interval)]
     log_interval: Duration,
     /// The time between two checkpoints of a continuous backup.
-    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_interval)]
     checkpoint_interval: Duration,
     /// Remove all but the newest COUNT checkpoints, and the log before them [default: keep everything]
     #[arg(long, value_name = "COUNT")]
@@ -39,8 +41,10 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
+    // The object store creates its files with the default mode.
+    umask(Mode::RWXG | Mode::RWXO);
     let sources = options.nodes.discover_sources().await?;
-    let repository = Repository::create(&options.repository)?;
+    let repository = Repository::create(&options.repository).await?;
     let settings = BackupOptions {
         is_continuous: options.continuous,
         log_interval: options.log_interval,
@@ -57,4 +61,13 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let report = run_backup(&repository, &sources, &settings, is_stopped).await?;
     writeln!(io::stdout(), "{report}")?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// `serve --checkpoint-interval` is a size, and `humantime` would read `256M` as months.
+fn parse_interval(text: &str) -> Result<Duration> {
+    ensure!(
+        !text.trim_end().ends_with('M'),
+        "the unit M is ambiguous; expected a duration such as 30min or 1h"
+    );
+    Ok(humantime::parse_duration(text)?)
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::Result;
+use chrono::DateTime;
 use clap::Args;
 use waybill_backup::{Repository, RestoreTarget, restore_database};
 use waybill_engine::DatabaseOptions;
@@ -29,7 +30,7 @@ pub struct Options {
     /// Restore the last commit at or below this LSN [default: the end of the backup]
     #[arg(long, group = "target")]
     lsn: Option<u64>,
-    /// Restore the state at this UTC time, such as 2027-01-08T06:00:00Z.
+    /// Restore the state at this RFC 3339 time, such as 2027-01-08T06:00:00Z or 2027-01-08T07:00:00+01:00.
     #[arg(long, group = "target", value_parser = parse_time)]
     time: Option<SystemTime>,
     /// Only print the ranges that can be restored.
@@ -38,7 +39,7 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
-    let repository = Repository::open(&options.repository)?;
+    let repository = Repository::open(&options.repository).await?;
     let Some(directory) = options.data_directory.filter(|_| !options.list) else {
         for range in repository.list_ranges().await? {
             writeln!(io::stdout(), "{range}")?;
@@ -60,6 +61,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 }
 
 fn parse_time(text: &str) -> Result<SystemTime, String> {
-    humantime::parse_rfc3339(text)
-        .map_err(|error| format!("{error}; expected a UTC time such as 2027-01-08T06:00:00Z"))
+    DateTime::parse_from_rfc3339(text).map(Into::into).map_err(|error| {
+        format!("{error}; expected a time with an offset, such as 2027-01-08T06:00:00Z or 2027-01-08T07:00:00+01:00")
+    })
 }

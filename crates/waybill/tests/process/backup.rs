@@ -1,5 +1,10 @@
 //! `waybill backup` and `waybill restore`.
 
+mod clock_steps;
+mod outside_changes;
+mod overlaps;
+mod sources;
+
 use std::fs;
 use std::time::SystemTime;
 
@@ -146,6 +151,13 @@ fn restore_names_missing_repository() {
     let mut command = build_command("restore --list --repository absent");
     let output = run_command(command.current_dir(&directory)).expect_status(1);
     assert_contains(&output.stderr, "the repository absent is not a directory");
+}
+
+#[test]
+fn backup_refuses_size_as_interval() {
+    let mut command = Repository::create().build_command("backup --checkpoint-interval 256M");
+    let output = run_command(command.args(["--address", "127.0.0.1:0"])).expect_status(2);
+    assert_contains(&output.stderr, "expected a duration");
 }
 
 #[test]
@@ -301,7 +313,8 @@ fn backup_continues_after_promotion_that_discards_archived_commits() {
     primary.connect().put_rows("discarded/", 1);
     primary.connect().execute_for_number("DB.CHECKPOINT");
     let discarded = record_state(&primary);
-    repository.back_up(&primary, "");
+    // It stores the commit also if the primary, without its follower, counts as stale.
+    repository.run_backup(&primary, "");
     primary.kill();
     follower.spawn();
     follower.wait_for_info("state", "catching_up");
@@ -340,7 +353,9 @@ fn commit_without_quorum_is_not_archived_and_restore_needs_no_followers() {
     wait_until("the commit is durable", || {
         primary.connect().get_info_number("durable_lsn") > lsn
     });
-    repository.back_up(&primary, "");
+    // Without its quorum, the primary cannot show that no successor has later commits.
+    let output = repository.run_backup(&primary, "").expect_status(1);
+    assert_contains(&output.stderr, &format!("the backup ends at LSN {lsn}"));
     let restored = repository.restore("");
     assert_eq!(restored.connect().get_digest(), digest);
     restored.connect().put_rows("new/", 1);

@@ -6,7 +6,9 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::harness::{Disk, Node, assert_contains, build_command, run_command, run_in_directory};
+use crate::harness::{
+    Disk, Node, Repository, assert_contains, build_command, run_command, run_in_directory,
+};
 
 const ARCHIVE_PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
@@ -111,4 +113,20 @@ fn backup_of_format_1_restores_to_lsn_inside_import() {
         &primary.connect().execute("READ SCAN shipments LIMIT 10"),
         "[[[SP1 6 [status accepted scan_count 1]] [SP3 6 []]]]",
     );
+}
+
+#[test]
+fn backup_of_format_1_is_continued() {
+    let (directory, disk) = (extract_archive(), Disk::create_plain());
+    fs::rename(directory.path().join("data"), disk.get_data_directory()).unwrap();
+    let (primary, repository) = (start_primary(disk), Repository::create());
+    fs::rename(directory.path().join("backup"), repository.directory.path()).unwrap();
+    let old_ranges = repository.list_ranges();
+    let lsn = (primary.connect()).execute_for_number("COMMIT - INCR shipments SP1 scan_count 1");
+    repository.back_up(&primary, "");
+    assert_eq!(repository.list_ranges(), [(old_ranges[0].0, lsn)]);
+    repository.assert_restores_end_of(&primary);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "--keep-checkpoints 1");
+    repository.assert_restores_end_of(&primary);
 }

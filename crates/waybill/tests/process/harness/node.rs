@@ -24,6 +24,8 @@ pub struct Node {
     pub arguments: String,
     /// The limit on open files of the next start.
     pub descriptor_limit: Option<u64>,
+    /// Further environment variables of the next start.
+    pub environment: Vec<(&'static str, std::path::PathBuf)>,
     pub disk: Disk,
 }
 
@@ -85,6 +87,7 @@ impl Node {
             address: generate_listen_address(),
             http_url: String::new(),
             arguments: arguments.to_owned(),
+            environment: Vec::new(),
             descriptor_limit: None,
             disk,
         }
@@ -105,6 +108,7 @@ impl Node {
             command.args(arguments.split_whitespace());
         }
         let mut process = command
+            .envs(self.environment.clone())
             .arg("--data-dir")
             .arg(self.disk.get_data_directory())
             .stdout(Stdio::piped())

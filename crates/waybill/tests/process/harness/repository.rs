@@ -17,9 +17,18 @@ use super::{
 pub struct BackgroundProcess(Child);
 
 impl BackgroundProcess {
-    pub fn stop(mut self) {
-        send_signal(self.0.id() as i32, Signal::TERM);
-        assert!(self.0.wait().unwrap().success());
+    pub fn send_signal(&self, signal: Signal) {
+        send_signal(self.0.id() as i32, signal);
+    }
+
+    pub fn wait_for_exit(mut self) -> Option<i32> {
+        wait_until("the process exits", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+
+    pub fn stop(self) {
+        self.send_signal(Signal::TERM);
+        assert_eq!(self.wait_for_exit(), Some(0));
     }
 }
 
@@ -35,6 +44,8 @@ pub struct Repository {
     /// With its endpoint.
     server: Option<(BackgroundProcess, String)>,
     pub directory: TempDir,
+    /// The location on the S3 server.
+    pub url: String,
 }
 
 impl Repository {
@@ -43,6 +54,7 @@ impl Repository {
         Self {
             server: None,
             directory,
+            url: "s3://bucket/ledger".to_owned(),
         }
     }
 
@@ -87,7 +99,7 @@ impl Repository {
         let mut command = build_command(arguments);
         command.env_clear().arg("--repository");
         match &self.server {
-            Some((_, endpoint)) => command.arg("s3://bucket/ledger").envs([
+            Some((_, endpoint)) => command.arg(&self.url).envs([
                 ("AWS_ACCESS_KEY_ID", "test-key"),
                 ("AWS_SECRET_ACCESS_KEY", "test-secret"),
                 ("AWS_ENDPOINT", endpoint),
@@ -98,20 +110,28 @@ impl Repository {
         command
     }
 
-    #[track_caller]
-    pub fn back_up(&self, node: &Node, arguments: &str) -> Output {
+    pub fn run_backup(&self, node: &Node, arguments: &str) -> Output {
         let arguments = format!(
             "backup --no-discovery --address {} {arguments}",
             node.address
         );
-        run_command(&mut self.build_command(&arguments)).expect_status(0)
+        run_command(&mut self.build_command(&arguments))
+    }
+
+    #[track_caller]
+    pub fn back_up(&self, node: &Node, arguments: &str) -> Output {
+        self.run_backup(node, arguments).expect_status(0)
     }
 
     pub fn start_archiving(&self, node: &Node) -> BackgroundProcess {
-        let arguments = format!(
-            "backup --continuous --log-interval 10ms --checkpoint-interval 300ms --address {}",
+        self.start_backup(&format!(
+            "--continuous --log-interval 10ms --checkpoint-interval 300ms --address {}",
             node.address
-        );
+        ))
+    }
+
+    pub fn start_backup(&self, arguments: &str) -> BackgroundProcess {
+        let arguments = format!("backup {arguments}");
         let mut command = self.build_command(&arguments);
         // A killed backup leaves its spool behind.
         command.arg("--spool-dir").arg(self.directory.path());
@@ -163,6 +183,12 @@ impl Repository {
             self.restore(&format!("--lsn {lsn}")).connect().get_digest(),
             *digest
         );
+    }
+
+    #[track_caller]
+    pub fn assert_restores_end_of(&self, node: &Node) {
+        let digest = self.restore("").connect().get_digest();
+        assert_eq!(digest, node.connect().get_digest());
     }
 
     #[track_caller]

@@ -1,0 +1,194 @@
+//! Finds the objects from which a state can be restored. Any object may be missing or damaged.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::Result;
+use object_store::path::Path as ObjectPath;
+use waybill_engine::CheckpointPin;
+use waybill_store::CheckpointFile;
+use waybill_wal::{LogPosition, Lsn};
+
+use crate::inventory::{Inventory, LogPath};
+use crate::objects::{CheckpointObject, LogObject, Object, TableKey, TableObject, UploadId};
+use crate::{Repository, RestorableRange, is_corruption};
+
+/// Bounds the length of an error message.
+const MAX_DESCRIBED_DEFECT_COUNT: usize = 5;
+
+/// A checkpoint all of whose table files are present.
+pub struct CompleteCheckpoint {
+    pub object: CheckpointObject,
+    pub pin: CheckpointPin,
+    pub tables: Vec<(CheckpointFile, TableObject)>,
+}
+
+/// All that a restore of `path.end_lsn` reads.
+pub struct RestorePlan {
+    pub checkpoint: CompleteCheckpoint,
+    pub path: LogPath,
+}
+
+impl RestorePlan {
+    /// Returns the part of the path that recovery from the checkpoint needs.
+    pub fn get_needed_spans(&self) -> &[(LogObject, Lsn)] {
+        (self.path).get_spans_after(self.checkpoint.pin.replay_after.lsn)
+    }
+
+    pub async fn read_end_position(&self, repository: &Repository) -> Result<LogPosition> {
+        let Some((object, lsn)) = self.get_needed_spans().last() else {
+            return Ok(self.checkpoint.pin.position);
+        };
+        let batch = repository.read_frames(object).await?;
+        Ok(batch.split_after(*lsn).0.get_last())
+    }
+}
+
+/// One listing of a repository.
+pub struct Planner {
+    pub repository: Repository,
+    /// Loses each checkpoint that turns out to be incomplete.
+    pub inventory: Inventory,
+    /// The listed objects that no restore can use.
+    pub unusable_paths: Vec<ObjectPath>,
+    pub tables: HashMap<TableKey, TableObject>,
+    defects: Vec<String>,
+}
+
+impl Planner {
+    pub async fn load(repository: &Repository, excluded: &HashSet<ObjectPath>) -> Result<Self> {
+        // In this order, a running backup cannot make a listed checkpoint look incomplete.
+        let checkpoints = repository.list_objects(excluded).await?;
+        let log = repository.list_objects(excluded).await?;
+        let table_listing = repository.list_objects::<TableObject>(excluded).await?;
+        let tables = table_listing.index_tables();
+        let superseded = (table_listing.objects.iter())
+            .filter(|object| tables[&object.key].upload_id != object.upload_id);
+        let mut unusable_paths: Vec<_> = superseded.map(Object::get_path).collect();
+        let mut defects = Vec::new();
+        for (path, length) in log.damaged.into_iter().chain(table_listing.damaged) {
+            let display_path = repository.location.get_display_path(&path);
+            defects.push(format!("{} has {length} bytes", display_path.display()));
+            unusable_paths.push(path);
+        }
+        Ok(Self {
+            repository: repository.clone(),
+            inventory: Inventory::new(log.objects, checkpoints.objects),
+            unusable_paths,
+            tables,
+            defects,
+        })
+    }
+
+    /// Plans the end of the backup, unless that is before `min_lsn`.
+    pub async fn plan_end(&mut self, min_lsn: Lsn) -> Result<Option<RestorePlan>> {
+        let paths = self.inventory.list_paths().into_iter().rev();
+        self.plan_first(paths.filter(|path| path.end_lsn >= min_lsn))
+            .await
+    }
+
+    /// Plans the last commit at or below `lsn`.
+    pub async fn plan_lsn(&mut self, lsn: Lsn) -> Result<Option<RestorePlan>> {
+        // A checkpoint also covers the frames of open imports after its commit, which change no row.
+        let paths: Vec<_> = (self.inventory.checkpoints.iter())
+            .filter(|checkpoint| checkpoint.commit_lsn == lsn)
+            .map(|checkpoint| checkpoint.position_lsn)
+            .chain([lsn])
+            .map(|end_lsn| self.inventory.trace_path(end_lsn))
+            .collect();
+        self.plan_first(paths).await
+    }
+
+    /// Returns the restorable ranges, oldest first. They overlap where a promotion forked the log.
+    pub async fn list_ranges(&mut self) -> Result<Vec<RestorableRange>> {
+        let mut ranges = Vec::new();
+        for path in self.inventory.list_paths() {
+            let checkpoints = self.inventory.list_usable_checkpoints(&path);
+            if let Some(checkpoint) = self.find_complete_checkpoint(checkpoints).await? {
+                ranges.push(RestorableRange::new(&checkpoint.object, &path));
+            }
+        }
+        ranges.sort_by_key(|range| range.last_lsn);
+        Ok(ranges)
+    }
+
+    /// Says what can be restored, and which objects were found missing or damaged.
+    pub async fn describe_contents(&mut self) -> Result<String> {
+        let ranges = self.list_ranges().await?;
+        let mut parts: Vec<_> = ranges.iter().map(ToString::to_string).collect();
+        match parts.first_mut() {
+            Some(first) => first.insert_str(0, "the backup covers "),
+            None => parts.push("nothing can be restored".to_owned()),
+        }
+        parts.extend(
+            self.defects
+                .iter()
+                .take(MAX_DESCRIBED_DEFECT_COUNT)
+                .cloned(),
+        );
+        Ok(parts.join("; "))
+    }
+
+    /// Returns `None`, and forgets `object`, if it is damaged or lacks a table file.
+    pub async fn load_checkpoint(
+        &mut self,
+        object: CheckpointObject,
+    ) -> Result<Option<CompleteCheckpoint>> {
+        match self.read_complete_checkpoint(object).await {
+            Err(error) if is_corruption(&error) => {
+                self.defects.push(error.to_string());
+                self.inventory.checkpoints.retain(|other| *other != object);
+                self.unusable_paths.push(object.get_path());
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Plans the first of `paths` that can be restored, from its newest checkpoint.
+    async fn plan_first(
+        &mut self,
+        paths: impl IntoIterator<Item = LogPath>,
+    ) -> Result<Option<RestorePlan>> {
+        for path in paths {
+            let mut checkpoints = self.inventory.list_usable_checkpoints(&path);
+            checkpoints.reverse();
+            if let Some(checkpoint) = self.find_complete_checkpoint(checkpoints).await? {
+                return Ok(Some(RestorePlan { checkpoint, path }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn find_complete_checkpoint(
+        &mut self,
+        objects: Vec<CheckpointObject>,
+    ) -> Result<Option<CompleteCheckpoint>> {
+        for object in objects {
+            if let Some(checkpoint) = self.load_checkpoint(object).await? {
+                return Ok(Some(checkpoint));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_complete_checkpoint(
+        &self,
+        object: CheckpointObject,
+    ) -> Result<CompleteCheckpoint> {
+        let pin = self.repository.read_checkpoint(&object).await?;
+        let mut tables = Vec::new();
+        for file in pin.checkpoint.get_files() {
+            let Some(&table) = self.tables.get(&(&file).into()) else {
+                let path = TableObject::new(&file, UploadId::default()).get_path();
+                let reason = format!("the object is missing, and {} needs it", object.get_path());
+                return Err(self.repository.create_corruption_error(&path, reason));
+            };
+            tables.push((file, table));
+        }
+        Ok(CompleteCheckpoint {
+            object,
+            pin,
+            tables,
+        })
+    }
+}

@@ -1,0 +1,246 @@
+//! Archives what one connection to one node delivers.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+use tokio::sync::watch;
+use waybill_replication::protocol::CopyRequest;
+use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
+use waybill_wal::{LogPosition, Lsn};
+
+use crate::archive::{Archive, RestorableEnd};
+use crate::checkpoint_upload::CheckpointUpload;
+use crate::continuity::check_continuity;
+use crate::freshness::{Freshness, STALE_TIMEOUT};
+use crate::log_upload::LogUpload;
+use crate::{BackupOptions, BackupReport, Sources};
+
+/// Why another node should be tried.
+#[derive(Debug, thiserror::Error)]
+pub enum UnsuitableNode {
+    #[error("the node is not serving")]
+    NotServing,
+    #[error("its log does not hold LSN {0}")]
+    LacksLog(Lsn),
+    #[error(
+        "the node may lack acknowledged commits: for {STALE_TIMEOUT:?} it has been behind its \
+         primary, cut off from it, or a primary without contact to its followers"
+    )]
+    Stale,
+}
+
+/// The state of a backup that outlasts its connections.
+pub struct Backup<'a> {
+    pub archive: Archive,
+    pub sources: &'a Sources,
+    pub options: &'a BackupOptions,
+    pub is_stopped: watch::Receiver<bool>,
+    pub last_checkpoint_time: Option<Instant>,
+    /// The nodes that have failed since one was last current.
+    pub recent_failure_count: usize,
+    pub report: BackupReport,
+}
+
+/// The state of one connection.
+struct Session {
+    stream: CopyStream,
+    log: LogUpload,
+    checkpoint: Option<CheckpointUpload>,
+    /// Where the gapless log starts, once archived frames can be restored.
+    start_lsn: Option<Lsn>,
+    /// Whether no better node is left, so that even a stale one is copied completely.
+    is_last_choice: bool,
+}
+
+impl Backup<'_> {
+    /// Returns when a single backup is complete, the next checkpoint is due, or it is stopped.
+    pub async fn copy_from_node(&mut self, address: &str) -> Result<()> {
+        let mut session = self.open_session(address).await?;
+        let result = self.receive_events(&mut session).await;
+        // Whatever ended the session, the frames and files so far need not be copied again.
+        if let Some(checkpoint) = session.checkpoint.take() {
+            checkpoint.abandon(*self.is_stopped.borrow()).await;
+        }
+        let flushed = session.log.flush().await;
+        self.report.log_bytes += session.log.archived_bytes;
+        self.advance_end(&session).await?;
+        result.and(flushed)
+    }
+
+    async fn open_session(&mut self, address: &str) -> Result<Session> {
+        let node_count = self.sources.addresses.len();
+        let is_last_choice = node_count == 1 || self.recent_failure_count >= node_count;
+        if let Some(lost) = self.archive.lost_position {
+            let (stream, offered) = self.open_stream(address, Some(lost), false).await?;
+            self.check_history(lost, &stream, offered.as_ref()).await?;
+        }
+        let end = self.archive.end;
+        let includes_checkpoint = self.is_checkpoint_due()?;
+        let after = end.map(|end| end.position);
+        let (stream, mut offered) = self
+            .open_stream(address, after, includes_checkpoint)
+            .await?;
+        let start = stream.get_position();
+        if let Some(after) = after.filter(|&after| after != start) {
+            ensure!(is_last_choice, UnsuitableNode::LacksLog(after.lsn));
+            self.check_history(after, &stream, offered.as_ref()).await?;
+            self.archive.wait_for_maintenance().await?;
+            tracing::warn!(
+                "no node's log continues after LSN {}; the backup has a gap up to a new checkpoint",
+                after.lsn
+            );
+        }
+        if let (None, Some(offered)) = (self.archive.database_id, &offered) {
+            let database_id = offered.offer.database_id;
+            self.archive.writer.write_database_id(database_id).await?;
+            self.archive.database_id = Some(database_id);
+        }
+        tracing::info!(address, after_lsn = start.lsn, "archiving the log");
+        let start_lsn = (end.filter(|end| end.position == start)).map(|end| end.start_lsn);
+        // Another node's checkpoint can be older than the archived log, and so of no use.
+        if (offered.take_if(|offered| Some(offered.offer.replay_after.lsn) < start_lsn)).is_some() {
+            stream.release_checkpoint();
+            self.last_checkpoint_time = Some(Instant::now());
+        }
+        let (writer, spool_parent) = (&self.archive.writer, &self.options.spool_directory);
+        let checkpoint = match offered {
+            Some(offered) => {
+                Some(CheckpointUpload::start(writer, &stream, offered, spool_parent).await?)
+            }
+            None => None,
+        };
+        Ok(Session {
+            stream,
+            log: LogUpload::new(writer.clone(), start),
+            checkpoint,
+            start_lsn,
+            is_last_choice,
+        })
+    }
+
+    async fn open_stream(
+        &self,
+        address: &str,
+        after: Option<LogPosition>,
+        includes_checkpoint: bool,
+    ) -> Result<(CopyStream, Option<OfferedCheckpoint>)> {
+        let request = CopyRequest {
+            database_id: self.archive.database_id,
+            after,
+            includes_checkpoint,
+        };
+        Ok(CopyStream::open(&self.sources.connector, address, request).await?)
+    }
+
+    /// Checks the history of a node that was asked for the frames after `position`.
+    async fn check_history(
+        &self,
+        position: LogPosition,
+        stream: &CopyStream,
+        offered: Option<&OfferedCheckpoint>,
+    ) -> Result<()> {
+        let Some(offered) = offered.filter(|_| stream.get_position() != position) else {
+            return Ok(());
+        };
+        let is_same_database = self.archive.database_id.is_some();
+        check_continuity(
+            &self.archive.writer,
+            position.lsn,
+            offered,
+            is_same_database,
+        )
+        .await
+    }
+
+    async fn receive_events(&mut self, session: &mut Session) -> Result<()> {
+        let (mut quorum_lsn, mut first_quorum_lsn) = (0, None);
+        let mut freshness = Freshness::default();
+        let is_continuous = self.options.is_continuous;
+        loop {
+            match session.stream.receive_event().await? {
+                CopyEvent::Heartbeat(heartbeat) => {
+                    ensure!(heartbeat.is_serving, UnsuitableNode::NotServing);
+                    quorum_lsn = heartbeat.quorum_lsn;
+                    first_quorum_lsn.get_or_insert(quorum_lsn);
+                    if freshness.record_heartbeat(&heartbeat) {
+                        self.recent_failure_count = 0;
+                    }
+                }
+                CopyEvent::Frames(batch) => session.log.push_frames(batch),
+                CopyEvent::FileChunk {
+                    file_index,
+                    offset,
+                    bytes,
+                } => match &mut session.checkpoint {
+                    Some(checkpoint) => checkpoint.write_chunk(file_index, offset, &bytes).await?,
+                    None => bail!("a chunk arrived that was not requested"),
+                },
+            }
+            (session.log.advance(quorum_lsn, self.options.log_interval)).await?;
+            self.advance_end(session).await?;
+            let committed_lsn = session.log.get_committed_lsn();
+            if let Some(checkpoint) = &mut session.checkpoint
+                && checkpoint.has_stored_all_files()?
+                && checkpoint.offer.checkpoint_position.lsn <= committed_lsn
+            {
+                self.finish_checkpoint(session).await?;
+            }
+            if *self.is_stopped.borrow() {
+                ensure!(is_continuous, "interrupted");
+                return Ok(());
+            }
+            // Each session catches up once, so frequent checkpoints cannot starve the log.
+            let has_caught_up = session.checkpoint.is_none()
+                && first_quorum_lsn.is_some_and(|lsn| lsn <= committed_lsn);
+            let required_lsn = freshness.get_required_lsn();
+            let is_checkpoint_due = self.is_checkpoint_due()?;
+            if has_caught_up
+                && required_lsn.is_some_and(|lsn| lsn <= committed_lsn)
+                && (!is_continuous || is_checkpoint_due)
+            {
+                return Ok(());
+            }
+            if freshness.is_stale() && (is_continuous || required_lsn.is_none()) {
+                ensure!(
+                    session.is_last_choice && !has_caught_up,
+                    UnsuitableNode::Stale
+                );
+            }
+        }
+    }
+
+    async fn finish_checkpoint(&mut self, session: &mut Session) -> Result<()> {
+        let checkpoint = session.checkpoint.take().expect("it is complete");
+        session.stream.release_checkpoint();
+        session.log.flush().await?;
+        let (offer, new_bytes) = (checkpoint.offer, checkpoint.new_bytes);
+        let lsn = checkpoint.write_manifest().await?;
+        session.start_lsn.get_or_insert(offer.replay_after.lsn);
+        self.advance_end(session).await?;
+        self.last_checkpoint_time = Some(Instant::now());
+        self.report.table_bytes += new_bytes;
+        tracing::info!(lsn, new_bytes, "stored a checkpoint");
+        if self.options.is_continuous {
+            self.archive.start_maintenance(self.options);
+        }
+        Ok(())
+    }
+
+    async fn advance_end(&mut self, session: &Session) -> Result<()> {
+        let Some(start_lsn) = session.start_lsn else {
+            return Ok(());
+        };
+        let end = RestorableEnd {
+            start_lsn,
+            position: session.log.archived,
+        };
+        self.archive.advance_end(end).await
+    }
+
+    /// Also returns the error of maintenance, beside which no checkpoint may be uploaded.
+    fn is_checkpoint_due(&mut self) -> Result<bool> {
+        Ok(!self.archive.poll_maintenance()?
+            && (self.last_checkpoint_time)
+                .is_none_or(|time| time.elapsed() >= self.options.checkpoint_interval))
+    }
+}

@@ -1,0 +1,206 @@
+//! Adds and removes the objects of a repository, under a [`Lease`].
+//!
+//! A paused backup can resume after another has taken over, and its next request cannot be refused.
+//! Each kind of request is therefore harmless when it is late:
+//! - An upload has a name of its own, and a restore prefers the uploads of later generations.
+//! - The head is only a lower bound.
+//! - A removal is announced before the lease is checked, and a successor reads the announcements
+//!   after it has written its lease. Either the removal is not started, or the successor knows of it
+//!   and uploads again what it needs.
+
+use std::collections::HashSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, anyhow};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path as ObjectPath;
+use object_store::{MultipartUpload, ObjectStoreExt};
+use parking_lot::Mutex;
+use waybill_store::CheckpointFile;
+use waybill_vfs::File;
+use waybill_wal::DatabaseId;
+
+use crate::lease::Lease;
+use crate::objects::{CheckpointObject, LogObject, Object, TableObject, UploadId};
+use crate::planner::Planner;
+use crate::repository::{DATABASE, HEAD, Head, Listing};
+use crate::{Repository, ignore_corruption};
+
+const REMOVALS: &str = "removals";
+const DAMAGED: &str = "damaged";
+/// In the order of removal: dependents first, so that an interruption leaves only unused objects.
+const OBJECT_PREFIXES: [&str; 3] = [
+    CheckpointObject::PREFIX,
+    LogObject::PREFIX,
+    TableObject::PREFIX,
+];
+
+const PART_BYTES: u64 = 8 << 20;
+const MAX_CONCURRENT_PART_COUNT: usize = 2;
+
+/// The removals that are announced and not known to be complete.
+#[derive(Clone, Debug, Default)]
+struct Removals {
+    announcement_paths: Vec<ObjectPath>,
+    object_paths: HashSet<ObjectPath>,
+}
+
+#[derive(Debug)]
+pub struct Writer {
+    pub repository: Repository,
+    pub lease: Lease,
+    next_sequence: AtomicU64,
+    removals: Mutex<Removals>,
+    /// The uploads that no audit has seen yet. Their contents were verified before they were sent.
+    new_paths: Mutex<HashSet<ObjectPath>>,
+}
+
+impl Writer {
+    pub async fn open(repository: &Repository) -> Result<Self> {
+        let lease = Lease::acquire(repository).await?;
+        let mut removals = Removals::default();
+        for entry in repository.list_prefix(REMOVALS).await? {
+            let paths = repository.read_record(&entry.location, |paths: Vec<String>| paths);
+            let paths = ignore_corruption(paths.await)?
+                .flatten()
+                .unwrap_or_default();
+            (removals.object_paths).extend(paths.into_iter().map(ObjectPath::from));
+            removals.announcement_paths.push(entry.location);
+        }
+        repository.location.restrict_access(&OBJECT_PREFIXES);
+        for prefix in OBJECT_PREFIXES {
+            repository.location.remove_partial_uploads(prefix)?;
+        }
+        Ok(Self {
+            repository: repository.clone(),
+            lease,
+            next_sequence: AtomicU64::new(0),
+            removals: Mutex::new(removals),
+            new_paths: Mutex::default(),
+        })
+    }
+
+    pub fn create_upload_id(&self) -> UploadId {
+        UploadId {
+            generation: self.lease.generation,
+            sequence: self.next_sequence.fetch_add(1, Relaxed),
+        }
+    }
+
+    /// Lists the objects of one kind that no writer may be removing.
+    pub async fn list_objects<T: Object>(&self) -> Result<Listing<T>> {
+        let excluded_paths = self.removals.lock().object_paths.clone();
+        self.repository.list_objects(&excluded_paths).await
+    }
+
+    /// Returns a planner for the objects that no writer may be removing.
+    pub async fn load_planner(&self) -> Result<Planner> {
+        let excluded_paths = self.removals.lock().object_paths.clone();
+        Planner::load(&self.repository, &excluded_paths).await
+    }
+
+    /// Returns the uploads that have finished since the last call.
+    pub fn take_new_paths(&self) -> HashSet<ObjectPath> {
+        std::mem::take(&mut self.new_paths.lock())
+    }
+
+    /// Must precede all other objects, so that those of an unfinished first backup never mix with
+    /// the objects of another database.
+    pub async fn write_database_id(&self, database_id: DatabaseId) -> Result<()> {
+        self.lease.check_held().await?;
+        (self.repository.write_record(&DATABASE.into(), &database_id)).await
+    }
+
+    /// After the check, a late `head` is still not ahead of any successor that succeeds.
+    pub async fn write_head(&self, head: &Head) -> Result<()> {
+        self.lease.check_held().await?;
+        self.repository.write_record(&HEAD.into(), head).await
+    }
+
+    pub async fn write_object(&self, object: &impl Object, bytes: Vec<u8>) -> Result<()> {
+        let (store, path) = (&self.repository.location.upload_store, object.get_path());
+        store.put(&path, bytes.into()).await?;
+        self.new_paths.lock().insert(path);
+        Ok(())
+    }
+
+    /// Fails once `cancellation` is ready. A failed upload leaves no parts behind.
+    pub async fn write_table(
+        &self,
+        file: &CheckpointFile,
+        contents: &dyn File,
+        cancellation: impl Future,
+    ) -> Result<()> {
+        let object = TableObject::new(file, self.create_upload_id());
+        let read_part = |offset: u64| {
+            let mut part = vec![0; PART_BYTES.min(file.length - offset) as usize];
+            contents.read_exact_at(&mut part, offset).map(|()| part)
+        };
+        if file.length <= PART_BYTES {
+            return self.write_object(&object, read_part(0)?).await;
+        }
+        let (store, path) = (&self.repository.location.upload_store, object.get_path());
+        let mut upload: Box<dyn MultipartUpload> = store.put_multipart(&path).await?;
+        let send_parts = async {
+            let parts = stream::iter((0..file.length).step_by(PART_BYTES as usize)).map(|offset| {
+                let sending = read_part(offset).map(|part| upload.put_part(part.into()));
+                async { anyhow::Ok(sending?.await?) }
+            });
+            let parts = parts.buffer_unordered(MAX_CONCURRENT_PART_COUNT);
+            parts.try_collect::<()>().await?;
+            upload.complete().await?;
+            Ok(())
+        };
+        let result = tokio::select! {
+            result = send_parts => result,
+            _ = cancellation => Err(anyhow!("the upload of {path} was cancelled")),
+        };
+        if result.is_ok() {
+            self.new_paths.lock().insert(path);
+        } else if let Err(error) = upload.abort().await {
+            tracing::warn!("cannot abort the upload of {path}: {error}");
+        }
+        result
+    }
+
+    /// Hides a damaged object from restores and backups, and keeps it for the operator.
+    pub async fn quarantine_object(&self, path: &ObjectPath) -> Result<()> {
+        let target = ObjectPath::from(format!("{DAMAGED}/{path}"));
+        match self.repository.location.store.rename(path, &target).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    /// Removes `paths`, and completes all earlier removals.
+    pub async fn remove_objects(&self, paths: Vec<ObjectPath>) -> Result<()> {
+        if !paths.is_empty() {
+            self.announce_removal(paths).await?;
+        }
+        let removals = self.removals.lock().clone();
+        for prefix in OBJECT_PREFIXES.map(ObjectPath::from) {
+            let paths = removals.object_paths.iter();
+            let paths = paths.filter(|path| path.prefix_matches(&prefix));
+            (self.repository.remove_paths(paths.cloned().collect())).await?;
+        }
+        (self.repository.remove_paths(removals.announcement_paths)).await?;
+        *self.removals.lock() = Removals::default();
+        Ok(())
+    }
+
+    async fn announce_removal(&self, paths: Vec<ObjectPath>) -> Result<()> {
+        let id = self.create_upload_id();
+        let path = ObjectPath::from(format!("{REMOVALS}/{}-{}", id.generation, id.sequence));
+        let names: Vec<&str> = paths.iter().map(ObjectPath::as_ref).collect();
+        self.repository.write_record(&path, &names).await?;
+        if let Err(error) = self.lease.check_held().await {
+            self.repository.remove_paths(vec![path]).await?;
+            return Err(error);
+        }
+        let mut removals = self.removals.lock();
+        removals.announcement_paths.push(path);
+        removals.object_paths.extend(paths);
+        Ok(())
+    }
+}

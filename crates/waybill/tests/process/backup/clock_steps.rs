@@ -1,0 +1,129 @@
+//! `restore --time` on a primary whose wall clock steps.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use chrono::{DateTime, FixedOffset, Utc};
+use tempfile::TempDir;
+
+use crate::harness::{Node, Repository, assert_contains, overwrite_bytes, run_command};
+
+/// Adds the seconds in `$CLOCK_OFFSET_FILE` to the wall clock of a process.
+const CLOCK_LIBRARY_SOURCE: &str = r#"
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static volatile long *offset_s;
+__attribute__((constructor)) static void map_offset(void) {
+    offset_s = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("CLOCK_OFFSET_FILE"), O_RDONLY), 0);
+}
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int status = syscall(SYS_clock_gettime, clock, time);
+    if (offset_s && clock == CLOCK_REALTIME) time->tv_sec += *offset_s;
+    return status;
+}
+"#;
+
+/// Commits once with each clock offset, in seconds; `None` restarts the primary. Checks that the
+/// true time before each commit but the first gives the state of that time or, exactly where
+/// `refusals` has a message, is refused.
+fn check_restores(offsets_s: &[Option<i64>], refusals: &[Option<&str>]) {
+    let directory = TempDir::new().unwrap();
+    let [source_path, library_path, offset_path] =
+        ["clock.c", "clock.so", "offset"].map(|name| directory.path().join(name));
+    fs::write(&source_path, CLOCK_LIBRARY_SOURCE).unwrap();
+    fs::write(&offset_path, [0; 8]).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]);
+    run_command(compiler.args([&library_path, &source_path])).expect_status(0);
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    primary.environment = vec![
+        ("LD_PRELOAD", library_path),
+        ("CLOCK_OFFSET_FILE", offset_path.clone()),
+    ];
+    let mut states = Vec::new();
+    for offset_s in [&None].into_iter().chain(offsets_s) {
+        let Some(offset_s) = offset_s else {
+            primary.kill();
+            primary.start();
+            continue;
+        };
+        states.push((SystemTime::now(), primary.connect().get_digest()));
+        overwrite_bytes(&offset_path, 0, &offset_s.to_ne_bytes());
+        (primary.connect()).execute_for_number("COMMIT - INCR t k n 1");
+        if states.len() % 2 == 0 {
+            repository.back_up(&primary, "");
+        }
+    }
+    repository.back_up(&primary, "");
+    assert_eq!(states.len() - 1, refusals.len());
+    for ((time, digest), refusal) in states[1..].iter().zip(refusals) {
+        let arguments = format!("--time {}", humantime::format_rfc3339_micros(*time));
+        match refusal {
+            Some(message) => repository.assert_refuses(&arguments, 1, message),
+            None => {
+                let restored = repository.restore(&arguments).connect().get_digest();
+                assert_eq!(restored, *digest);
+            }
+        }
+    }
+}
+
+const OUT_OF_ORDER: Option<&str> = Some("the commit times are out of order");
+const AHEAD: Option<&str> = Some("the primary's clock was ahead");
+
+#[test]
+fn corrected_forward_step_refuses_the_times_that_it_covers() {
+    let offsets_s = [0, 0, 3600, 0, 0].map(Some);
+    check_restores(&offsets_s, &[None, AHEAD, AHEAD, OUT_OF_ORDER]);
+}
+
+#[test]
+fn corrected_backward_step_refuses_the_times_that_it_covers() {
+    let offsets_s = [0, 0, -3600, -3600, 0, 0].map(Some);
+    let stepped_back = Some("the primary's clock had stepped back");
+    check_restores(
+        &offsets_s,
+        &[OUT_OF_ORDER, stepped_back, stepped_back, stepped_back, None],
+    );
+}
+
+#[test]
+fn new_primary_with_clock_ahead_is_not_trusted() {
+    let offsets_s = [Some(0), Some(0), None, Some(3600), Some(3600)];
+    check_restores(&offsets_s, &[None, AHEAD, AHEAD]);
+}
+
+#[test]
+fn restart_with_right_clock_refuses_nothing() {
+    check_restores(&[Some(0), Some(0), None, Some(0), Some(0)], &[None; 3]);
+}
+
+#[test]
+fn time_with_offset_restores_idle_period_and_prints_commit_time() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    let before_commit = SystemTime::now();
+    connection.put_rows("a/", 1);
+    let (time, digest) = (SystemTime::now(), connection.get_digest());
+    // Longer than the difference that two clocks may have.
+    sleep(Duration::from_secs(3));
+    connection.put_rows("b/", 1);
+    repository.back_up(&primary, "");
+    let offset = FixedOffset::east_opt(3600).unwrap();
+    let text = DateTime::<Utc>::from(time)
+        .with_timezone(&offset)
+        .to_rfc3339();
+    assert_contains(&text, "+01:00");
+    let (output, mut restored) = repository.run_restore(&format!("--time {text}"));
+    let stdout = output.expect_status(0).stdout;
+    let printed = humantime::parse_rfc3339(stdout.split_whitespace().last().unwrap()).unwrap();
+    assert!((before_commit..time).contains(&printed), "{stdout}");
+    restored.start();
+    assert_eq!(restored.connect().get_digest(), digest);
+}

@@ -1,0 +1,161 @@
+//! Repositories that something other than a backup has changed, and their locations.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::process::Signal;
+
+use crate::harness::{Node, Repository, assert_contains, flip_bit, run_command, wait_until};
+
+/// Returns a backup with one checkpoint and three log objects, and the paths of its objects.
+fn create_backup(primary: &Node) -> (Repository, Vec<PathBuf>) {
+    let (repository, mut connection) = (Repository::create(), primary.connect());
+    connection.put_rows("a/", 100);
+    connection.execute_for_number("DB.CHECKPOINT");
+    for prefix in ["b/", "c/", "d/"] {
+        connection.put_rows(prefix, 100);
+        repository.back_up(primary, "");
+    }
+    let objects = ["log", "checkpoints", "tables"].map(|prefix| repository.list_objects(prefix));
+    let records = ["head", "database"].map(|name| repository.directory.path().join(name));
+    let paths = objects.into_iter().flatten().chain(records).collect();
+    (repository, paths)
+}
+
+fn check_backup_replaces_each_object(damage_object: fn(&Path)) {
+    for index in 0.. {
+        let primary = Node::create_primary("");
+        let (repository, paths) = create_backup(&primary);
+        let Some(path) = paths.get(index) else {
+            return assert!(index >= 7);
+        };
+        damage_object(path);
+        repository.back_up(&primary, "");
+        repository.assert_restores_end_of(&primary);
+    }
+}
+
+#[test]
+fn backup_replaces_deleted_object() {
+    check_backup_replaces_each_object(|path| fs::remove_file(path).unwrap());
+}
+
+#[test]
+fn backup_replaces_truncated_object() {
+    check_backup_replaces_each_object(|path| {
+        let contents = fs::read(path).unwrap();
+        fs::write(path, &contents[..contents.len() / 2]).unwrap();
+    });
+}
+
+#[test]
+fn backup_replaces_object_with_flipped_bit() {
+    check_backup_replaces_each_object(|path| flip_bit(path, path.metadata().unwrap().len() / 2));
+}
+
+#[test]
+fn continuous_backup_replaces_objects_that_are_deleted_meanwhile() {
+    let primary = Node::create_primary("");
+    let (repository, paths) = create_backup(&primary);
+    let archiver = repository.start_archiving(&primary);
+    repository.wait_for_lsn(primary.connect().put_rows("e/", 1));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the repository is complete again", || {
+        repository.run_restore("").0.status == Some(0)
+    });
+    repository.wait_for_lsn(primary.connect().put_rows("f/", 1));
+    archiver.stop();
+    repository.assert_restores_end_of(&primary);
+}
+
+#[test]
+fn continuous_backup_fails_if_it_is_stopped_without_needed_object() {
+    let primary = Node::create_primary("");
+    let (repository, _) = create_backup(&primary);
+    let archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
+    repository.wait_for_lsn(primary.connect().put_rows("e/", 1));
+    repository.wait_for_lsn(primary.connect().put_rows("f/", 1));
+    fs::remove_file(&repository.list_objects("log")[0]).unwrap();
+    archiver.send_signal(Signal::TERM);
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+}
+
+#[test]
+fn repository_without_database_id_refuses_another_database() {
+    let primary = Node::create_primary("");
+    let (repository, _) = create_backup(&primary);
+    let other = Node::create_primary("--log-retention 0");
+    other.connect().truncate_log_past(20);
+    for name in ["database", "head"] {
+        fs::remove_file(repository.directory.path().join(name)).unwrap();
+        let output = repository.run_backup(&other, "").expect_status(1);
+        assert_contains(&output.stderr, "foreign database");
+    }
+    repository.back_up(&primary, "");
+    repository.assert_restores_end_of(&primary);
+}
+
+#[test]
+fn forked_history_is_refused_also_behind_gap() {
+    let (repository, mut primary) = (
+        Repository::create(),
+        Node::create_primary("--log-retention 0"),
+    );
+    primary.kill();
+    let old_files = primary.disk.read_files();
+    primary.start();
+    let lsn = primary.connect().put_rows("first/", 1);
+    repository.back_up(&primary, "");
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    primary.disk.restore_files(&old_files);
+    primary.start();
+    primary.connect().put_rows("second/", 1);
+    for _ in 0..2 {
+        let output = repository.run_backup(&primary, "").expect_status(1);
+        assert_contains(&output.stderr, "forked history");
+        primary.connect().truncate_log_past(lsn + 2);
+    }
+    assert_eq!(repository.restore("").connect().get_digest(), digest);
+}
+
+#[test]
+fn objects_are_private_and_partial_uploads_are_removed() {
+    let primary = Node::create_primary("");
+    let (repository, paths) = create_backup(&primary);
+    for path in &paths {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    let partial_path = repository.directory.path().join("tables/0-1-2-3#1");
+    fs::write(&partial_path, "partial").unwrap();
+    repository.back_up(&primary, "");
+    assert!(!partial_path.exists());
+}
+
+#[test]
+fn s3_prefix_is_stored_as_typed_and_missing_bucket_is_named() {
+    let Some(mut repository) = Repository::serve_over_s3() else {
+        return;
+    };
+    let (primary, bucket) = (
+        Node::create_primary(""),
+        repository.directory.path().join("bucket"),
+    );
+    // Format version 1 stored the prefix `äldre~1` like this.
+    for url in ["s3://bucket/läger~1", "s3://bucket/%C3%A4ldre%7E1"] {
+        repository.url = url.to_owned();
+        repository.back_up(&primary, "");
+        assert!(
+            bucket
+                .join(&url["s3://bucket/".len()..])
+                .join("head")
+                .exists()
+        );
+    }
+    repository.url = "s3://bucket/äldre~1".to_owned();
+    repository.assert_restores_end_of(&primary);
+    repository.url = "s3://absent/ledger".to_owned();
+    let output = run_command(&mut repository.build_command("restore --list")).expect_status(1);
+    assert_contains(&output.stderr, "NoSuchBucket");
+}

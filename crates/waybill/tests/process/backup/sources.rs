@@ -1,0 +1,56 @@
+//! Nodes that a backup must not rely on.
+
+use rustix::process::Signal;
+
+use crate::harness::{Node, Proxy, Repository, Secrets, assert_contains, run_command};
+
+#[test]
+fn single_backup_from_cut_off_follower_stores_its_data_and_fails() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let follower = Node::create_follower(&primary.address);
+    primary.connect().put_rows("a/", 1);
+    follower.assert_same_data(&primary);
+    primary.send_signal(Signal::STOP);
+    let output = repository.run_backup(&follower, "").expect_status(1);
+    assert_contains(&output.stderr, "the node may lack acknowledged commits");
+    repository.assert_restores_end_of(&follower);
+}
+
+#[test]
+fn backups_leave_cut_off_follower() {
+    let primary = Node::create_primary("");
+    // It keeps the primary's own lag low.
+    let _connected_follower = Node::create_follower(&primary.address);
+    let proxy = Proxy::start(&primary.address);
+    let follower = Node::create_follower(&proxy.address);
+    let addresses = format!("--address {},{}", follower.address, primary.address);
+    let (continuous, single) = (Repository::create(), Repository::create());
+    let archiver = continuous.start_backup(&format!("--continuous {addresses}"));
+    continuous.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    proxy.pause();
+    let lsn = primary.connect().put_rows("b/", 1);
+    run_command(&mut single.build_command(&format!("backup {addresses}"))).expect_status(0);
+    single.assert_restores_end_of(&primary);
+    continuous.wait_for_lsn(lsn);
+    archiver.stop();
+}
+
+#[test]
+fn continuous_backup_ends_at_foreign_database() {
+    let repository = Repository::create();
+    repository.back_up(&Node::create_primary(""), "");
+    let output = repository.run_backup(&Node::create_primary(""), "--continuous");
+    assert_contains(&output.expect_status(1).stderr, "foreign database");
+}
+
+#[test]
+fn continuous_backup_ends_without_admin_password() {
+    let (repository, secrets) = (Repository::create(), Secrets::generate());
+    let primary = secrets.start_node("");
+    secrets.write_file("wrong", "wrong-password\n");
+    for (role, code) in [("read", "NOPERM"), ("wrong", "WRONGPASS")] {
+        let arguments = format!("--continuous {}", secrets.get_client_options(role));
+        let output = repository.run_backup(&primary, &arguments);
+        assert_contains(&output.expect_status(1).stderr, code);
+    }
+}
