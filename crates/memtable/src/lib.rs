@@ -5,20 +5,20 @@
 //! readers need no lock, retry or reclamation protocol.
 //!
 //! A reader sees every insert that happened before its call began, and may see later ones. To read
-//! a snapshot, it passes an `at_lsn` whose inserts were all complete before the call.
+//! a snapshot, it passes a `max_sequence_number` whose inserts were all complete before the call.
 //!
 //! ```
-//! use waybill_memtable::{Entry, MemtableWriter};
+//! use waybill_memtable::{Entry, MemtableWriter, SequenceNumber};
 //!
 //! let mut writer = MemtableWriter::new();
-//! let written = Entry { key: b"parcel", version: 7, value: Some(b"loaded"), commit_lsn: 7 };
-//! let deleted = Entry { version: 9, value: None, commit_lsn: 9, ..written };
+//! let written = Entry { key: b"parcel", version: 7, value: Some(b"loaded"), sequence_number: SequenceNumber(7) };
+//! let deleted = Entry { version: 9, value: None, sequence_number: SequenceNumber(9), ..written };
 //! writer.insert_batch(&[written, deleted]);
 //!
 //! let memtable = writer.get_memtable();
-//! assert_eq!(memtable.get(b"parcel", 6), None);
-//! assert_eq!(memtable.get(b"parcel", 8), Some(written));
-//! assert_eq!(memtable.get(b"parcel", 9), Some(deleted));
+//! assert_eq!(memtable.get(b"parcel", SequenceNumber(6)), None);
+//! assert_eq!(memtable.get(b"parcel", SequenceNumber(8)), Some(written));
+//! assert_eq!(memtable.get(b"parcel", SequenceNumber(9)), Some(deleted));
 //! ```
 
 mod arena;
@@ -45,6 +45,23 @@ pub use crate::scan::{Scan, Seek};
 pub use crate::search::Search;
 pub use crate::writer::MemtableWriter;
 
+/// Orders the writes to the memtables of one store. It is local to a process, and is not an LSN.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SequenceNumber(pub u64);
+
+impl SequenceNumber {
+    /// Precedes the first write.
+    pub const ZERO: Self = Self(0);
+    /// A read at this number sees every write.
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// Returns the following number.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
 /// One write of one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
@@ -54,8 +71,8 @@ pub struct Entry<'a> {
     pub version: u64,
     /// `None` is a tombstone.
     pub value: Option<&'a [u8]>,
-    /// The lowest `at_lsn` at which the entry is visible.
-    pub commit_lsn: u64,
+    /// The lowest `max_sequence_number` at which the entry is visible.
+    pub sequence_number: SequenceNumber,
 }
 
 /// The read side of a memtable, created and filled by a [`MemtableWriter`].
@@ -76,9 +93,10 @@ struct Statistics {
 }
 
 impl Memtable {
-    /// Returns the newest entry for `key` with `commit_lsn <= at_lsn`, which may be a tombstone.
-    pub fn get(&self, key: &[u8], at_lsn: u64) -> Option<Entry<'_>> {
-        self.begin_search(key, KeyHash::new(key))?.finish(at_lsn)
+    /// Returns the newest entry for `key` with `sequence_number <= max_sequence_number`, which may be a tombstone.
+    pub fn get(&self, key: &[u8], max_sequence_number: SequenceNumber) -> Option<Entry<'_>> {
+        self.begin_search(key, KeyHash::new(key))?
+            .finish(max_sequence_number)
     }
 
     /// Defers the prefetch of what a later lookup of the key with `hash` reads first.
@@ -97,9 +115,16 @@ impl Memtable {
     }
 
     /// Iterates from `start` in ascending key order, or in descending order if `reverse`. Yields
-    /// for each key what [`Memtable::get`] returns at `at_lsn`.
-    pub fn scan(&self, start: Bound<&[u8]>, reverse: bool, at_lsn: u64) -> Scan<'_> {
-        *self.begin_scan(start, None, reverse, at_lsn).finish()
+    /// for each key what [`Memtable::get`] returns at `max_sequence_number`.
+    pub fn scan(
+        &self,
+        start: Bound<&[u8]>,
+        reverse: bool,
+        max_sequence_number: SequenceNumber,
+    ) -> Scan<'_> {
+        *self
+            .begin_scan(start, None, reverse, max_sequence_number)
+            .finish()
     }
 
     /// Begins [`Memtable::scan`] in steps. The scan may stop anywhere after it has passed `end`.
@@ -109,9 +134,15 @@ impl Memtable {
         start: Bound<&'k [u8]>,
         end: Option<&'k [u8]>,
         reverse: bool,
-        at_lsn: u64,
+        max_sequence_number: SequenceNumber,
     ) -> Seek<'_, 'k> {
-        Seek::new(self.tree.load_root(), start, end, reverse, at_lsn)
+        Seek::new(
+            self.tree.load_root(),
+            start,
+            end,
+            reverse,
+            max_sequence_number,
+        )
     }
 
     /// Returns the bytes allocated for the entries, the tree and the filter.

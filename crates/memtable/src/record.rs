@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A key's record number `n` links to numbers `n - 1` and `n & (n - 1)`, as in a Fenwick tree.
-//! Appending follows one link on average, and finding any LSN follows O(log² n).
+//! Appending follows one link on average, and finding any sequence number follows O(log² n).
 
 use std::alloc::Layout;
 use std::marker::PhantomData;
@@ -15,14 +15,14 @@ use std::slice;
 
 use waybill_prefetch::{defer_prefetch_lines, prefetch_lines};
 
-use crate::Entry;
 use crate::arena::{Allocator, Region};
+use crate::{Entry, SequenceNumber};
 
 /// The cache lines of a row of typical length.
 const TYPICAL_LINE_COUNT: usize = 4;
 
 struct Header {
-    commit_lsn: u64,
+    sequence_number: SequenceNumber,
     version: u64,
     value_length: u32,
     key_length: u16,
@@ -56,7 +56,7 @@ impl<'a> Record<'a> {
         let (key, value) = (entry.key, entry.value.unwrap_or_default());
         let links = previous.map(Self::create_successor_links);
         let header = Header {
-            commit_lsn: entry.commit_lsn,
+            sequence_number: entry.sequence_number,
             version: entry.version,
             value_length: value.len().try_into().expect("value length fits in u32"),
             key_length: key.len().try_into().expect("key length fits in u16"),
@@ -141,10 +141,10 @@ impl<'a> Record<'a> {
         self.get_key_and_value().0
     }
 
-    /// Returns the first entry with `commit_lsn <= at_lsn` among this record and its predecessors.
+    /// Returns the first entry with `sequence_number <= max_sequence_number` among this record and its predecessors.
     #[inline]
-    pub(crate) fn find_entry(mut self, at_lsn: u64) -> Option<Entry<'a>> {
-        let is_hidden = |record: Self| record.get_header().commit_lsn > at_lsn;
+    pub(crate) fn find_entry(mut self, max_sequence_number: SequenceNumber) -> Option<Entry<'a>> {
+        let is_hidden = |record: Self| record.get_header().sequence_number > max_sequence_number;
         while is_hidden(self) {
             let Links { previous, skip, .. } = self.get_links()?;
             self = if is_hidden(previous) && is_hidden(skip) {
@@ -159,7 +159,7 @@ impl<'a> Record<'a> {
             key,
             version: header.version,
             value: (!header.is_tombstone).then_some(value),
-            commit_lsn: header.commit_lsn,
+            sequence_number: header.sequence_number,
         })
     }
 

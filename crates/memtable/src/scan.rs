@@ -6,16 +6,16 @@ use std::ops::{Bound, Range};
 
 use arrayvec::ArrayVec;
 
-use crate::Entry;
 use crate::node::{MAX_LEVEL_COUNT, Node, NodeView};
 use crate::search::Descent;
+use crate::{Entry, SequenceNumber};
 
 /// An iterator over a memtable at one LSN, created by [`Memtable::scan`](crate::Memtable::scan).
 pub struct Scan<'a> {
     /// Each node from the root downwards, with the ranks that remain to be visited.
     path: ArrayVec<(NodeView<'a>, Range<u8>), MAX_LEVEL_COUNT>,
     reverse: bool,
-    at_lsn: u64,
+    max_sequence_number: SequenceNumber,
 }
 
 /// The search for the start of a [`Scan`], in steps like a [`Search`](crate::Search). Created by
@@ -37,12 +37,12 @@ impl<'a, 'k> Seek<'a, 'k> {
         start: Bound<&'k [u8]>,
         end: Option<&'k [u8]>,
         reverse: bool,
-        at_lsn: u64,
+        max_sequence_number: SequenceNumber,
     ) -> Self {
         let mut scan = Box::new(Scan {
             path: ArrayVec::new(),
             reverse,
-            at_lsn,
+            max_sequence_number,
         });
         let descent = root.and_then(|root| match start {
             Bound::Included(key) | Bound::Excluded(key) => Some(Descent::new(root, key)),
@@ -144,7 +144,7 @@ impl<'a> Iterator for Scan<'a> {
             };
             if !view.node.is_leaf() {
                 self.push_whole_node(view.get_child(rank));
-            } else if let Some(entry) = view.get_record(rank).find_entry(self.at_lsn) {
+            } else if let Some(entry) = view.get_record(rank).find_entry(self.max_sequence_number) {
                 return Some(entry);
             }
         }

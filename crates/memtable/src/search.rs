@@ -4,8 +4,8 @@
 
 use std::mem;
 
-use crate::Entry;
 use crate::node::{Node, NodeView};
+use crate::{Entry, SequenceNumber};
 
 /// The top levels have about a hundred nodes, which stay in the CPU cache.
 const CACHED_LEVEL_COUNT: u8 = 3;
@@ -88,11 +88,12 @@ impl<'a, 'k> Search<'a, 'k> {
         })
     }
 
-    /// Returns the newest entry with `commit_lsn <= at_lsn`, which may be a tombstone.
+    /// Returns the newest entry with `sequence_number <= max_sequence_number`, which may be a tombstone.
     #[inline]
-    pub fn finish(self, at_lsn: u64) -> Option<Entry<'a>> {
+    pub fn finish(self, max_sequence_number: SequenceNumber) -> Option<Entry<'a>> {
         let key = self.descent.key;
         let leaf = (self.leaf).unwrap_or_else(|| self.descent.node.find_leaf(key).load());
-        leaf.get_record(leaf.search(key).ok()?).find_entry(at_lsn)
+        leaf.get_record(leaf.search(key).ok()?)
+            .find_entry(max_sequence_number)
     }
 }

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use crate::filter::{FilterWriter, KeyHash};
 use crate::insert::Inserter;
 use crate::node::{Node, Tree};
-use crate::{Entry, Memtable};
+use crate::{Entry, Memtable, SequenceNumber};
 
 /// The number of keys that descend the tree together, and so of cache misses that overlap.
 const GROUP_SIZE: usize = 32;
@@ -18,7 +18,7 @@ const GROUP_SIZE: usize = 32;
 pub struct MemtableWriter {
     memtable: Arc<Memtable>,
     filter_writer: FilterWriter,
-    last_commit_lsn: u64,
+    last_sequence_number: SequenceNumber,
     distinct_bytes: usize,
 }
 
@@ -33,11 +33,11 @@ impl MemtableWriter {
         &self.memtable
     }
 
-    /// Copies `entry` into the memtable. Of entries with equal key and `commit_lsn`, the last wins.
+    /// Copies `entry` into the memtable. Of entries with equal key and `sequence_number`, the last wins.
     ///
     /// # Panics
     ///
-    /// If `commit_lsn` is lower than that of an earlier entry, or the key exceeds 65,535 bytes.
+    /// If `sequence_number` is lower than that of an earlier entry, or the key exceeds 65,535 bytes.
     pub fn insert(&mut self, entry: Entry<'_>) {
         self.insert_batch(&[entry]);
     }
@@ -63,12 +63,12 @@ impl MemtableWriter {
             };
             for (index, entry) in group.iter().enumerate() {
                 assert!(
-                    entry.commit_lsn >= self.last_commit_lsn,
-                    "commit_lsn={} is below the previous commit_lsn={}",
-                    entry.commit_lsn,
-                    self.last_commit_lsn
+                    entry.sequence_number >= self.last_sequence_number,
+                    "sequence_number={} is below the previous sequence_number={}",
+                    entry.sequence_number.0,
+                    self.last_sequence_number.0
                 );
-                self.last_commit_lsn = entry.commit_lsn;
+                self.last_sequence_number = entry.sequence_number;
                 let leaf_hint = match &leaves {
                     Some(leaves) => Some(leaves[index]),
                     None => tree.find_last_leaf_for(entry.key),

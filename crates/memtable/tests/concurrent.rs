@@ -7,20 +7,20 @@ use std::thread;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_memtable::{Entry, Memtable, MemtableWriter};
+use waybill_memtable::{Entry, Memtable, MemtableWriter, SequenceNumber};
 
-const LAST_LSN: u64 = if cfg!(miri) { 120 } else { 300_000 };
+const LAST_SEQUENCE: u64 = if cfg!(miri) { 120 } else { 300_000 };
 const READER_COUNT: u64 = 3;
 const SCAN_LIMIT: usize = if cfg!(miri) { 4 } else { 40 };
 
-/// Inserts one key per LSN and publishes the LSNs, while readers check the published ones.
+/// Inserts one key per sequence number and publishes the sequence numbers, while readers check the published ones.
 fn check_concurrent_reads(generate_key: impl Fn(u64) -> Vec<u8>) {
-    let keys = Vec::from_iter((1..=LAST_LSN).map(generate_key));
-    let entries = Vec::from_iter(keys.iter().zip(1..).map(|(key, lsn)| Entry {
+    let keys = Vec::from_iter((1..=LAST_SEQUENCE).map(generate_key));
+    let entries = Vec::from_iter(keys.iter().zip(1..).map(|(key, sequence)| Entry {
         key,
-        version: lsn,
-        value: (lsn % 7 != 0).then_some(key),
-        commit_lsn: lsn,
+        version: sequence,
+        value: (sequence % 7 != 0).then_some(key),
+        sequence_number: SequenceNumber(sequence),
     }));
     let mut sorted_entries = entries.clone();
     sorted_entries.sort_by_key(|entry| entry.key);
@@ -28,28 +28,28 @@ fn check_concurrent_reads(generate_key: impl Fn(u64) -> Vec<u8>) {
 
     let mut writer = MemtableWriter::new();
     let memtable = writer.get_memtable().clone();
-    let published_lsn = AtomicU64::new(0);
+    let published_sequence = AtomicU64::new(0);
     thread::scope(|scope| {
         for seed in 0..READER_COUNT {
-            let (memtable, published_lsn) = (&memtable, &published_lsn);
+            let (memtable, published_sequence) = (&memtable, &published_sequence);
             let (keys, histories) = (&keys, &histories);
             scope.spawn(move || {
                 let mut random = SmallRng::seed_from_u64(seed);
-                let mut at_lsn = 0;
-                while at_lsn < LAST_LSN {
-                    at_lsn = published_lsn.load(Ordering::Acquire);
-                    // The keys around `at_lsn` are in the nodes that the writer is changing.
-                    let index = (at_lsn + random.random_range(0..16)).saturating_sub(8);
-                    let key = &keys[index.min(LAST_LSN - 1) as usize];
-                    check_snapshot(memtable, histories, key, at_lsn);
+                let mut max_sequence = 0;
+                while max_sequence < LAST_SEQUENCE {
+                    max_sequence = published_sequence.load(Ordering::Acquire);
+                    // The keys around `max_sequence` are in the nodes that the writer is changing.
+                    let index = (max_sequence + random.random_range(0..16)).saturating_sub(8);
+                    let key = &keys[index.min(LAST_SEQUENCE - 1) as usize];
+                    check_snapshot(memtable, histories, key, max_sequence);
                 }
             });
         }
         // Releases the readers even if the writer panics.
-        let _guard = PublishOnDrop(&published_lsn);
+        let _guard = PublishOnDrop(&published_sequence);
         for batch in entries.chunks(5) {
             writer.insert_batch(batch);
-            published_lsn.store(batch[batch.len() - 1].commit_lsn, Ordering::Release);
+            published_sequence.store(batch[batch.len() - 1].sequence_number.0, Ordering::Release);
         }
     });
 }
@@ -58,23 +58,30 @@ struct PublishOnDrop<'a>(&'a AtomicU64);
 
 impl Drop for PublishOnDrop<'_> {
     fn drop(&mut self) {
-        self.0.store(LAST_LSN, Ordering::Release);
+        self.0.store(LAST_SEQUENCE, Ordering::Release);
     }
 }
 
-/// `histories` holds the entries of each key in LSN order, sorted by key.
-fn check_snapshot(memtable: &Memtable, histories: &[&[Entry]], key: &[u8], at_lsn: u64) {
-    fn find_visible<'a>(history: &[Entry<'a>], at_lsn: u64) -> Option<Entry<'a>> {
-        let visible_count = history.partition_point(|entry| entry.commit_lsn <= at_lsn);
+/// `histories` holds the entries of each key in sequence number order, sorted by key.
+fn check_snapshot(memtable: &Memtable, histories: &[&[Entry]], key: &[u8], max_sequence: u64) {
+    fn find_visible<'a>(history: &[Entry<'a>], max_sequence: u64) -> Option<Entry<'a>> {
+        let visible_count =
+            history.partition_point(|entry| entry.sequence_number.0 <= max_sequence);
         history[..visible_count].last().copied()
     }
     let index = histories.partition_point(|history| history[0].key < key);
-    let expected = find_visible(histories[index], at_lsn);
-    assert_eq!(memtable.get(key, at_lsn), expected, "at_lsn={at_lsn}");
-    let newest_lsn = memtable.get(key, u64::MAX).map(|entry| entry.commit_lsn);
+    let expected = find_visible(histories[index], max_sequence);
+    assert_eq!(
+        memtable.get(key, SequenceNumber(max_sequence)),
+        expected,
+        "max_sequence={max_sequence}"
+    );
+    let newest_sequence = memtable
+        .get(key, SequenceNumber::MAX)
+        .map(|entry| entry.sequence_number.0);
     assert!(
-        newest_lsn >= expected.map(|entry| entry.commit_lsn),
-        "at_lsn={at_lsn}"
+        newest_sequence >= expected.map(|entry| entry.sequence_number.0),
+        "max_sequence={max_sequence}"
     );
 
     let window = index.saturating_sub(SCAN_LIMIT)..histories.len().min(index + SCAN_LIMIT);
@@ -82,29 +89,41 @@ fn check_snapshot(memtable: &Memtable, histories: &[&[Entry]], key: &[u8], at_ls
     let expected = Vec::from_iter(
         histories[window]
             .iter()
-            .filter_map(|history| find_visible(history, at_lsn)),
+            .filter_map(|history| find_visible(history, max_sequence)),
     );
     for (start, reverse) in [(key_range.start(), false), (key_range.end(), true)] {
-        let scan = memtable.scan(Bound::Included(start), reverse, at_lsn);
+        let scan = memtable.scan(
+            Bound::Included(start),
+            reverse,
+            SequenceNumber(max_sequence),
+        );
         let mut actual = Vec::from_iter(scan.take_while(|entry| key_range.contains(&entry.key)));
         if reverse {
             actual.reverse();
         }
-        assert_eq!(actual, expected, "reverse={reverse} at_lsn={at_lsn}");
+        assert_eq!(
+            actual, expected,
+            "reverse={reverse} max_sequence={max_sequence}"
+        );
     }
 }
 
 #[test]
 fn snapshots_are_exact_during_random_inserts() {
-    check_concurrent_reads(|lsn| lsn.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().into());
+    check_concurrent_reads(|sequence| {
+        sequence
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .to_be_bytes()
+            .into()
+    });
 }
 
 #[test]
 fn snapshots_are_exact_during_ascending_inserts() {
-    check_concurrent_reads(|lsn| format!("warehouse/north/{lsn:012}").into());
+    check_concurrent_reads(|sequence| format!("warehouse/north/{sequence:012}").into());
 }
 
 #[test]
 fn snapshots_are_exact_during_updates_and_splits_of_the_same_leaves() {
-    check_concurrent_reads(|lsn| format!("{:06}", lsn / 8 + lsn * 7 % 23).into());
+    check_concurrent_reads(|sequence| format!("{:06}", sequence / 8 + sequence * 7 % 23).into());
 }

@@ -2,14 +2,14 @@
 
 use std::ops::Bound;
 
-use waybill_memtable::{Entry, MemtableWriter};
+use waybill_memtable::{Entry, MemtableWriter, SequenceNumber};
 
-fn create_entry<'a>(key: &'a [u8], value: &'a [u8], commit_lsn: u64) -> Entry<'a> {
+fn create_entry<'a>(key: &'a [u8], value: &'a [u8], sequence_number: u64) -> Entry<'a> {
     Entry {
         key,
-        version: commit_lsn,
+        version: sequence_number,
         value: Some(value),
-        commit_lsn,
+        sequence_number: SequenceNumber(sequence_number),
     }
 }
 
@@ -18,8 +18,13 @@ fn empty_memtable_has_no_entries_and_no_arena() {
     let mut writer = MemtableWriter::new();
     writer.insert_batch(&[]);
     let memtable = writer.get_memtable();
-    assert_eq!(memtable.get(b"", u64::MAX), None);
-    assert_eq!(memtable.scan(Bound::Unbounded, true, u64::MAX).next(), None);
+    assert_eq!(memtable.get(b"", SequenceNumber::MAX), None);
+    assert_eq!(
+        memtable
+            .scan(Bound::Unbounded, true, SequenceNumber::MAX)
+            .next(),
+        None
+    );
     assert_eq!(
         (memtable.get_key_count(), memtable.get_memory_bytes()),
         (0, 0)
@@ -48,7 +53,11 @@ fn keys_and_values_of_all_sizes_outlive_the_writer() {
     let memtable = writer.get_memtable().clone();
     drop(writer);
 
-    assert!(memtable.scan(Bound::Unbounded, false, 1).eq(entries));
+    assert!(
+        memtable
+            .scan(Bound::Unbounded, false, SequenceNumber(1))
+            .eq(entries)
+    );
     let value_bytes = value_lengths.iter().sum::<usize>() as u64;
     assert!((value_bytes..value_bytes + (1 << 20)).contains(&memtable.get_memory_bytes()));
 }
@@ -60,17 +69,20 @@ fn every_version_of_a_hot_key_is_found() {
     for index in 1..=500_000 {
         writer.insert(create_entry(b"depot", b"", 2 * index));
     }
-    for at_lsn in 0..=1_000_001 {
-        let found_lsn = writer
+    for max_sequence in 0..=1_000_001 {
+        let found_sequence = writer
             .get_memtable()
-            .get(b"depot", at_lsn)
-            .map(|entry| entry.commit_lsn);
-        assert_eq!(found_lsn, (at_lsn >= 2).then_some(at_lsn & !1));
+            .get(b"depot", SequenceNumber(max_sequence))
+            .map(|entry| entry.sequence_number.0);
+        assert_eq!(
+            found_sequence,
+            (max_sequence >= 2).then_some(max_sequence & !1)
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "commit_lsn=4 is below the previous commit_lsn=5")]
-fn decreasing_commit_lsn_panics() {
+#[should_panic(expected = "sequence_number=4 is below the previous sequence_number=5")]
+fn decreasing_sequence_number_panics() {
     MemtableWriter::new().insert_batch(&[create_entry(b"a", b"", 5), create_entry(b"b", b"", 4)]);
 }

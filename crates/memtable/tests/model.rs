@@ -6,51 +6,61 @@ use std::ops::Bound;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_memtable::{Entry, KeyHash, Memtable, MemtableWriter};
+use waybill_memtable::{Entry, KeyHash, Memtable, MemtableWriter, SequenceNumber};
 
 /// Every entry of each key, oldest first.
 #[derive(Default)]
 struct Model<'a>(BTreeMap<&'a [u8], Vec<Entry<'a>>>);
 
-fn find_visible<'a>(history: &[Entry<'a>], at_lsn: u64) -> Option<Entry<'a>> {
+fn find_visible<'a>(history: &[Entry<'a>], max_sequence: u64) -> Option<Entry<'a>> {
     history
         .iter()
-        .rfind(|entry| entry.commit_lsn <= at_lsn)
+        .rfind(|entry| entry.sequence_number.0 <= max_sequence)
         .copied()
 }
 
 impl Model<'_> {
-    fn check_get(&self, memtable: &Memtable, key: &[u8], at_lsn: u64) {
+    fn check_get(&self, memtable: &Memtable, key: &[u8], max_sequence: u64) {
         let expected = self
             .0
             .get(key)
-            .and_then(|history| find_visible(history, at_lsn));
+            .and_then(|history| find_visible(history, max_sequence));
         let stepped = memtable
             .begin_search(key, KeyHash::new(key))
             .and_then(|mut search| {
                 while search.advance() {}
-                search.finish(at_lsn)
+                search.finish(SequenceNumber(max_sequence))
             });
         assert_eq!(
-            [memtable.get(key, at_lsn), stepped],
+            [memtable.get(key, SequenceNumber(max_sequence)), stepped],
             [expected; 2],
-            "key={key:?} at_lsn={at_lsn}"
+            "key={key:?} max_sequence={max_sequence}"
         );
     }
 
-    fn check_scans(&self, memtable: &Memtable, start: Bound<&[u8]>, at_lsn: u64, limit: usize) {
+    fn check_scans(
+        &self,
+        memtable: &Memtable,
+        start: Bound<&[u8]>,
+        max_sequence: u64,
+        limit: usize,
+    ) {
         let forward = self.0.range::<[u8], _>((start, Bound::Unbounded));
         let backward = self.0.range::<[u8], _>((Bound::Unbounded, start)).rev();
         let ranges: [Box<dyn Iterator<Item = _>>; 2] = [Box::new(forward), Box::new(backward)];
         for (range, reverse) in ranges.into_iter().zip([false, true]) {
-            let expected = range.filter_map(|(_, history)| find_visible(history, at_lsn));
+            let expected = range.filter_map(|(_, history)| find_visible(history, max_sequence));
             let expected = Vec::from_iter(expected.take(limit));
-            let context = format!("start={start:?} reverse={reverse} at_lsn={at_lsn}");
-            let entries = memtable.scan(start, reverse, at_lsn).take(limit);
+            let context = format!("start={start:?} reverse={reverse} max_sequence={max_sequence}");
+            let entries = memtable
+                .scan(start, reverse, SequenceNumber(max_sequence))
+                .take(limit);
             assert_eq!(Vec::from_iter(entries), expected, "{context}");
 
             let end = expected.last().map(|entry| entry.key);
-            let entries = memtable.begin_scan(start, end, reverse, at_lsn).finish();
+            let entries = memtable
+                .begin_scan(start, end, reverse, SequenceNumber(max_sequence))
+                .finish();
             assert_eq!(
                 Vec::from_iter(entries.take(limit)),
                 expected,
@@ -64,9 +74,9 @@ impl Model<'_> {
 fn check_against_model(keys: &[Vec<u8>], seed: u64) {
     let mut random = SmallRng::seed_from_u64(seed);
     let value_bytes: [u8; 40] = random.random();
-    let mut last_lsn = 0;
+    let mut last_sequence = 0;
     let entries = Vec::from_iter(keys.iter().zip(0..).map(|(key, version)| {
-        last_lsn += random.random_range(0..3);
+        last_sequence += random.random_range(0..3);
         let value = random
             .random_bool(0.8)
             .then(|| &value_bytes[random.random_range(0..=40)..]);
@@ -74,7 +84,7 @@ fn check_against_model(keys: &[Vec<u8>], seed: u64) {
             key,
             version,
             value,
-            commit_lsn: last_lsn,
+            sequence_number: SequenceNumber(last_sequence),
         }
     }));
 
@@ -94,22 +104,22 @@ fn check_against_model(keys: &[Vec<u8>], seed: u64) {
 
     let memtable = writer.get_memtable();
     assert_eq!(memtable.get_key_count(), model.0.len() as u64);
-    for at_lsn in [0, last_lsn / 2, u64::MAX] {
-        model.check_scans(memtable, Bound::Unbounded, at_lsn, usize::MAX);
+    for max_sequence in [0, last_sequence / 2, u64::MAX] {
+        model.check_scans(memtable, Bound::Unbounded, max_sequence, usize::MAX);
     }
     for entry in &entries {
-        model.check_get(memtable, entry.key, entry.commit_lsn);
+        model.check_get(memtable, entry.key, entry.sequence_number.0);
         let truncated = &entry.key[..random.random_range(0..=entry.key.len())];
         let extended = [truncated, &[[0, 0x35, 0xff][random.random_range(0..3)]]].concat();
         let key = [entry.key, truncated, &extended][random.random_range(0..3)];
-        let at_lsn = random.random_range(last_lsn / 8..=last_lsn);
-        model.check_get(memtable, key, at_lsn);
+        let max_sequence = random.random_range(last_sequence / 8..=last_sequence);
+        model.check_get(memtable, key, max_sequence);
         let start = if random.random() {
             Bound::Included(key)
         } else {
             Bound::Excluded(key)
         };
-        model.check_scans(memtable, start, at_lsn, 3);
+        model.check_scans(memtable, start, max_sequence, 3);
     }
 }
 

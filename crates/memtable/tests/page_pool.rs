@@ -3,7 +3,7 @@
 use std::iter;
 use std::ops::Bound;
 
-use waybill_memtable::{Entry, MemtableWriter, prepare_spare_page};
+use waybill_memtable::{Entry, MemtableWriter, SequenceNumber, prepare_spare_page};
 
 /// Returns a memtable of about 20 MB whose values consist of `byte`.
 fn fill_memtable(byte: u8) -> MemtableWriter {
@@ -14,7 +14,7 @@ fn fill_memtable(byte: u8) -> MemtableWriter {
             key,
             version: 1,
             value,
-            commit_lsn: 1,
+            sequence_number: SequenceNumber(1),
         });
     }
     writer
@@ -36,7 +36,9 @@ fn pages_are_prepared_on_demand_and_recycled() {
     assert_eq!(count_prepared_pages(), 0);
 
     for (writer, byte) in [(first, 1), (fill_memtable(3), 3), (fill_memtable(4), 4)] {
-        let entries = writer.get_memtable().scan(Bound::Unbounded, false, 1);
+        let entries = writer
+            .get_memtable()
+            .scan(Bound::Unbounded, false, SequenceNumber(1));
         assert_eq!(
             entries
                 .filter(|entry| entry.value == Some(&[byte; 1000]))

@@ -1,6 +1,7 @@
 //! Software prefetching, which overlaps cache misses that would otherwise be taken one by one.
 
 mod deferred;
+pub mod interleave;
 
 pub use deferred::{defer_prefetch, defer_prefetch_lines, issue_deferred_prefetches};
 

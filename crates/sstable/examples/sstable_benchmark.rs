@@ -140,7 +140,7 @@ impl TestFile {
 
     fn open(&self, cache: &Arc<BlockCache>) -> Sstable {
         let table = Sstable::open(&self.file_system, &self.path, self.info.clone(), cache).unwrap();
-        table.warm().unwrap();
+        table.load_index_and_filter().unwrap();
         table
     }
 

@@ -5,10 +5,10 @@ use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
 use crate::block::{Block, EntryHeader};
 use crate::extent::{self, Extent};
-use crate::interleave::yield_to_others;
 use crate::reader::ExtentReader;
 use crate::window::ReadWindow;
 use crate::{IoMode, ReadError};
+use waybill_prefetch::interleave::yield_after_prefetch;
 
 /// A position in a file. After an error, the cursor must be discarded.
 #[derive(Debug)]
@@ -69,13 +69,13 @@ impl<'a> Cursor<'a> {
         includes_key: bool,
     ) -> Result<(), ReadError> {
         self.reader.prefetch_cache_entry(extent);
-        yield_to_others().await;
+        yield_after_prefetch().await;
         self.load_block(extent)?;
         let block = Block::new(&self.block);
         let ties = block.find_ties(key);
         let boundary = if self.reverse { ties.end } else { ties.start };
         defer_prefetch(block.get_scan_bytes(boundary, self.reverse));
-        yield_to_others().await;
+        yield_after_prefetch().await;
         self.move_past(block.count_in_ties(ties, key, includes_key == self.reverse))
     }
 

@@ -23,7 +23,6 @@ mod extent;
 mod extent_cache;
 mod filter;
 mod footer;
-pub mod interleave;
 mod key_prefix;
 mod reader;
 mod section;

@@ -68,7 +68,7 @@ impl Section {
     }
 
     /// Loads every extent if the section can be pinned.
-    pub fn warm(&self, reader: &ExtentReader) -> Result<(), ReadError> {
+    pub fn load_extents(&self, reader: &ExtentReader) -> Result<(), ReadError> {
         if self.pages.is_empty() || self.try_pin(reader).is_none() {
             return Ok(());
         }

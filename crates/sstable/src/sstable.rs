@@ -13,11 +13,11 @@ use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::{FOOTER_BYTES, extend_digest};
-use crate::interleave::{run_alone, yield_to_others};
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
 use crate::{BlockCache, FilterLine, HashedKey, IoMode, ReadError, SstableInfo};
+use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 
 /// The heads and offsets of an index block with short separators.
 const INDEX_PREFETCH_BYTES: usize = 1152;
@@ -124,7 +124,7 @@ impl Sstable {
         if !self.may_contain(key, mode)? {
             return Ok(None);
         }
-        run_alone(self.find_entry(key.get_bytes(), mode))
+        run_to_completion(self.find_entry(key.get_bytes(), mode))
     }
 
     /// Returns a cursor at the first entry from `start` on, which is an upper bound if `reverse`.
@@ -134,10 +134,10 @@ impl Sstable {
         reverse: bool,
         mode: IoMode,
     ) -> Result<Cursor<'_>, ReadError> {
-        run_alone(self.seek(start, reverse, mode))
+        run_to_completion(self.seek(start, reverse, mode))
     }
 
-    /// [`Self::scan`] as an [interleaved](crate::interleave) lookup.
+    /// [`Self::scan`] as an [interleaved](waybill_prefetch::interleave) lookup.
     #[inline]
     pub fn seek(
         &self,
@@ -150,7 +150,7 @@ impl Sstable {
 
     /// Returns a blocking forward cursor that uses large reads and does not cache data blocks.
     pub fn scan_sequentially(&self, start: Bound<&[u8]>) -> Result<Cursor<'_>, ReadError> {
-        run_alone(self.create_cursor(start, false, IoMode::Blocking, Some(Box::default())))
+        run_to_completion(self.create_cursor(start, false, IoMode::Blocking, Some(Box::default())))
     }
 
     /// Reads and verifies every byte of the file, bypassing the block cache.
@@ -191,7 +191,7 @@ impl Sstable {
 
     /// Declares that the file stays on disk but is not read again. Where memory is scarce, its pages
     /// make room for those of live files. Elsewhere they stay, which makes overwriting it cheaper.
-    pub fn retire(&self) {
+    pub fn evict_obsolete_pages(&self) {
         self.reader.descriptor.release_scarce_page_cache();
     }
 
@@ -210,14 +210,14 @@ impl Sstable {
     }
 
     /// Loads the filter and the index, each only if the budget allows pinning it.
-    pub fn warm(&self) -> Result<(), StorageError> {
+    pub fn load_index_and_filter(&self) -> Result<(), StorageError> {
         [&self.filter, &self.index]
             .into_iter()
-            .try_for_each(|section| section.warm(&self.reader))
+            .try_for_each(|section| section.load_extents(&self.reader))
             .map_err(ReadError::into_storage_error)
     }
 
-    /// Returns the entry of `key` without probing the filter. See [`crate::interleave`].
+    /// Returns the entry of `key` without probing the filter. See [`waybill_prefetch::interleave`].
     pub async fn find_entry(
         &self,
         key: &[u8],
@@ -227,7 +227,7 @@ impl Sstable {
             return Ok(None);
         };
         self.reader.prefetch_cache_entry(extent);
-        yield_to_others().await;
+        yield_after_prefetch().await;
         let bytes = self.reader.read_cached_extent(extent, mode)?;
         let header = find_last_entry_below(&bytes, key, true, false).await;
         let header = header.filter(|header| header.get_entry(&bytes).0 == key);
@@ -254,7 +254,7 @@ impl Sstable {
             let is_root = extent == footer.root;
             if !is_root {
                 defer_prefetch(&bytes[..INDEX_PREFETCH_BYTES]);
-                yield_to_others().await;
+                yield_after_prefetch().await;
             }
             let Some(header) = find_last_entry_below(&bytes, key, is_inclusive, is_root).await
             else {
@@ -304,7 +304,7 @@ async fn find_last_entry_below(
     let ties = block.find_ties(key);
     if !is_in_cpu_cache {
         block.prefetch_entry(ties.end.checked_sub(1)?);
-        yield_to_others().await;
+        yield_after_prefetch().await;
     }
     let index = block
         .count_in_ties(ties, key, is_inclusive)

@@ -43,7 +43,7 @@ fn cache_only_read_fails_until_its_blocks_are_cached() {
         get_row(&table, &key, CacheOnly),
         Err(ReadError::WouldBlock)
     ));
-    table.warm().unwrap();
+    table.load_index_and_filter().unwrap();
     assert!(table.may_contain(&HashedKey::new(&key), CacheOnly).unwrap());
     assert!(matches!(
         get_row(&table, &key, CacheOnly),
@@ -89,7 +89,7 @@ fn small_file_is_pinned_after_large_files_exhaust_budget() {
     let cache = BlockCache::new(8 << 20);
     let open_warm_table = |fixture: &Fixture| {
         let table = fixture.open(&cache).unwrap();
-        table.warm().unwrap();
+        table.load_index_and_filter().unwrap();
         table
     };
     let large_fixture = Fixture::with_rows(20_000, 200);

@@ -69,7 +69,7 @@ proptest! {
         for key in fixture.model.keys().chain(&other_keys) {
             check_reads_at(&table, &fixture.model, key);
         }
-        table.warm().unwrap();
+        table.load_index_and_filter().unwrap();
         fixture.check_reads(&table, Blocking).unwrap();
 
         let Fixture { info, model, .. } = &fixture;

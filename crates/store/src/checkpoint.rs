@@ -7,8 +7,8 @@ use waybill_sstable::{BlockCache, Sstable};
 use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError};
 
 use crate::Result;
-use crate::directory::format_file_name;
 use crate::manifest::{MANIFEST_FORMAT, MANIFEST_NAME, Manifest, TableRecord};
+use crate::run::directory::format_file_name;
 use crate::state::DurableTables;
 
 /// The exact contents of all tables at one LSN, as a list of immutable files.
@@ -165,7 +165,7 @@ pub fn verify_checkpoint_file(
     name: &str,
 ) -> Result<()> {
     let path = directory.join(name);
-    let number = crate::directory::parse_file_name(name);
+    let number = crate::run::directory::parse_file_name(name);
     let mut files = checkpoint.manifest.iter_files();
     let Some(file) = files.find(|file| Some(file.number) == number) else {
         let reason = format!("not part of the checkpoint at LSN {}", checkpoint.lsn);

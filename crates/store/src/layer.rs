@@ -12,7 +12,6 @@ use crate::run::Run;
 
 #[derive(Clone)]
 pub(crate) enum Layer {
-    /// The `commit_lsn` of each memtable entry holds a sequence number of the writer.
     Memory(Arc<Memtable>, RangeTombstones),
     Run(Arc<Run>),
 }

@@ -11,53 +11,38 @@
 //! The store has no log of its own. After a crash it holds the last [`Checkpoint`], and the caller
 //! replays the commits after it. `docs/storage.md` describes the design.
 
-mod active_layer;
 mod checkpoint;
 mod compaction;
-mod directory;
-mod flush;
-mod gaps;
-mod garbage;
 mod key;
-mod key_sample;
 mod layer;
-mod lookup;
 mod manifest;
-mod merge;
-mod merge_plan;
-mod merge_source;
 mod options;
 mod range_tombstones;
-mod result_cache;
+mod read;
 mod run;
-mod run_builder;
-mod run_cursor;
-mod scan;
-mod scheduler;
-mod spare_files;
-mod staging;
 mod state;
 mod store;
-mod tiering;
-mod view;
-mod write_stamps;
-mod writer;
+mod write;
 
 pub use checkpoint::{
     Checkpoint, CheckpointFile, create_store, install_checkpoint, read_checkpoint,
     verify_checkpoint_file,
 };
+pub use compaction::tiering::WriteLoad;
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
-pub use result_cache::{CacheOutcome, MAX_CACHED_RESULT_BYTES, ResultKey};
-pub use staging::{StagedRow, StagedView, Staging};
+pub use read::result_cache::{CacheOutcome, MAX_CACHED_RESULT_BYTES, ResultKey};
+pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use store::{Store, StoreStatistics, TableStatistics};
-pub use tiering::WriteLoad;
-pub use view::{LOOKUP_BATCH_LENGTH, View};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
-pub use waybill_sstable::interleave::{run_alone, run_interleaved};
+pub use waybill_prefetch::interleave::{
+    run_interleaved, run_to_completion, run_to_completion as run_alone,
+};
 pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
-pub use writer::{RowWrite, StoreWriter};
+pub use write::staging::{StagedRow, StagedView, Staging};
+pub use write::{RowWrite, StoreWriter};
+
+use waybill_memtable::SequenceNumber;
 
 /// Identifies a table. The id of a dropped table is never reused.
 pub type TableId = u32;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use waybill_sstable::SstableInfo;
 use waybill_vfs::SealedFormat;
 
-use crate::key_sample::KeySample;
+use crate::run::key_sample::KeySample;
 use crate::{TableId, TableOptions};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";

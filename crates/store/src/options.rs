@@ -42,7 +42,7 @@ pub struct StoreOptions {
     pub max_run_count: usize,
     /// The number of consecutive deleted entries that a scan reports to
     /// [`StoreWriter::cover_gaps`](crate::StoreWriter::cover_gaps).
-    pub min_gap_length: u64,
+    pub min_tombstone_span_length: u64,
 }
 
 impl StoreOptions {
@@ -60,7 +60,7 @@ impl StoreOptions {
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
             merge_ratio: 3.5,
             max_run_count: 32,
-            min_gap_length: 48,
+            min_tombstone_span_length: 48,
         }
     }
 

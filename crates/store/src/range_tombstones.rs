@@ -10,7 +10,8 @@ use equivalent::{Comparable, Equivalent};
 use imbl::OrdSet;
 use smallvec::SmallVec;
 
-use crate::key::{Headed, get_head};
+use crate::SequenceNumber;
+use crate::key::{AbbreviatedKey, abbreviate_key};
 
 /// The memory of a fragment besides its keys: its set element, its fields and three allocation headers.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 144;
@@ -21,7 +22,7 @@ const FRAGMENT_OVERHEAD_BYTES: u64 = 144;
 pub(crate) struct Fragment {
     pub from: Arc<[u8]>,
     pub before: Arc<[u8]>,
-    pub sequence: u64,
+    pub sequence: SequenceNumber,
     /// Whether its own memtable may have a row in the range that it does not hide. Otherwise a scan
     /// can seek past the range there too.
     pub has_newer_rows: bool,
@@ -33,11 +34,11 @@ impl Fragment {
     }
 }
 
-/// A fragment, ordered by `from`. A search compares mostly heads, which it need not load from another
+/// A fragment, ordered by `from`. A search compares mostly abbreviations, which it need not load from another
 /// allocation, and copying a tree node changes one reference count per element.
 #[derive(Clone, Debug, Eq)]
 struct Element {
-    from_head: u128,
+    from_abbreviation: u128,
     fragment: Arc<Fragment>,
 }
 
@@ -45,7 +46,7 @@ struct Element {
 impl Ord for Element {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.from_head.cmp(&other.from_head))
+        (self.from_abbreviation.cmp(&other.from_abbreviation))
             .then_with(|| self.fragment.from.cmp(&other.fragment.from))
     }
 }
@@ -62,16 +63,16 @@ impl PartialEq for Element {
     }
 }
 
-impl Equivalent<Element> for Headed<'_> {
+impl Equivalent<Element> for AbbreviatedKey<'_> {
     fn equivalent(&self, element: &Element) -> bool {
         Comparable::compare(self, element).is_eq()
     }
 }
 
-impl Comparable<Element> for Headed<'_> {
+impl Comparable<Element> for AbbreviatedKey<'_> {
     #[inline]
     fn compare(&self, element: &Element) -> Ordering {
-        Headed::compare(*self, element.from_head, || &element.fragment.from)
+        AbbreviatedKey::compare(*self, element.from_abbreviation, || &element.fragment.from)
     }
 }
 
@@ -97,7 +98,7 @@ impl RangeTombstones {
 
     /// Adds a tombstone, which replaces existing fragments where it overlaps them.
     pub fn insert(&mut self, from: &[u8], before: &[u8]) {
-        self.insert_into_memtable(from, before, 0, false);
+        self.insert_into_memtable(from, before, SequenceNumber::ZERO, false);
     }
 
     /// As [`Self::insert`], for a layer whose own entries the tombstone can hide.
@@ -105,7 +106,7 @@ impl RangeTombstones {
         &mut self,
         from: &[u8],
         before: &[u8],
-        sequence: u64,
+        sequence: SequenceNumber,
         has_newer_rows: bool,
     ) {
         if from >= before {
@@ -118,7 +119,7 @@ impl RangeTombstones {
             has_newer_rows,
         };
         // The fragments that overlap the range or end at its start, in descending order.
-        let lower_elements = (self.fragments.range(..Headed::new(before))).rev();
+        let lower_elements = (self.fragments.range(..AbbreviatedKey::new(before))).rev();
         let touched: SmallVec<[_; 4]> = lower_elements
             .map(|element| element.fragment.clone())
             .take_while(|old| *old.before >= *from)
@@ -145,7 +146,7 @@ impl RangeTombstones {
             }
         }
         for old in covered.iter().filter(|old| old.from != inserted.from) {
-            self.fragments.remove(&Headed::new(&old.from));
+            self.fragments.remove(&AbbreviatedKey::new(&old.from));
             self.memory_bytes -= old.get_memory_bytes();
         }
         self.add_fragment(inserted);
@@ -179,13 +180,13 @@ impl RangeTombstones {
         if self.is_empty() {
             return None;
         }
-        Some(&self.fragments.get_prev(&Headed::new(key))?.fragment)
+        Some(&self.fragments.get_prev(&AbbreviatedKey::new(key))?.fragment)
     }
 
     /// Returns the fragment that covers `key`, or else the nearest one above it.
     pub fn find_at_or_after(&self, key: &[u8]) -> Option<&Fragment> {
         self.find_covering(key)
-            .or_else(|| Some(&self.fragments.get_next(&Headed::new(key))?.fragment))
+            .or_else(|| Some(&self.fragments.get_next(&AbbreviatedKey::new(key))?.fragment))
     }
 
     /// Returns whether a key with `first_key <= key <= last_key` is covered.
@@ -198,7 +199,7 @@ impl RangeTombstones {
     fn add_fragment(&mut self, fragment: Fragment) {
         self.memory_bytes += fragment.get_memory_bytes();
         let replaced = self.fragments.insert(Element {
-            from_head: get_head(&fragment.from),
+            from_abbreviation: abbreviate_key(&fragment.from),
             fragment: Arc::new(fragment),
         });
         self.memory_bytes -= replaced.map_or(0, |old| old.fragment.get_memory_bytes());
@@ -215,14 +216,18 @@ mod tests {
     #[test]
     fn joins_adjacent_fragments_unless_the_older_one_has_newer_rows() {
         let mut tombstones = RangeTombstones::default();
-        tombstones.insert_into_memtable(b"a", b"b", 1, false);
-        tombstones.insert_into_memtable(b"b", b"c", 2, false);
+        tombstones.insert_into_memtable(b"a", b"b", SequenceNumber(1), false);
+        tombstones.insert_into_memtable(b"b", b"c", SequenceNumber(2), false);
         assert!(tombstones.record_row(b"a1"));
         assert!(!tombstones.record_row(b"a2") && !tombstones.record_row(b"c"));
-        tombstones.insert_into_memtable(b"c", b"d", 4, false);
-        let fragments = tombstones
-            .iter()
-            .map(|fragment| (fragment.from[0], fragment.sequence, fragment.has_newer_rows));
+        tombstones.insert_into_memtable(b"c", b"d", SequenceNumber(4), false);
+        let fragments = tombstones.iter().map(|fragment| {
+            (
+                fragment.from[0],
+                fragment.sequence.0,
+                fragment.has_newer_rows,
+            )
+        });
         assert_eq!(
             Vec::from_iter(fragments),
             [(b'a', 2, true), (b'c', 4, false)]
@@ -237,7 +242,10 @@ mod tests {
         for index in 0..6000 {
             let from: u16 = random.random_range(0..4000);
             let max_length = if index % 200 == 0 { 96 } else { 8 };
-            let (before, sequence) = (from + random.random_range(0..max_length), index / 3);
+            let (before, sequence) = (
+                from + random.random_range(0..max_length),
+                SequenceNumber(index / 3),
+            );
             tombstones.insert_into_memtable(
                 &from.to_be_bytes(),
                 &before.to_be_bytes(),

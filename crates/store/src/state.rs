@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use crate::layer::{Layer, LayerSlot};
 use crate::range_tombstones::RangeTombstones;
+use crate::read::view::TableView;
 use crate::run::Run;
-use crate::view::TableView;
 use crate::{Checkpoint, TableId, TableOptions};
 
 /// With this many checkpoints waiting, a new one replaces the newest of them.

@@ -15,15 +15,15 @@ use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
 use crate::checkpoint::stage_manifest;
 use crate::compaction::Compactor;
-use crate::directory::{Directory, parse_file_name};
-use crate::flush::{FlushQueue, QueuedBytes};
-use crate::gaps::GapQueue;
 use crate::layer::Layer;
 use crate::manifest::{MANIFEST_NAME, RunRecord};
-use crate::result_cache::ResultCache;
+use crate::read::result_cache::ResultCache;
+use crate::read::tombstone_spans::SpanQueue;
 use crate::run::Run;
+use crate::run::directory::{Directory, parse_file_name};
 use crate::state::{DurableTable, DurableTables, State};
-use crate::{Checkpoint, Result, StoreOptions, StoreWriter, TableId, View};
+use crate::write::flush::{FlushQueue, QueuedBytes};
+use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, TableId, View};
 
 /// Counters since the store was opened, and its current shape.
 #[derive(Clone, Debug, Default)]
@@ -75,7 +75,7 @@ pub struct Store<S> {
     pub(crate) manifest_lock: Mutex<ManifestLock>,
     pub(crate) flush_queue: FlushQueue,
     pub(crate) compactor: Compactor,
-    pub(crate) gap_queue: Arc<GapQueue>,
+    pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) result_cache: Arc<ResultCache>,
     /// `options.checkpoint_bytes`, scaled.
     checkpoint_bytes: AtomicU64,
@@ -113,7 +113,7 @@ impl<S> Store<S> {
             ..checkpoint
         }));
         let compactor = Compactor::new(&state.durable);
-        let gap_queue = Arc::new(GapQueue::new(options.min_gap_length));
+        let span_queue = Arc::new(SpanQueue::new(options.min_tombstone_span_length));
         let result_cache = Arc::new(ResultCache::new(options.result_cache_bytes));
         let store = Arc::new(Self {
             checkpoint_bytes: options.checkpoint_bytes.into(),
@@ -121,18 +121,18 @@ impl<S> Store<S> {
             directory,
             view: ArcSwap::from_pointee(View {
                 lsn: state.durable.lsn,
-                sequence: 0,
+                sequence: SequenceNumber::ZERO,
                 schema,
                 tables: state.table_views.clone(),
                 corruption: Arc::default(),
-                gap_queue: gap_queue.clone(),
+                span_queue: span_queue.clone(),
                 result_cache: result_cache.clone(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
             flush_queue: FlushQueue::default(),
             compactor,
-            gap_queue,
+            span_queue,
             result_cache,
             unsealed_bytes: AtomicU64::new(0),
             scrubbed_number: AtomicU64::new(0),
@@ -283,7 +283,7 @@ impl<S> Store<S> {
     /// number and schema; a background step passes `None`, because it changes no row.
     pub(crate) fn update_view(
         &self,
-        position: Option<(u64, u64, &Arc<S>)>,
+        position: Option<(u64, SequenceNumber, &Arc<S>)>,
         update: impl FnOnce(&mut State),
     ) {
         let mut state = self.state.lock();
@@ -297,7 +297,7 @@ impl<S> Store<S> {
             schema: schema.clone(),
             tables: state.table_views.clone(),
             corruption: old_view.corruption.clone(),
-            gap_queue: self.gap_queue.clone(),
+            span_queue: self.span_queue.clone(),
             result_cache: self.result_cache.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.

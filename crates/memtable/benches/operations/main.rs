@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
-use waybill_memtable::{Entry, MemtableWriter};
+use waybill_memtable::{Entry, MemtableWriter, SequenceNumber};
 
 use crate::shapes::{SHAPES, Shape};
 
@@ -62,11 +62,11 @@ impl Workload {
         let entries = pack_keys(keys.iter().map(Vec::as_slice))
             .into_iter()
             .zip(1..);
-        let entries = entries.map(|(key, lsn)| Entry {
+        let entries = entries.map(|(key, sequence)| Entry {
             key,
-            version: lsn,
+            version: sequence,
             value,
-            commit_lsn: lsn,
+            sequence_number: SequenceNumber(sequence),
         });
         keys.shuffle(&mut random);
         let present_keys = pack_keys(keys.iter().map(Vec::as_slice));
@@ -107,7 +107,9 @@ fn measure_round(workload: &Workload) -> [f64; COLUMNS.len()] {
     let memtable = writer.get_memtable();
 
     let measure_gets = |keys: &[&[u8]], expected_count| {
-        let entries = keys.iter().filter_map(|key| memtable.get(key, u64::MAX));
+        let entries = keys
+            .iter()
+            .filter_map(|key| memtable.get(key, SequenceNumber::MAX));
         measure_nanos(keys.len(), || {
             assert_eq!(entries.map(read_entry).count(), expected_count)
         })
@@ -119,13 +121,13 @@ fn measure_round(workload: &Workload) -> [f64; COLUMNS.len()] {
     let short_scan = measure_nanos(scan_starts.len(), || {
         for start in scan_starts {
             memtable
-                .scan(Bound::Included(start), true, u64::MAX)
+                .scan(Bound::Included(start), true, SequenceNumber::MAX)
                 .take(10)
                 .for_each(read_entry);
         }
     });
     let full_scan = measure_nanos(workload.key_count, || {
-        let entries = memtable.scan(Bound::Unbounded, false, u64::MAX);
+        let entries = memtable.scan(Bound::Unbounded, false, SequenceNumber::MAX);
         assert_eq!(entries.map(read_entry).count(), workload.key_count);
     });
     let row_bytes = memtable.get_memory_bytes() as f64 / ROW_COUNT as f64;

@@ -196,7 +196,7 @@ fn cache_only_scan_stops_at_many_point_tombstones_but_seeks_past_range_tombstone
 }
 
 /// Returns a store with the rows 0 and 10,000, and a point tombstone for each key between them.
-fn create_store_with_gap() -> Fixture {
+fn create_store_with_span() -> Fixture {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     fixture.put_rows(0..=10_000);
     fixture.complete_checkpoint();
@@ -214,7 +214,7 @@ fn count_rows(fixture: &Fixture, reverse: bool, mode: IoMode) -> Result<usize, R
 #[test]
 fn scan_seeks_past_deleted_rows_that_an_earlier_scan_has_passed() {
     for reverse in [false, true] {
-        let mut fixture = create_store_with_gap();
+        let mut fixture = create_store_with_span();
         assert!(count_rows(&fixture, reverse, IoMode::CacheOnly).is_err());
         assert_eq!(count_rows(&fixture, reverse, IoMode::Blocking).unwrap(), 2);
         while fixture.writer.cover_gaps() {}
@@ -228,7 +228,7 @@ fn scan_seeks_past_deleted_rows_that_an_earlier_scan_has_passed() {
 }
 
 #[test]
-fn gap_does_not_hide_row_that_was_written_after_its_scan() {
+fn span_does_not_hide_row_that_was_written_after_its_scan() {
     let writes: [fn(&mut Fixture); 3] = [
         |fixture| fixture.put_rows([5000]),
         |fixture| {
@@ -246,7 +246,7 @@ fn gap_does_not_hide_row_that_was_written_after_its_scan() {
         },
     ];
     for (index, write_row) in writes.into_iter().enumerate() {
-        let mut fixture = create_store_with_gap();
+        let mut fixture = create_store_with_span();
         count_rows(&fixture, false, IoMode::Blocking).unwrap();
         write_row(&mut fixture);
         assert!(fixture.writer.cover_gaps());

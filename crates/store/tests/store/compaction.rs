@@ -15,6 +15,24 @@ fn checkpoint_and_compact(fixture: &mut Fixture) {
 }
 
 #[test]
+fn checkpoint_is_due_once_range_deletes_hide_many_stored_rows() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..20_000);
+    fixture.complete_checkpoint();
+    for index in (0..20_000).step_by(100) {
+        fixture.delete_index_range(index..index + 2);
+    }
+    assert!(!fixture.writer.is_checkpoint_due());
+
+    fixture.delete_index_range(0..5000);
+    assert!(fixture.writer.is_checkpoint_due());
+
+    fixture.complete_checkpoint();
+    fixture.delete_index_range(0..5000);
+    assert!(!fixture.writer.is_checkpoint_due());
+}
+
+#[test]
 fn scattered_inserts_keep_run_count_and_write_amplification_low() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     for round in 0..100 {

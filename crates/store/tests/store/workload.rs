@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use waybill_store::WriteLoad;
 use waybill_store::{
     CacheOutcome, IoMode, KeyPrefix, ReadError, RowWrite, StagedRow, Staging, StoreOptions,
-    TableId, TableOptions, View, run_alone,
+    TableId, TableOptions, View, run_to_completion,
 };
 use waybill_vfs::StorageError;
 
@@ -83,7 +83,7 @@ pub fn check_cached_results(view: &View<Model>) -> usize {
             });
             for (key, expected) in lookups.into_iter().chain(scans) {
                 let Some(key) = key else { continue };
-                match run_alone(view.find_result(&key, <[u8]>::to_vec)) {
+                match run_to_completion(view.find_result(&key, <[u8]>::to_vec)) {
                     CacheOutcome::Hit(result) => {
                         let lsn = view.get_lsn();
                         assert_eq!(result, expected, "table={table} group={group} lsn={lsn}");
@@ -163,7 +163,7 @@ impl Workload {
             file_bytes: random.random_range(1..40_000),
             merge_ratio: random.random_range(1.2..5.0),
             max_run_count: random.random_range(2..20),
-            min_gap_length: 2 + seed % 5,
+            min_tombstone_span_length: 2 + seed % 5,
             descriptor_limit: StoreOptions::default().descriptor_limit,
         };
         Self {

@@ -1,7 +1,7 @@
 //! Runs several lookups on one thread so that their CPU cache misses overlap.
 //!
 //! A lookup is a chain of dependent memory accesses of about 250 ns each. Written as a future, it
-//! [defers the prefetch](waybill_prefetch::defer_prefetch) of the next address and yields. Once all
+//! [defers the prefetch](crate::defer_prefetch) of the next address and yields. Once all
 //! lookups have had their turn, their prefetches are issued together. These futures wait for nothing
 //! else, so they need no waker.
 
@@ -11,7 +11,8 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
 use arrayvec::ArrayVec;
-use waybill_prefetch::issue_deferred_prefetches;
+
+use crate::issue_deferred_prefetches;
 
 /// The number of lookups that [`run_interleaved`] has in progress.
 const WINDOW_LENGTH: usize = 32;
@@ -20,7 +21,7 @@ const SHORT_WINDOW_LENGTH: usize = 4;
 
 /// Lets the other lookups run until the deferred prefetches are issued.
 #[inline]
-pub fn yield_to_others() -> impl Future<Output = ()> {
+pub fn yield_after_prefetch() -> impl Future<Output = ()> {
     let mut has_yielded = false;
     poll_fn(move |_| match std::mem::replace(&mut has_yielded, true) {
         true => Poll::Ready(()),
@@ -30,7 +31,7 @@ pub fn yield_to_others() -> impl Future<Output = ()> {
 
 /// Runs one lookup to its end.
 #[inline]
-pub fn run_alone<T>(lookup: impl Future<Output = T>) -> T {
+pub fn run_to_completion<T>(lookup: impl Future<Output = T>) -> T {
     let mut lookup = pin!(lookup);
     loop {
         let poll = (lookup.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
@@ -68,7 +69,7 @@ fn run_window<const N: usize, I, F: Future>(
         finish(index, output);
         Ok::<_, Infallible>(())
     };
-    let Ok(()) = run_alone(join_lookups::<N, _, _, _>(inputs, start, finish));
+    let Ok(()) = run_to_completion(join_lookups::<N, _, _, _>(inputs, start, finish));
 }
 
 /// [`run_interleaved`] as a part of a larger lookup, with at most `N` lookups in progress and no
@@ -125,7 +126,7 @@ mod tests {
         let run_steps = async |(name, &step_count): (char, &usize)| {
             for _ in 0..step_count {
                 trace.borrow_mut().push(name);
-                yield_to_others().await;
+                yield_after_prefetch().await;
             }
             name
         };
@@ -135,7 +136,7 @@ mod tests {
             if name == 'e' { Err(()) } else { Ok(()) }
         };
         let inputs = ('a'..).zip(step_counts);
-        let result = run_alone(join_lookups::<N, _, _, _>(inputs, run_steps, finish));
+        let result = run_to_completion(join_lookups::<N, _, _, _>(inputs, run_steps, finish));
         assert_eq!(result.is_err(), step_counts.len() > 4);
         trace.into_inner()
     }

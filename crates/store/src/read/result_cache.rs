@@ -1,18 +1,18 @@
 //! The encoded results of hot lookups and prefix scans, shared by all views of a store.
 //!
 //! An entry has the sequence number of the view that computed it. It is also the result in another
-//! view, older or newer, if the [stamp](crate::write_stamps) of its prefix is at most both numbers.
+//! view, older or newer, if the [stamp](crate::read::prefix_versions) of its prefix is at most both numbers.
 //! The writer therefore never touches an entry.
 //!
 //! A query hashes to one set, which has its own lock and a fixed share of the memory.
 
 use parking_lot::Mutex;
+use waybill_prefetch::interleave::yield_after_prefetch;
 use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
-use waybill_sstable::interleave::yield_to_others;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::write_stamps::{PrefixId, WriteStamps};
-use crate::{TableId, View};
+use crate::read::prefix_versions::{PrefixId, PrefixVersions};
+use crate::{SequenceNumber, TableId, View};
 
 /// The limit on the length of a result together with its query.
 pub const MAX_CACHED_RESULT_BYTES: usize = 4096;
@@ -87,7 +87,7 @@ pub enum CacheOutcome<T> {
 
 #[derive(Default)]
 struct Entry {
-    sequence: u64,
+    sequence: SequenceNumber,
     /// The header and the bounds of the query, and its result.
     bytes: Box<[u8]>,
 }
@@ -125,7 +125,7 @@ impl Ways {
     }
 
     /// Stores the concatenation of `parts`, and evicts the least used other entries until it fits.
-    fn insert_entry(&mut self, tag: u16, sequence: u64, parts: &[&[u8]]) {
+    fn insert_entry(&mut self, tag: u16, sequence: SequenceNumber, parts: &[&[u8]]) {
         let index = self.find_way(tag).unwrap_or_else(|| {
             let get_priority = |&index: &usize| (self.use_counts[index], self.tags[index] != 0);
             let index = (0..WAY_COUNT).min_by_key(get_priority);
@@ -173,7 +173,7 @@ const _: () = assert!(MAX_CACHED_RESULT_BYTES <= MAX_SET_ENTRY_BYTES);
 
 pub(crate) struct ResultCache {
     sets: Box<[Set]>,
-    pub stamps: WriteStamps,
+    pub prefix_versions: PrefixVersions,
 }
 
 impl ResultCache {
@@ -181,7 +181,7 @@ impl ResultCache {
         let set_count = (capacity_bytes / SET_BUDGET_BYTES).max(1) as usize;
         Self {
             sets: (0..set_count).map(|_| Set::default()).collect(),
-            stamps: WriteStamps::new(set_count * MIN_STAMPS_PER_SET),
+            prefix_versions: PrefixVersions::new(set_count * MIN_STAMPS_PER_SET),
         }
     }
 
@@ -234,8 +234,8 @@ impl<S> View<S> {
     ) -> CacheOutcome<T> {
         let (set, tag) = (self.result_cache.get_set(key), key.get_tag());
         defer_prefetch(set);
-        self.result_cache.stamps.prefetch_stamp(key.prefix);
-        yield_to_others().await;
+        self.result_cache.prefix_versions.prefetch_stamp(key.prefix);
+        yield_after_prefetch().await;
         let index = {
             let mut ways = set.0.lock();
             let Some(index) = ways.find_way(tag) else {
@@ -244,14 +244,14 @@ impl<S> View<S> {
                     false => CacheOutcome::Refused,
                 };
             };
-            // A stale entry earns no use, so a row that is written between its reads loses its way.
+            // `use_counts` is not incremented for a stale entry, so that it is evicted first.
             if !self.has_same_rows(key, ways.entries[index].sequence) {
                 return CacheOutcome::Admitted;
             }
             defer_prefetch(&*ways.entries[index].bytes);
             index
         };
-        yield_to_others().await;
+        yield_after_prefetch().await;
         // The entry may have been replaced in the meantime.
         let mut ways = set.0.lock();
         let entry = &ways.entries[index];
@@ -266,7 +266,7 @@ impl<S> View<S> {
 
     /// Offers `result`, which must have been computed from this view, to the cache.
     pub fn store_result(&self, key: &ResultKey<'_>, result: &[u8]) {
-        (self.result_cache.stamps).enable_prefix_stamps(key.prefix.table);
+        (self.result_cache.prefix_versions).enable_prefix_stamps(key.prefix.table);
         let parts = [&key.header, key.lower, key.upper, result];
         if sum_lengths(&parts) <= MAX_CACHED_RESULT_BYTES && self.has_same_rows(key, self.sequence)
         {
@@ -279,8 +279,8 @@ impl<S> View<S> {
     /// `sequence`. Both views must have been published before this call, which the lock of the set
     /// ensures for the view of an entry.
     #[inline]
-    fn has_same_rows(&self, key: &ResultKey<'_>, sequence: u64) -> bool {
-        self.result_cache.stamps.load_stamp(key.prefix) <= sequence.min(self.sequence)
+    fn has_same_rows(&self, key: &ResultKey<'_>, sequence: SequenceNumber) -> bool {
+        self.result_cache.prefix_versions.load_stamp(key.prefix) <= sequence.min(self.sequence)
     }
 }
 
@@ -293,21 +293,21 @@ mod tests {
         let mut ways = Ways::default();
         for tag in 1..=WAY_COUNT as u16 {
             assert_eq!([ways.admit_tag(tag), ways.admit_tag(tag)], [false, true]);
-            ways.insert_entry(tag, 0, &[&[0; 10]]);
+            ways.insert_entry(tag, SequenceNumber::ZERO, &[&[0; 10]]);
         }
         ways.use_counts = [3, 3, 2, 3, 3, 3, 3, 3];
         let admissions = [(); 4].map(|()| ways.admit_tag(99));
         assert_eq!(admissions, [false, false, false, true]);
-        ways.insert_entry(99, 0, &[&[0; 10]]);
+        ways.insert_entry(99, SequenceNumber::ZERO, &[&[0; 10]]);
         assert_eq!(ways.tags, [1, 2, 99, 4, 5, 6, 7, 8]);
     }
 
     #[test]
     fn evicts_the_least_used_entries_until_a_long_one_fits() {
         let mut ways = Ways::default();
-        (1..=4).for_each(|tag| ways.insert_entry(tag, 0, &[&[0; 1500]]));
+        (1..=4).for_each(|tag| ways.insert_entry(tag, SequenceNumber::ZERO, &[&[0; 1500]]));
         ways.use_counts[1] = 2;
-        ways.insert_entry(5, 0, &[&[0; MAX_CACHED_RESULT_BYTES]]);
+        ways.insert_entry(5, SequenceNumber::ZERO, &[&[0; MAX_CACHED_RESULT_BYTES]]);
         assert_eq!(ways.tags, [0, 2, 0, 0, 5, 0, 0, 0]);
         assert_eq!(ways.get_entry_bytes(), 1500 + MAX_CACHED_RESULT_BYTES);
     }

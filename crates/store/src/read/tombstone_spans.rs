@@ -1,7 +1,7 @@
-//! Gaps: key ranges in which a scan has met many deleted entries and no row.
+//! Tombstone spans: key ranges in which a scan has met many deleted entries and no row.
 //!
 //! Each scan of a queue's head would otherwise pass all earlier deletions again. So scans report
-//! their gaps, and the writer covers each with a range tombstone, which changes no row and which
+//! their spans, and the writer covers each with a range tombstone, which changes no row and which
 //! later scans pass with one seek.
 
 use std::collections::VecDeque;
@@ -9,34 +9,34 @@ use std::mem;
 
 use parking_lot::Mutex;
 
-use crate::TableId;
+use crate::{SequenceNumber, TableId};
 
-/// A longer gap is divided, because the writer passes over its entries in one step.
-pub(crate) const MAX_GAP_LENGTH: u64 = 4096;
+/// A longer span is divided, because the writer passes over its entries in one step.
+pub(crate) const MAX_SPAN_LENGTH: u64 = 4096;
 /// Further reports are dropped. The next scan repeats them.
-const MAX_QUEUED_GAP_COUNT: usize = 256;
+const MAX_QUEUED_SPAN_COUNT: usize = 256;
 
 /// No row had `from <= key < before`.
-pub(crate) struct Gap {
+pub(crate) struct TombstoneSpan {
     pub from: Vec<u8>,
     pub before: Vec<u8>,
     /// The number of deleted entries that the scan passed.
     pub length: u64,
 }
 
-/// Collects the gaps of one scan.
+/// Collects the spans of one scan.
 #[derive(Default)]
-pub(crate) struct GapFinder {
-    /// `None` finds no gaps.
+pub(crate) struct SpanFinder {
+    /// `None` finds no spans.
     min_length: Option<u64>,
     /// The deleted entries since the last row.
     length: u64,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
-    gaps: Vec<Gap>,
+    spans: Vec<TombstoneSpan>,
 }
 
-impl GapFinder {
+impl SpanFinder {
     pub fn new(min_length: Option<u64>) -> Self {
         Self {
             min_length,
@@ -49,7 +49,7 @@ impl GapFinder {
         let Some(min_length) = self.min_length else {
             return;
         };
-        // A gap omits its first entries, so that scattered deletions cost no copy.
+        // A span omits its first entries, so that scattered deletions cost no copy.
         let omitted_count = min_length / 4;
         if self.length == omitted_count {
             key.clone_into(&mut self.first_key);
@@ -58,8 +58,8 @@ impl GapFinder {
         if self.length >= min_length {
             key.clone_into(&mut self.last_key);
         }
-        if self.length == MAX_GAP_LENGTH {
-            self.end_gap();
+        if self.length == MAX_SPAN_LENGTH {
+            self.end_span();
             self.length = omitted_count;
             self.add_deleted_key(key);
         }
@@ -67,29 +67,29 @@ impl GapFinder {
 
     /// Must be called at each row.
     #[inline]
-    pub fn end_gap(&mut self) {
+    pub fn end_span(&mut self) {
         let length = mem::take(&mut self.length);
         if length > 0
             && self
                 .min_length
                 .is_some_and(|min_length| length >= min_length)
         {
-            self.store_gap(length);
+            self.store_span(length);
         }
     }
 
-    pub fn take_gaps(&mut self) -> Vec<Gap> {
-        self.end_gap();
-        mem::take(&mut self.gaps)
+    pub fn take_spans(&mut self) -> Vec<TombstoneSpan> {
+        self.end_span();
+        mem::take(&mut self.spans)
     }
 
     #[cold]
-    fn store_gap(&mut self, length: u64) {
+    fn store_span(&mut self, length: u64) {
         let mut keys = [&mut self.first_key, &mut self.last_key].map(mem::take);
         keys.sort();
         let [from, before] = keys;
-        if from < before && self.gaps.len() < MAX_QUEUED_GAP_COUNT {
-            self.gaps.push(Gap {
+        if from < before && self.spans.len() < MAX_QUEUED_SPAN_COUNT {
+            self.spans.push(TombstoneSpan {
                 from,
                 before,
                 length,
@@ -98,39 +98,39 @@ impl GapFinder {
     }
 }
 
-/// A gap of `table` in the view with `sequence`.
-pub(crate) struct GapReport {
+/// A span of `table` in the view with `sequence`.
+pub(crate) struct SpanReport {
     pub table: TableId,
-    pub sequence: u64,
-    pub gap: Gap,
+    pub sequence: SequenceNumber,
+    pub span: TombstoneSpan,
 }
 
-/// Carries gaps from the scans to the writer.
-pub(crate) struct GapQueue {
-    pub min_gap_length: u64,
-    reports: Mutex<VecDeque<GapReport>>,
+/// Carries spans from the scans to the writer.
+pub(crate) struct SpanQueue {
+    pub min_tombstone_span_length: u64,
+    reports: Mutex<VecDeque<SpanReport>>,
 }
 
-impl GapQueue {
-    pub fn new(min_gap_length: u64) -> Self {
+impl SpanQueue {
+    pub fn new(min_tombstone_span_length: u64) -> Self {
         assert!(
-            min_gap_length < MAX_GAP_LENGTH,
-            "min_gap_length={min_gap_length} must be below {MAX_GAP_LENGTH}"
+            min_tombstone_span_length < MAX_SPAN_LENGTH,
+            "min_tombstone_span_length={min_tombstone_span_length} must be below {MAX_SPAN_LENGTH}"
         );
         Self {
-            min_gap_length,
+            min_tombstone_span_length,
             reports: Mutex::default(),
         }
     }
 
-    pub fn push(&self, report: GapReport) {
+    pub fn push(&self, report: SpanReport) {
         let mut reports = self.reports.lock();
-        if reports.len() < MAX_QUEUED_GAP_COUNT {
+        if reports.len() < MAX_QUEUED_SPAN_COUNT {
             reports.push_back(report);
         }
     }
 
-    pub fn pop(&self) -> Option<GapReport> {
+    pub fn pop(&self) -> Option<SpanReport> {
         self.reports.lock().pop_front()
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use waybill_sstable::{IoMode, KeyPrefix, ReadError};
 
-use crate::directory::TableFile;
 use crate::key::LookupKey;
 use crate::run::Run;
+use crate::run::directory::TableFile;
 use crate::state::DurableTable;
 use crate::{Result, StoreOptions};
 

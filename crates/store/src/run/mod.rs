@@ -1,5 +1,11 @@
 //! A run: sorted files with disjoint key ranges, and range tombstones that hide older layers.
 
+pub(crate) mod builder;
+pub(crate) mod cursor;
+pub(crate) mod directory;
+pub(crate) mod key_sample;
+mod spare_files;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -8,10 +14,10 @@ use parking_lot::Mutex;
 use waybill_sstable::{ReadError, StoredValue};
 use waybill_vfs::StorageError;
 
-use crate::directory::{Directory, TableFile};
-use crate::key::{Headed, LookupKey, get_head};
+use crate::key::{AbbreviatedKey, LookupKey, abbreviate_key};
 use crate::manifest::{FileRecord, RunRecord};
 use crate::range_tombstones::RangeTombstones;
+use crate::run::directory::{Directory, TableFile};
 use crate::{IoMode, Result};
 
 /// Sums over the files of a run.
@@ -28,9 +34,9 @@ pub(crate) struct Run {
     pub record: Arc<RunRecord>,
     /// Parallel to `record.files`.
     pub files: Vec<Arc<TableFile>>,
-    /// The heads of the first and the last key of each file.
-    file_heads: Box<[(u128, u128)]>,
-    max_suffix_head: u128,
+    /// The abbreviations of the first and the last key of each file.
+    file_abbreviations: Box<[(u128, u128)]>,
+    max_suffix_abbreviation: u128,
     has_start_key: bool,
     pub range_tombstone_file: Option<Arc<TableFile>>,
     pub range_tombstones: RangeTombstones,
@@ -63,15 +69,15 @@ impl Run {
             totals.tombstone_count += file.info.tombstone_count;
             totals.max_version = totals.max_version.max(file.max_version);
         }
-        let get_heads = |file: &Arc<TableFile>| {
+        let abbreviate_range = |file: &Arc<TableFile>| {
             (
-                get_head(file.get_first_key()),
-                get_head(file.get_last_key()),
+                abbreviate_key(file.get_first_key()),
+                abbreviate_key(file.get_last_key()),
             )
         };
         Arc::new(Self {
-            file_heads: files.iter().map(get_heads).collect(),
-            max_suffix_head: get_head(&record.max_suffix),
+            file_abbreviations: files.iter().map(abbreviate_range).collect(),
+            max_suffix_abbreviation: abbreviate_key(&record.max_suffix),
             has_start_key: record.start_key.is_some(),
             record: Arc::new(record),
             files,
@@ -120,20 +126,21 @@ impl Run {
 
     /// Returns `record.max_suffix`.
     #[inline]
-    pub fn get_max_suffix(&self) -> Headed<'_> {
-        Headed {
-            head: self.max_suffix_head,
+    pub fn get_max_suffix(&self) -> AbbreviatedKey<'_> {
+        AbbreviatedKey {
+            abbreviation: self.max_suffix_abbreviation,
             bytes: &self.record.max_suffix,
         }
     }
 
     /// Returns the index of the first file that ends at or after `key`.
     #[inline]
-    pub fn find_file_index(&self, key: Headed<'_>) -> usize {
-        let heads = &self.file_heads[..];
-        let index = heads.partition_point(|&(_, last_head)| last_head < key.head);
-        match heads.get(index) {
-            Some(&(_, last_head)) if last_head == key.head => {
+    pub fn find_file_index(&self, key: AbbreviatedKey<'_>) -> usize {
+        let abbreviations = &self.file_abbreviations[..];
+        let index = abbreviations
+            .partition_point(|&(_, last_abbreviation)| last_abbreviation < key.abbreviation);
+        match abbreviations.get(index) {
+            Some(&(_, last_abbreviation)) if last_abbreviation == key.abbreviation => {
                 index + self.files[index..].partition_point(|file| file.get_last_key() < key.bytes)
             }
             _ => index,
@@ -144,7 +151,7 @@ impl Run {
     pub fn find_file(&self, first_key: &[u8], last_key: &[u8]) -> Option<&Arc<TableFile>> {
         let file = self
             .files
-            .get(self.find_file_index(Headed::new(first_key)))?;
+            .get(self.find_file_index(AbbreviatedKey::new(first_key)))?;
         (file.get_first_key() <= last_key).then_some(file)
     }
 
@@ -159,21 +166,22 @@ impl Run {
     /// Returns the only file that can have `key`.
     #[inline]
     pub fn find_candidate_file(&self, key: &LookupKey) -> Option<&Arc<TableFile>> {
-        let exceeds_max_suffix = |suffix: Headed<'_>| {
-            (suffix.compare(self.max_suffix_head, || &self.record.max_suffix)).is_gt()
+        let exceeds_max_suffix = |suffix: AbbreviatedKey<'_>| {
+            (suffix.compare(self.max_suffix_abbreviation, || &self.record.max_suffix)).is_gt()
         };
-        if key.suffix.is_some_and(exceeds_max_suffix) || self.is_trimmed(key.headed.bytes) {
+        if key.suffix.is_some_and(exceeds_max_suffix) || self.is_trimmed(key.abbreviated.bytes) {
             return None;
         }
-        let index = self.find_file_index(key.headed);
+        let index = self.find_file_index(key.abbreviated);
         let file = self.files.get(index)?;
-        let ordering = (key.headed).compare(self.file_heads[index].0, || file.get_first_key());
+        let ordering =
+            (key.abbreviated).compare(self.file_abbreviations[index].0, || file.get_first_key());
         ordering.is_ge().then_some(file)
     }
 
     /// Returns a file such that no other one has a key with `prefix`, if there is such a file.
     #[inline]
-    pub fn find_only_file(&self, prefix: Headed<'_>) -> Option<&Arc<TableFile>> {
+    pub fn find_only_file(&self, prefix: AbbreviatedKey<'_>) -> Option<&Arc<TableFile>> {
         let last_index = self.files.len().checked_sub(1)?;
         if last_index == 0 {
             return self.files.first();
@@ -190,7 +198,7 @@ impl Run {
             start_key: Some(start_key.to_vec()),
             ..RunRecord::clone(&self.record)
         };
-        let files = self.files[self.find_file_index(Headed::new(start_key))..].to_vec();
+        let files = self.files[self.find_file_index(AbbreviatedKey::new(start_key))..].to_vec();
         let tombstone_file = self.range_tombstone_file.clone();
         Self::new(record, files, tombstone_file, self.range_tombstones.clone())
     }

@@ -2,20 +2,21 @@
 
 use waybill_memtable::Entry;
 
-use crate::flush::OpenMemtable;
+use crate::SequenceNumber;
 use crate::key::KeyRange;
 use crate::layer::Layer;
-use crate::merge::Merge;
-use crate::merge_plan::MergePlan;
 use crate::range_tombstones::RangeTombstones;
+use crate::read::iterator_options::IteratorOptions;
+use crate::read::merging_iterator::MergingIterator;
 use crate::state::Edit;
+use crate::write::flush::OpenMemtable;
 
 pub(crate) struct ActiveLayer {
     pub memtable: OpenMemtable,
     /// Includes the unpublished ones, which the slot does not have.
     range_tombstones: RangeTombstones,
     /// The sequence number of the newest entry, or 0.
-    last_entry_sequence: u64,
+    last_entry_sequence: SequenceNumber,
 }
 
 impl ActiveLayer {
@@ -23,7 +24,7 @@ impl ActiveLayer {
         Self {
             memtable,
             range_tombstones: RangeTombstones::default(),
-            last_entry_sequence: 0,
+            last_entry_sequence: SequenceNumber::ZERO,
         }
     }
 
@@ -35,7 +36,7 @@ impl ActiveLayer {
     pub fn insert_entries(&mut self, entries: &[Entry<'_>]) -> bool {
         self.memtable.writer.insert_batch(entries);
         if let Some(entry) = entries.last() {
-            self.last_entry_sequence = entry.commit_lsn;
+            self.last_entry_sequence = entry.sequence_number;
         }
         let mut has_changed = false;
         if !self.range_tombstones.is_empty() {
@@ -47,7 +48,7 @@ impl ActiveLayer {
     }
 
     /// Hides the entries in the range that have a lower sequence number.
-    pub fn delete_range(&mut self, from: &[u8], before: &[u8], sequence: u64) {
+    pub fn delete_range(&mut self, from: &[u8], before: &[u8], sequence: SequenceNumber) {
         let has_newer_rows = self.last_entry_sequence == sequence;
         self.range_tombstones
             .insert_into_memtable(from, before, sequence, has_newer_rows);
@@ -57,12 +58,15 @@ impl ActiveLayer {
     pub fn has_row_in(&self, range: KeyRange<'_>) -> bool {
         let memtable = self.memtable.writer.get_memtable().clone();
         let layers = [Layer::Memory(memtable, self.range_tombstones.clone())];
-        let merge = Merge::open(&layers, MergePlan::in_memory(range));
-        let mut merge = merge.expect("a memtable needs no I/O");
-        while merge.get_entry().is_some_and(|entry| entry.value.is_none()) {
-            merge.advance().expect("a memtable needs no I/O");
+        let iterator = MergingIterator::open(&layers, IteratorOptions::in_memory(range));
+        let mut iterator = iterator.expect("a memtable needs no I/O");
+        while iterator
+            .get_entry()
+            .is_some_and(|entry| entry.value.is_none())
+        {
+            iterator.advance().expect("a memtable needs no I/O");
         }
-        merge.get_entry().is_some()
+        iterator.get_entry().is_some()
     }
 
     pub fn create_range_tombstone_edit(&self) -> Edit {

@@ -3,17 +3,17 @@
 use std::cmp::Ordering;
 
 use waybill_memtable::{Entry, Scan};
+use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 use waybill_sstable::ReadError;
-use waybill_sstable::interleave::{run_alone, yield_to_others};
 
-use crate::key::get_head;
+use crate::key::abbreviate_key;
 use crate::layer::Layer;
-use crate::merge_plan::MergePlan;
 use crate::range_tombstones::Fragment;
-use crate::run_cursor::RunCursor;
+use crate::read::iterator_options::IteratorOptions;
+use crate::run::cursor::RunCursor;
 
 #[derive(Clone, Copy)]
-pub(crate) struct MergeEntry<'a> {
+pub(crate) struct IteratorEntry<'a> {
     pub key: &'a [u8],
     pub version: u64,
     pub value: Option<&'a [u8]>,
@@ -24,58 +24,58 @@ enum LayerCursor<'a> {
     Run(RunCursor<'a>),
 }
 
-/// The position of a merge in one layer.
-pub(crate) struct Source<'a> {
+/// The position of an iterator in one layer.
+pub(crate) struct LayerIterator<'a> {
     pub layer_index: usize,
-    /// The plan of the merge, narrowed to the keys that this layer can still contribute.
-    plan: MergePlan<'a>,
+    /// The options of the iterator, narrowed to the keys that this layer can still contribute.
+    options: IteratorOptions<'a>,
     cursor: LayerCursor<'a>,
-    /// The [head](get_head) of the current key.
-    head: u128,
+    /// The [abbreviation](abbreviate_key) of the current key.
+    abbreviation: u128,
 }
 
-impl<'a> Source<'a> {
-    /// Returns `None` if the layer has no entry in the range of `plan`. An interleaved lookup.
+impl<'a> LayerIterator<'a> {
+    /// Returns `None` if the layer has no entry in the range of `options`. An interleaved lookup.
     pub async fn open(
         layers: &'a [Layer],
         layer_index: usize,
-        plan: &MergePlan<'a>,
+        options: &IteratorOptions<'a>,
     ) -> Result<Option<Self>, ReadError> {
-        let (layer, mut plan) = (&layers[layer_index], *plan);
+        let (layer, mut options) = (&layers[layer_index], *options);
         if let Layer::Run(run) = layer
             && let Some(start_key) = &run.record.start_key
         {
-            plan.range.lower = plan.range.lower.max(start_key);
+            options.range.lower = options.range.lower.max(start_key);
         }
-        if plan.range.is_empty() {
+        if options.range.is_empty() {
             return Ok(None);
         }
         let cursor = match layer {
             Layer::Memory(memtable, _) => {
-                let (start, end) = (plan.get_start(), plan.get_end());
-                let mut seek = memtable.begin_scan(start, end, plan.reverse, plan.sequence);
+                let (start, end) = (options.get_start(), options.get_end());
+                let mut seek = memtable.begin_scan(start, end, options.reverse, options.sequence);
                 while seek.advance() {
-                    yield_to_others().await;
+                    yield_after_prefetch().await;
                 }
                 let mut scan = seek.finish();
                 let entry = scan.next();
                 LayerCursor::Memory(scan, entry)
             }
-            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &plan).await?),
+            Layer::Run(run) => LayerCursor::Run(RunCursor::open(run, &options).await?),
         };
         let mut source = Self {
             layer_index,
-            plan,
+            options,
             cursor,
-            head: 0,
+            abbreviation: 0,
         };
-        Ok(source.load_head().then_some(source))
+        Ok(source.load_abbreviation().then_some(source))
     }
 
     #[inline]
-    pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
+    pub fn get_entry(&self) -> Option<IteratorEntry<'_>> {
         match &self.cursor {
-            LayerCursor::Memory(_, entry) => entry.as_ref().map(|entry| MergeEntry {
+            LayerCursor::Memory(_, entry) => entry.as_ref().map(|entry| IteratorEntry {
                 key: entry.key,
                 version: entry.version,
                 value: entry.value,
@@ -91,23 +91,24 @@ impl<'a> Source<'a> {
 
     /// Returns whether `fragment`, which covers the entry and is in the same layer, is newer.
     pub fn is_older_than(&self, fragment: &Fragment) -> bool {
-        matches!(&self.cursor, LayerCursor::Memory(_, Some(entry)) if entry.commit_lsn < fragment.sequence)
+        matches!(&self.cursor, LayerCursor::Memory(_, Some(entry)) if entry.sequence_number < fragment.sequence)
     }
 
     /// Compares the current keys of two sources.
     #[inline]
     pub fn compare_key(&self, other: &Self) -> Ordering {
-        (self.head.cmp(&other.head)).then_with(|| self.get_key().cmp(other.get_key()))
+        (self.abbreviation.cmp(&other.abbreviation))
+            .then_with(|| self.get_key().cmp(other.get_key()))
     }
 
     /// Must follow each move of the cursor. Returns whether it is at an entry within the range.
     #[inline]
-    fn load_head(&mut self) -> bool {
-        let Some(MergeEntry { key, .. }) = self.get_entry() else {
+    fn load_abbreviation(&mut self) -> bool {
+        let Some(IteratorEntry { key, .. }) = self.get_entry() else {
             return false;
         };
-        let is_included = self.plan.includes(key);
-        self.head = get_head(key);
+        let is_included = self.options.includes(key);
+        self.abbreviation = abbreviate_key(key);
         is_included
     }
 
@@ -116,27 +117,27 @@ impl<'a> Source<'a> {
     pub fn advance(&mut self) -> Result<bool, ReadError> {
         match &mut self.cursor {
             LayerCursor::Memory(scan, entry) => *entry = scan.next(),
-            LayerCursor::Run(cursor) => cursor.advance(&self.plan)?,
+            LayerCursor::Run(cursor) => cursor.advance(&self.options)?,
         }
-        Ok(self.load_head())
+        Ok(self.load_abbreviation())
     }
 
     /// Moves to the first entry past `fragment`. Returns whether there is one.
     pub fn skip(&mut self, layers: &'a [Layer], fragment: &'a Fragment) -> Result<bool, ReadError> {
-        for _ in 0..self.plan.get_seek_cost() {
+        for _ in 0..self.options.get_seek_cost() {
             if !self.advance()? {
                 return Ok(false);
             }
-            if self.plan.has_passed(fragment, self.get_key()) {
+            if self.options.has_passed(fragment, self.get_key()) {
                 return Ok(true);
             }
         }
-        let mut plan = self.plan;
-        match plan.reverse {
-            true => plan.range.upper = Some(&fragment.from),
-            false => plan.range.lower = &fragment.before,
+        let mut options = self.options;
+        match options.reverse {
+            true => options.range.upper = Some(&fragment.from),
+            false => options.range.lower = &fragment.before,
         }
-        let source = run_alone(Self::open(layers, self.layer_index, &plan))?;
+        let source = run_to_completion(Self::open(layers, self.layer_index, &options))?;
         Ok(source.map(|source| *self = source).is_some())
     }
 }

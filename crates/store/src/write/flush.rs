@@ -10,10 +10,10 @@ use waybill_sstable::KeyPrefix;
 
 use crate::key::KeyRange;
 use crate::layer::{Layer, LayerSlot};
-use crate::merge::Merge;
-use crate::merge_plan::MergePlan;
 use crate::range_tombstones::RangeTombstones;
-use crate::run_builder::RunBuilder;
+use crate::read::iterator_options::IteratorOptions;
+use crate::read::merging_iterator::MergingIterator;
+use crate::run::builder::RunBuilder;
 use crate::{ReadError, Result, Store, TableId};
 
 /// A memtable that still accepts writes, with the slot through which it is read.
@@ -159,11 +159,12 @@ impl<S> Store<S> {
         if let Some(origin) = slot.origin {
             builder.set_origin(origin);
         }
-        let plan = MergePlan::sequential(KeyRange::ALL);
-        let mut merge = Merge::open(&layers, plan).map_err(ReadError::into_storage_error)?;
-        while let Some(entry) = merge.get_entry() {
+        let options = IteratorOptions::sequential(KeyRange::ALL);
+        let mut iterator =
+            MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
+        while let Some(entry) = iterator.get_entry() {
             builder.add_entry(entry)?;
-            merge.advance().map_err(ReadError::into_storage_error)?;
+            iterator.advance().map_err(ReadError::into_storage_error)?;
         }
         let (run, written_bytes) = builder.finish([layers[0].get_range_tombstones()], 0)?;
         self.flush_queue

@@ -1,15 +1,16 @@
 //! Point lookups through the layers of a table.
 //!
-//! A lookup yields after each prefetch, as [`waybill_sstable::interleave`] describes.
+//! A lookup yields after each prefetch, as [`waybill_prefetch::interleave`] describes.
 
 use std::mem;
 
 use smallvec::SmallVec;
 use waybill_memtable::KeyHash;
 use waybill_prefetch::defer_prefetch;
-use waybill_sstable::interleave::yield_to_others;
+use waybill_prefetch::interleave::yield_after_prefetch;
 use waybill_sstable::{FilterLine, IoMode, ReadError, Sstable};
 
+use crate::SequenceNumber;
 use crate::key::LookupKey;
 use crate::layer::{Layer, LayerEntry};
 
@@ -24,16 +25,16 @@ type Candidates<'a> = SmallVec<[(usize, &'a Sstable, Option<FilterLine<'a>>); 24
 pub(crate) async fn find_entry<'a>(
     layers: &'a [Layer],
     key: LookupKey<'_>,
-    sequence: u64,
+    sequence: SequenceNumber,
     mode: IoMode,
 ) -> Result<Option<LayerEntry<'a>>, ReadError> {
-    let (bytes, hash) = (key.headed.bytes, KeyHash::new(key.headed.bytes));
+    let (bytes, hash) = (key.abbreviated.bytes, KeyHash::new(key.abbreviated.bytes));
     for layer in layers {
         if let Layer::Memory(memtable, _) = layer {
             memtable.prefetch_filter(hash);
         }
     }
-    yield_to_others().await;
+    yield_after_prefetch().await;
     let mut candidates = Candidates::new();
     let mut has_found_candidates = false;
     for (index, layer) in layers.iter().enumerate() {
@@ -42,11 +43,11 @@ pub(crate) async fn find_entry<'a>(
         if let Layer::Memory(memtable, _) = layer {
             if let Some(mut search) = memtable.begin_search(bytes, hash) {
                 while search.advance() {
-                    yield_to_others().await;
+                    yield_after_prefetch().await;
                 }
                 entry = (search.finish(sequence))
                     .filter(|entry| {
-                        fragment.is_none_or(|fragment| fragment.sequence <= entry.commit_lsn)
+                        fragment.is_none_or(|fragment| fragment.sequence <= entry.sequence_number)
                     })
                     .map(|entry| LayerEntry::Memory(entry.version, entry.value));
             }
@@ -55,7 +56,7 @@ pub(crate) async fn find_entry<'a>(
             if !mem::replace(&mut has_found_candidates, true) {
                 find_candidates(layers, &key, &mut candidates);
                 if !candidates.is_empty() {
-                    yield_to_others().await;
+                    yield_after_prefetch().await;
                 }
             }
             if let Some(&(layer_index, file, line)) = candidates.last()

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use waybill_sstable::{KeyPrefix, SstableBuilder};
 
 use crate::Result;
-use crate::directory::{Directory, FileGuard, TableFile};
 use crate::key::get_suffix;
 use crate::manifest::{FileRecord, RunRecord};
-use crate::merge_source::MergeEntry;
 use crate::range_tombstones::RangeTombstones;
+use crate::read::layer_iterator::IteratorEntry;
 use crate::run::Run;
+use crate::run::directory::{Directory, FileGuard, TableFile};
 
 /// The approximate size of a stored entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 12;
@@ -104,7 +104,7 @@ impl<'a> RunBuilder<'a> {
         self.written_bytes
     }
 
-    pub fn add_entry(&mut self, entry: MergeEntry<'_>) -> Result<()> {
+    pub fn add_entry(&mut self, entry: IteratorEntry<'_>) -> Result<()> {
         let file = match &mut self.open_file {
             Some(file) => file,
             none => {
@@ -175,7 +175,7 @@ impl<'a> RunBuilder<'a> {
         if let Some(builder) = self.open_file.take() {
             let file = builder.finish(self.directory)?;
             // Otherwise the first reads after the installation would all miss the cache.
-            file.sstable.warm()?;
+            file.sstable.load_index_and_filter()?;
             if self.is_cold {
                 file.sstable.evict_data_pages();
             }

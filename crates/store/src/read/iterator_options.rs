@@ -1,9 +1,10 @@
-//! The parameters of a merge: its range, its direction and how it reads files.
+//! The parameters of an iterator: its range, its direction and how it reads files.
 
 use std::ops::Bound;
 
 use waybill_sstable::{HashedKey, IoMode};
 
+use crate::SequenceNumber;
 use crate::key::KeyRange;
 use crate::range_tombstones::Fragment;
 
@@ -20,29 +21,29 @@ pub(crate) enum Access<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct MergePlan<'a> {
+pub(crate) struct IteratorOptions<'a> {
     pub range: KeyRange<'a>,
     pub reverse: bool,
     /// Memtable entries with a higher sequence number are ignored.
-    pub sequence: u64,
+    pub sequence: SequenceNumber,
     pub access: Access<'a>,
-    /// The length from which gaps are collected, if they are.
-    pub min_gap_length: Option<u64>,
+    /// The length from which spans are collected, if they are.
+    pub min_tombstone_span_length: Option<u64>,
 }
 
-impl<'a> MergePlan<'a> {
-    /// Returns the plan of a flush or a compaction.
+impl<'a> IteratorOptions<'a> {
+    /// Returns the options of a flush or a compaction.
     pub fn sequential(range: KeyRange<'a>) -> Self {
         Self {
             range,
             reverse: false,
-            sequence: u64::MAX,
+            sequence: SequenceNumber::MAX,
             access: Access::Sequential,
-            min_gap_length: None,
+            min_tombstone_span_length: None,
         }
     }
 
-    /// Returns the plan of a search in memtables, including their unpublished entries.
+    /// Returns the options of a search in memtables, including their unpublished entries.
     pub fn in_memory(range: KeyRange<'a>) -> Self {
         Self {
             access: Access::Cached {
@@ -60,7 +61,7 @@ impl<'a> MergePlan<'a> {
         }
     }
 
-    /// Returns a key beyond which the merge needs no entry.
+    /// Returns a key beyond which the iterator needs no entry.
     pub fn get_end(&self) -> Option<&'a [u8]> {
         match self.reverse {
             true => Some(self.range.lower).filter(|lower| !lower.is_empty()),

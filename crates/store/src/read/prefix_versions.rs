@@ -10,7 +10,7 @@ use waybill_prefetch::defer_prefetch;
 use waybill_sstable::KeyPrefix;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::TableId;
+use crate::{SequenceNumber, TableId};
 
 /// Tables whose ids are equal modulo this share their [`TableStamp`].
 const TABLE_STAMP_COUNT: usize = 256;
@@ -46,13 +46,13 @@ impl PrefixId {
     }
 }
 
-pub(crate) struct WriteStamps {
+pub(crate) struct PrefixVersions {
     tables: Box<[TableStamp]>,
     /// Indexed by hash. The length is a power of two.
     prefixes: Box<[AtomicU64]>,
 }
 
-impl WriteStamps {
+impl PrefixVersions {
     pub fn new(min_prefix_count: usize) -> Self {
         let prefix_count = min_prefix_count.next_power_of_two();
         Self {
@@ -68,7 +68,7 @@ impl WriteStamps {
         table: TableId,
         key_prefix: KeyPrefix,
         entries: &[Entry<'_>],
-        sequence: u64,
+        sequence: SequenceNumber,
     ) {
         if !self.get_table_stamp(table).has_prefix_stamps.load(Relaxed) {
             return self.stamp_table(table, sequence);
@@ -79,12 +79,12 @@ impl WriteStamps {
     }
 
     #[inline]
-    pub fn stamp_prefix(&self, prefix: PrefixId, sequence: u64) {
-        self.get_prefix_stamp(prefix).store(sequence, Relaxed);
+    pub fn stamp_prefix(&self, prefix: PrefixId, sequence: SequenceNumber) {
+        self.get_prefix_stamp(prefix).store(sequence.0, Relaxed);
     }
 
-    pub fn stamp_table(&self, table: TableId, sequence: u64) {
-        (self.get_table_stamp(table).sequence).store(sequence, Relaxed);
+    pub fn stamp_table(&self, table: TableId, sequence: SequenceNumber) {
+        (self.get_table_stamp(table).sequence).store(sequence.0, Relaxed);
     }
 
     /// Makes later writes to the rows of `table` leave the stamps of most other prefixes unchanged.
@@ -103,9 +103,9 @@ impl WriteStamps {
 
     /// Covers the writes of every view whose publication happened before this call.
     #[inline]
-    pub fn load_stamp(&self, prefix: PrefixId) -> u64 {
+    pub fn load_stamp(&self, prefix: PrefixId) -> SequenceNumber {
         let table_sequence = self.get_table_stamp(prefix.table).sequence.load(Relaxed);
-        table_sequence.max(self.get_prefix_stamp(prefix).load(Relaxed))
+        SequenceNumber(table_sequence.max(self.get_prefix_stamp(prefix).load(Relaxed)))
     }
 
     #[inline]

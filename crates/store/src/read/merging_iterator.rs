@@ -6,34 +6,34 @@
 use std::cmp::Ordering;
 
 use smallvec::SmallVec;
-use waybill_sstable::interleave::run_alone;
+use waybill_prefetch::interleave::run_to_completion;
 use waybill_sstable::{IoMode, ReadError};
 
-use crate::gaps::GapFinder;
 use crate::layer::Layer;
-use crate::merge_plan::{Access, MergePlan};
-use crate::merge_source::{MergeEntry, Source};
 use crate::range_tombstones::{Fragment, RangeTombstones};
+use crate::read::iterator_options::{Access, IteratorOptions};
+use crate::read::layer_iterator::{IteratorEntry, LayerIterator};
+use crate::read::tombstone_spans::SpanFinder;
 
 /// The number of deleted entries after which a scan in [`IoMode::CacheOnly`] returns `WouldBlock`.
 const MAX_CACHE_ONLY_SKIP_COUNT: u64 = 2048;
 
-/// The position of a merge in the range tombstones of one layer.
+/// The position of an iterator in the range tombstones of one layer.
 struct FragmentCursor<'a> {
     layer_index: usize,
     range_tombstones: &'a RangeTombstones,
-    /// The nearest fragment that the merge has not passed. The outer `None` means not yet searched.
+    /// The nearest fragment that the iterator has not passed. The outer `None` means not yet searched.
     nearest: Option<Option<&'a Fragment>>,
 }
 
 impl<'a> FragmentCursor<'a> {
-    /// Successive calls must pass keys in the direction of `plan`.
-    fn find_covering(&mut self, plan: &MergePlan<'_>, key: &[u8]) -> Option<&'a Fragment> {
+    /// Successive calls must pass keys in the direction of `options`.
+    fn find_covering(&mut self, options: &IteratorOptions<'_>, key: &[u8]) -> Option<&'a Fragment> {
         let fragment = match self.nearest {
-            Some(nearest) if nearest.is_none_or(|nearest| !plan.has_passed(nearest, key)) => {
+            Some(nearest) if nearest.is_none_or(|nearest| !options.has_passed(nearest, key)) => {
                 nearest
             }
-            _ => *self.nearest.insert(match plan.reverse {
+            _ => *self.nearest.insert(match options.reverse {
                 true => self.range_tombstones.find_at_or_before(key),
                 false => self.range_tombstones.find_at_or_after(key),
             }),
@@ -42,33 +42,37 @@ impl<'a> FragmentCursor<'a> {
     }
 }
 
-pub(crate) struct Merge<'a> {
+pub(crate) struct MergingIterator<'a> {
     layers: &'a [Layer],
-    plan: MergePlan<'a>,
-    sources: Vec<Source<'a>>,
+    options: IteratorOptions<'a>,
+    sources: Vec<LayerIterator<'a>>,
     /// The indexes of the valid sources, sorted so that the last one has the current entry.
     order: SmallVec<[usize; 8]>,
     /// The source that was enqueued last, if its key precedes those of all others.
     leading_source: Option<usize>,
     fragment_cursors: Vec<FragmentCursor<'a>>,
     skip_count: u64,
-    pub gap_finder: GapFinder,
+    pub span_finder: SpanFinder,
 }
 
-impl<'a> Merge<'a> {
+impl<'a> MergingIterator<'a> {
     /// Starts at the first entry of `layers`, which are ordered newest first.
-    pub fn open(layers: &'a [Layer], plan: MergePlan<'a>) -> Result<Self, ReadError> {
-        let mut merge = Self::without_sources(layers, plan);
+    pub fn open(layers: &'a [Layer], options: IteratorOptions<'a>) -> Result<Self, ReadError> {
+        let mut iterator = Self::without_sources(layers, options);
         for layer_index in 0..layers.len() {
-            merge.add_source(run_alone(Source::open(layers, layer_index, &plan))?);
+            iterator.add_source(run_to_completion(LayerIterator::open(
+                layers,
+                layer_index,
+                &options,
+            ))?);
         }
-        while merge.skip_hidden_entry()? {}
-        Ok(merge)
+        while iterator.skip_hidden_entry()? {}
+        Ok(iterator)
     }
 
-    /// Returns a merge whose caller adds the sources, each before the merge passes its first key.
+    /// Returns an iterator whose caller adds the sources, each before the iterator passes its first key.
     /// The caller also skips the hidden entries, and moves with [`Self::pass_key`].
-    pub fn without_sources(layers: &'a [Layer], plan: MergePlan<'a>) -> Self {
+    pub fn without_sources(layers: &'a [Layer], options: IteratorOptions<'a>) -> Self {
         let fragment_cursors = (layers.iter().map(Layer::get_range_tombstones).enumerate())
             .filter(|(_, range_tombstones)| !range_tombstones.is_empty())
             .map(|(layer_index, range_tombstones)| FragmentCursor {
@@ -78,17 +82,17 @@ impl<'a> Merge<'a> {
             });
         Self {
             layers,
-            plan,
+            options,
             sources: Vec::new(),
             order: SmallVec::new(),
             leading_source: None,
             fragment_cursors: fragment_cursors.collect(),
             skip_count: 0,
-            gap_finder: GapFinder::new(plan.min_gap_length),
+            span_finder: SpanFinder::new(options.min_tombstone_span_length),
         }
     }
 
-    pub fn add_source(&mut self, source: Option<Source<'a>>) {
+    pub fn add_source(&mut self, source: Option<LayerIterator<'a>>) {
         if let Some(source) = source {
             self.sources.push(source);
             self.enqueue_source(self.sources.len() - 1);
@@ -96,7 +100,7 @@ impl<'a> Merge<'a> {
     }
 
     #[inline]
-    pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
+    pub fn get_entry(&self) -> Option<IteratorEntry<'_>> {
         self.sources[*self.order.last()?].get_entry()
     }
 
@@ -109,7 +113,7 @@ impl<'a> Merge<'a> {
 
     /// Moves to the next key, even if it is hidden. There must be a current entry.
     pub fn pass_key(&mut self) -> Result<(), ReadError> {
-        let current = self.order.pop().expect("the merge has a current entry");
+        let current = self.order.pop().expect("the iterator has a current entry");
         // The older entries of this key go first, while the key is still available to compare.
         while self.leading_source != Some(current)
             && let Some(&next) = self.order.last()
@@ -126,11 +130,11 @@ impl<'a> Merge<'a> {
     /// Counts the current entry as deleted, so that a scan over very many leaves a latency-critical
     /// thread.
     pub fn count_skipped_entry(&mut self) -> Result<(), ReadError> {
-        let current = *self.order.last().expect("the merge has a current entry");
-        self.gap_finder
+        let current = *self.order.last().expect("the iterator has a current entry");
+        self.span_finder
             .add_deleted_key(self.sources[current].get_key());
         self.skip_count += 1;
-        match self.plan.access {
+        match self.options.access {
             Access::Cached {
                 mode: IoMode::CacheOnly,
                 ..
@@ -149,7 +153,7 @@ impl<'a> Merge<'a> {
     fn enqueue_source(&mut self, index: usize) {
         let source = &self.sources[index];
         let compare_key = |other: usize| -> Ordering {
-            match self.plan.reverse {
+            match self.options.reverse {
                 true => self.sources[other].compare_key(source),
                 false => source.compare_key(&self.sources[other]),
             }
@@ -200,7 +204,7 @@ impl<'a> Merge<'a> {
             .iter_mut()
             .take_while(|cursor| cursor.layer_index <= source.layer_index)
             .find_map(|cursor| {
-                let fragment = cursor.find_covering(&self.plan, source.get_key())?;
+                let fragment = cursor.find_covering(&self.options, source.get_key())?;
                 let is_hidden =
                     cursor.layer_index < source.layer_index || source.is_older_than(fragment);
                 is_hidden.then_some((cursor.layer_index, fragment))

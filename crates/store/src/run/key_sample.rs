@@ -38,6 +38,19 @@ impl KeySample {
         }
     }
 
+    /// Returns the keys with `from <= key < before`, with their weights.
+    pub fn iter_range<'a>(
+        &'a self,
+        from: &[u8],
+        before: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], u64)> {
+        let start = self.keys.partition_point(|(key, _)| **key < *from);
+        let keys = self.keys[start..]
+            .iter()
+            .map(|(key, weight)| (&key[..], *weight));
+        keys.take_while(move |(key, _)| *key < before)
+    }
+
     pub fn iter_keys(&self) -> impl Iterator<Item = &[u8]> {
         self.keys.iter().map(|(key, _)| &key[..])
     }

@@ -4,21 +4,25 @@
 //! above the inputs, and the inputs from the first unmerged key on. That is its whole state: any
 //! thread can continue it, also after a restart, and consumed input files are released at once.
 
+mod garbage;
+mod scheduler;
+pub(crate) mod tiering;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::directory::TableFile;
+use crate::compaction::scheduler::{Conditions, Job, Scheduler};
 use crate::key::KeyRange;
 use crate::layer::Layer;
-use crate::merge::Merge;
-use crate::merge_plan::MergePlan;
+use crate::read::iterator_options::IteratorOptions;
+use crate::read::merging_iterator::MergingIterator;
 use crate::run::Run;
-use crate::run_builder::RunBuilder;
-use crate::scheduler::{Conditions, Job, Scheduler};
-use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, WriteLoad, garbage};
+use crate::run::builder::RunBuilder;
+use crate::run::directory::TableFile;
+use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, WriteLoad};
 
 /// The backlog that causes no pressure, as a fraction of `max_run_count`: about one due merge.
 const REGULAR_BACKLOG_FRACTION: f64 = 0.125;
@@ -54,13 +58,13 @@ impl Compactor {
         self.written_bytes.load(Ordering::Relaxed)
     }
 
-    /// Warms the newest cold file. Returns whether there was one.
-    fn warm_file(&self) -> Result<bool> {
+    /// Loads the index and the filter of the newest cold file. Returns whether there was one.
+    fn load_cold_file(&self) -> Result<bool> {
         let Some(file) = self.cold_files.lock().pop() else {
             return Ok(false);
         };
         if let Some(file) = file.upgrade() {
-            file.sstable.warm()?;
+            file.sstable.load_index_and_filter()?;
         }
         Ok(true)
     }
@@ -79,7 +83,7 @@ impl<S> Store<S> {
             }
             let is_idle = *self.compactor.write_load.lock() == WriteLoad::Idle;
             let spare_budget_bytes = if is_idle { 0 } else { self.options.spare_bytes };
-            let has_worked = self.compactor.warm_file()?
+            let has_worked = self.compactor.load_cold_file()?
                 | self.directory.remove_excess_spare(spare_budget_bytes)?;
             let Some(job) = self.claim_job()? else {
                 return Ok(has_worked);
@@ -221,12 +225,13 @@ impl<S> Store<S> {
         let mut position = inputs[0].record.start_key.clone().unwrap_or_default();
         let next_key = 'step: loop {
             let movable_file = movable_files.next();
-            let plan = MergePlan::sequential(KeyRange {
+            let options = IteratorOptions::sequential(KeyRange {
                 lower: &position,
                 upper: movable_file.map(|(_, file)| file.get_first_key()),
             });
-            let mut merge = Merge::open(&layers, plan).map_err(ReadError::into_storage_error)?;
-            while let Some(entry) = merge.get_entry() {
+            let mut iterator =
+                MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
+            while let Some(entry) = iterator.get_entry() {
                 if self.is_interrupted() {
                     return Ok(None);
                 }
@@ -236,9 +241,9 @@ impl<S> Store<S> {
                 if entry.value.is_some() || !job.is_bottom {
                     builder.add_entry(entry)?;
                 }
-                merge.advance().map_err(ReadError::into_storage_error)?;
+                iterator.advance().map_err(ReadError::into_storage_error)?;
             }
-            drop(merge);
+            drop(iterator);
             let Some((run, file)) = movable_file else {
                 break None;
             };

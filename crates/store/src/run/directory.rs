@@ -15,7 +15,7 @@ use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
 use crate::Result;
 use crate::manifest::FileRecord;
-use crate::spare_files::SpareFiles;
+use crate::run::spare_files::SpareFiles;
 
 /// Fewer files are opened without helper threads, and so deterministically.
 const MIN_PARALLEL_FILE_COUNT: usize = 1024;
@@ -200,7 +200,7 @@ impl Directory {
             if let Some(sstable) = file.sstable.take()
                 && sstable.get_info().length >= min_spare_bytes
             {
-                sstable.retire();
+                sstable.evict_obsolete_pages();
                 self.spares
                     .lock()
                     .add(file.number, sstable.get_info().length);

@@ -4,18 +4,18 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
-use waybill_sstable::interleave::{run_alone, run_interleaved};
+use waybill_prefetch::interleave::{run_interleaved, run_to_completion};
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 use waybill_vfs::StorageError;
 
-use crate::TableId;
-use crate::gaps::{GapQueue, GapReport};
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
-use crate::lookup::find_entry;
-use crate::merge_plan::{Access, MergePlan};
-use crate::result_cache::ResultCache;
-use crate::scan::scan_layers;
+use crate::read::iterator_options::{Access, IteratorOptions};
+use crate::read::lookup::find_entry;
+use crate::read::result_cache::ResultCache;
+use crate::read::scan::scan_layers;
+use crate::read::tombstone_spans::{SpanQueue, SpanReport};
+use crate::{SequenceNumber, TableId};
 
 /// The number of lookups whose cache misses one core can overlap.
 pub const LOOKUP_BATCH_LENGTH: usize = 16;
@@ -34,13 +34,13 @@ pub(crate) struct TableView {
 pub struct View<S> {
     pub(crate) lsn: u64,
     /// The sequence number of the last published write.
-    pub(crate) sequence: u64,
+    pub(crate) sequence: SequenceNumber,
     pub(crate) schema: Arc<S>,
     /// Sorted by id.
     pub(crate) tables: Arc<Vec<TableView>>,
     /// The first damage that a read has found. All views of a store share it.
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
-    pub(crate) gap_queue: Arc<GapQueue>,
+    pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) result_cache: Arc<ResultCache>,
 }
 
@@ -62,7 +62,7 @@ impl<S> View<S> {
         key: &[u8],
         mode: IoMode,
     ) -> Result<Option<Row<'_>>, ReadError> {
-        run_alone(self.find_row(table, key, mode))
+        run_to_completion(self.find_row(table, key, mode))
     }
 
     /// Returns what [`Self::get`] returns for each of `keys`. Up to [`LOOKUP_BATCH_LENGTH`] keys are
@@ -115,7 +115,7 @@ impl<S> View<S> {
         mode: IoMode,
         visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
-        run_alone(self.visit_rows(table, lower, upper, reverse, mode, visit))
+        run_to_completion(self.visit_rows(table, lower, upper, reverse, mode, visit))
     }
 
     /// [`Self::scan`] as a future for [`run_interleaved`].
@@ -133,7 +133,7 @@ impl<S> View<S> {
         };
         let prefix = table.key_prefix.get_scan_prefix(lower, upper);
         let hashed_prefix = prefix.map(HashedKey::new);
-        let plan = MergePlan {
+        let options = IteratorOptions {
             range: KeyRange { lower, upper },
             reverse,
             sequence: self.sequence,
@@ -141,14 +141,14 @@ impl<S> View<S> {
                 mode,
                 prefix: hashed_prefix.as_ref(),
             },
-            min_gap_length: Some(self.gap_queue.min_gap_length),
+            min_tombstone_span_length: Some(self.span_queue.min_tombstone_span_length),
         };
-        let result = scan_layers(&table.layers, plan, visit).await;
-        for gap in result.inspect_err(|error| self.record_error(error))? {
-            self.gap_queue.push(GapReport {
+        let result = scan_layers(&table.layers, options, visit).await;
+        for span in result.inspect_err(|error| self.record_error(error))? {
+            self.span_queue.push(SpanReport {
                 table: table.id,
                 sequence: self.sequence,
-                gap,
+                span,
             });
         }
         Ok(())

@@ -3,14 +3,14 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use waybill_sstable::interleave::run_alone;
+use waybill_prefetch::interleave::run_to_completion;
 use waybill_sstable::{Cursor, ReadError};
 
-use crate::directory::TableFile;
-use crate::key::Headed;
-use crate::merge_plan::{Access, MergePlan};
-use crate::merge_source::MergeEntry;
+use crate::key::AbbreviatedKey;
+use crate::read::iterator_options::{Access, IteratorOptions};
+use crate::read::layer_iterator::IteratorEntry;
 use crate::run::Run;
+use crate::run::directory::TableFile;
 
 pub(crate) struct RunCursor<'a> {
     /// The files that follow the open one in the direction of the scan.
@@ -20,23 +20,26 @@ pub(crate) struct RunCursor<'a> {
 }
 
 impl<'a> RunCursor<'a> {
-    /// Starts at the first entry of `plan.range`, which must not extend below the start key of
+    /// Starts at the first entry of `options.range`, which must not extend below the start key of
     /// `run`. The cursor may continue past the end of the range, but opens no file there.
-    pub async fn open(run: &'a Run, plan: &MergePlan<'_>) -> Result<Self, ReadError> {
-        let files = &run.files[run.find_file_index(Headed::new(plan.range.lower))..];
-        let file_count = files.partition_point(|file| plan.range.ends_after(file.get_first_key()));
+    pub async fn open(run: &'a Run, options: &IteratorOptions<'_>) -> Result<Self, ReadError> {
+        let files = &run.files[run.find_file_index(AbbreviatedKey::new(options.range.lower))..];
+        let file_count =
+            files.partition_point(|file| options.range.ends_after(file.get_first_key()));
         let mut run_cursor = Self {
             remaining_files: &files[..file_count],
             cursor: None,
         };
-        run_cursor.open_next_file(plan, plan.get_start()).await?;
+        run_cursor
+            .open_next_file(options, options.get_start())
+            .await?;
         Ok(run_cursor)
     }
 
     #[inline]
-    pub fn get_entry(&self) -> Option<MergeEntry<'_>> {
+    pub fn get_entry(&self) -> Option<IteratorEntry<'_>> {
         let (key, version, value) = self.cursor.as_ref()?.get_entry()?;
-        Some(MergeEntry {
+        Some(IteratorEntry {
             key,
             version,
             value,
@@ -44,32 +47,32 @@ impl<'a> RunCursor<'a> {
     }
 
     #[inline]
-    pub fn advance(&mut self, plan: &MergePlan<'_>) -> Result<(), ReadError> {
+    pub fn advance(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
         if let Some(cursor) = &mut self.cursor {
             cursor.advance()?;
             if cursor.get_entry().is_none() {
-                self.move_to_next_file(plan)?;
+                self.move_to_next_file(options)?;
             }
         }
         Ok(())
     }
 
     #[cold]
-    fn move_to_next_file(&mut self, plan: &MergePlan<'_>) -> Result<(), ReadError> {
-        run_alone(self.open_next_file(plan, Bound::Unbounded))
+    fn move_to_next_file(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
+        run_to_completion(self.open_next_file(options, Bound::Unbounded))
     }
 
     async fn open_next_file(
         &mut self,
-        plan: &MergePlan<'_>,
+        options: &IteratorOptions<'_>,
         start: Bound<&[u8]>,
     ) -> Result<(), ReadError> {
         self.cursor = None;
-        while let Some(file) = match plan.reverse {
+        while let Some(file) = match options.reverse {
             true => self.remaining_files.split_off_last(),
             false => self.remaining_files.split_off_first(),
         } {
-            let cursor = match plan.access {
+            let cursor = match options.access {
                 Access::Sequential => file.sstable.scan_sequentially(start)?,
                 Access::Cached { mode, prefix } => {
                     if let Some(prefix) = prefix
@@ -77,7 +80,7 @@ impl<'a> RunCursor<'a> {
                     {
                         continue;
                     }
-                    file.sstable.seek(start, plan.reverse, mode).await?
+                    file.sstable.seek(start, options.reverse, mode).await?
                 }
             };
             if cursor.get_entry().is_some() {

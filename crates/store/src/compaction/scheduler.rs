@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::compaction::garbage;
+use crate::compaction::tiering::{self, MAX_MERGE_INPUT_COUNT, TableState, WriteLoad};
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables};
-use crate::tiering::{self, MAX_MERGE_INPUT_COUNT, TableState, WriteLoad};
-use crate::{StoreOptions, TableId, TableOptions, garbage};
+use crate::{StoreOptions, TableId, TableOptions};
 
 pub(crate) struct Job {
     pub table: TableId,

@@ -1,0 +1,294 @@
+//! The single writer of a store. It performs no I/O.
+//!
+//! Memtable entries and range tombstones carry a sequence number, which increases with each new
+//! commit LSN, after each committed staging and after each publication. A view ignores entries above
+//! its own sequence number, and gets changes of structure only through [`StoreWriter::publish`].
+
+mod active_layer;
+mod checkpoint_backlog;
+mod coalescing;
+pub(crate) mod flush;
+mod parallel_insert;
+pub(crate) mod staging;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use waybill_memtable::Entry;
+
+use self::active_layer::ActiveLayer;
+use self::checkpoint_backlog::CheckpointBacklog;
+use self::flush::OpenMemtable;
+use self::parallel_insert::{InsertThreads, is_worth_parallel_insert};
+use self::staging::StagingBudget;
+use crate::read::prefix_versions::PrefixId;
+use crate::state::Edit;
+use crate::{KeyPrefix, SequenceNumber, Store, TableId, TableOptions};
+
+/// The new image of one row.
+#[derive(Clone, Copy, Debug)]
+pub struct RowWrite<'a> {
+    /// The table of the row.
+    pub table: TableId,
+    /// The key of the row.
+    pub key: &'a [u8],
+    /// The bytes of the row, or `None` to delete it.
+    pub value: Option<&'a [u8]>,
+    /// Returned with the row. It does not affect precedence.
+    pub version: u64,
+    /// The LSN of the commit. It never decreases from one write to the next.
+    pub commit_lsn: u64,
+}
+
+struct WriterTable {
+    options: TableOptions,
+    /// Created by the first write after a seal.
+    active_layer: Option<ActiveLayer>,
+    /// All writes with a higher sequence number are in the active layer.
+    sealed_sequence: SequenceNumber,
+}
+
+impl WriterTable {
+    fn new(options: TableOptions) -> Self {
+        Self {
+            options,
+            active_layer: None,
+            sealed_sequence: SequenceNumber::ZERO,
+        }
+    }
+}
+
+/// Applies commits to a store. They become visible with [`StoreWriter::publish`].
+pub struct StoreWriter<S> {
+    store: Arc<Store<S>>,
+    tables: BTreeMap<TableId, WriterTable>,
+    staging_budget: StagingBudget,
+    insert_threads: InsertThreads,
+    sequence: SequenceNumber,
+    /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
+    sequence_lsn: Option<u64>,
+    unpublished_edits: Vec<Edit>,
+    /// The tables whose active layer has unpublished changes to its range tombstones.
+    range_deleted_tables: BTreeSet<TableId>,
+    /// Former active layers. They may be flushed only once their entries are published.
+    retired_memtables: Vec<OpenMemtable>,
+    backlog: CheckpointBacklog,
+    has_background_work: bool,
+}
+
+impl<S> StoreWriter<S> {
+    pub(crate) fn new(store: Arc<Store<S>>) -> Self {
+        let checkpoint = store.get_checkpoint();
+        let tables = checkpoint
+            .tables
+            .iter()
+            .map(|(&id, table)| (id, WriterTable::new(table.options)));
+        Self {
+            store,
+            tables: tables.collect(),
+            staging_budget: StagingBudget::default(),
+            insert_threads: InsertThreads::default(),
+            sequence: SequenceNumber::ZERO,
+            sequence_lsn: None,
+            unpublished_edits: Vec::new(),
+            range_deleted_tables: BTreeSet::new(),
+            retired_memtables: Vec::new(),
+            backlog: CheckpointBacklog::default(),
+            has_background_work: false,
+        }
+    }
+
+    /// Creates an empty table. Panics if `id` was used before.
+    pub fn create_table(&mut self, id: TableId, options: TableOptions) {
+        let previous = self.tables.insert(id, WriterTable::new(options));
+        assert!(previous.is_none(), "table {id} exists");
+        self.unpublished_edits.push(Edit::CreateTable(id, options));
+    }
+
+    /// Drops a table. Panics if it does not exist.
+    pub fn drop_table(&mut self, id: TableId) {
+        // A pending checkpoint never holds the active layer, so that one needs no flush.
+        let previous = self.tables.remove(&id);
+        assert!(previous.is_some(), "table {id} does not exist");
+        self.range_deleted_tables.remove(&id);
+        self.unpublished_edits.push(Edit::DropTable(id));
+        self.backlog.has_dropped_table = true;
+    }
+
+    /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
+    pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
+        let batches = group_by_table(rows, |row| self.assign_sequence_number(row.commit_lsn));
+        for (id, entries) in &batches {
+            let stamps = &self.store.result_cache.prefix_versions;
+            stamps.stamp_entries(*id, self.get_key_prefix(*id), entries, self.sequence);
+        }
+        if is_worth_parallel_insert(&batches) {
+            return self.insert_in_parallel(batches);
+        }
+        for (table, entries) in batches {
+            self.insert_entries(table, &entries);
+        }
+    }
+
+    /// Deletes the rows of `table` with `from <= key < before` that earlier commits or committed
+    /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
+    pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
+        let sequence = self.assign_sequence_number(commit_lsn);
+        let stamps = &self.store.result_cache.prefix_versions;
+        match (self.get_key_prefix(table)).get_scan_prefix(from, Some(before)) {
+            Some(prefix) => stamps.stamp_prefix(PrefixId::from_prefix(table, prefix), sequence),
+            None => stamps.stamp_table(table, sequence),
+        }
+        if let Some(table) = self.store.load_view().find_table(table) {
+            self.backlog.add_deleted_range(&table.layers, from, before);
+        }
+        self.add_range_tombstone(table, from, before, sequence);
+    }
+
+    /// Atomically makes all writes so far visible as the state at `lsn`.
+    pub fn publish(&mut self, lsn: u64, schema: &Arc<S>) {
+        for id in mem::take(&mut self.range_deleted_tables) {
+            let layer = self.tables[&id].active_layer.iter();
+            self.unpublished_edits
+                .extend(layer.map(ActiveLayer::create_range_tombstone_edit));
+        }
+        self.store
+            .update_view(Some((lsn, self.sequence, schema)), |state| {
+                for edit in self.unpublished_edits.drain(..) {
+                    state.apply_edit(edit);
+                }
+            });
+        self.sequence_lsn = None;
+        self.store
+            .unsealed_bytes
+            .store(self.backlog.memory_bytes, Relaxed);
+        for memtable in mem::take(&mut self.retired_memtables) {
+            self.seal_memtable(memtable);
+        }
+    }
+
+    /// Returns whether the writes since the last checkpoint began call for another one.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.backlog
+            .is_checkpoint_due(self.store.get_checkpoint_bytes())
+    }
+
+    /// Begins a checkpoint at the last published LSN, which [`Store::run_flush`] makes durable. It
+    /// may be skipped in favor of a later one. Panics if there are unpublished writes.
+    pub fn begin_checkpoint(&mut self, metadata: Vec<u8>) {
+        self.assert_is_published();
+        let view = self.store.get_view();
+        // The checkpoint is registered first, so that the flush of its last slot finds it.
+        self.store.state.lock().begin_checkpoint(view.lsn, metadata);
+        self.store.unsealed_bytes.store(0, Relaxed);
+        for table in self.tables.values_mut() {
+            if let Some(layer) = table.active_layer.take() {
+                table.sealed_sequence = self.sequence;
+                self.store.flush_queue.seal(layer.memtable);
+            }
+        }
+        self.backlog = CheckpointBacklog::default();
+        self.has_background_work = true;
+    }
+
+    /// Returns whether [`Store::run_flush`] has got new work since the last call.
+    pub fn take_background_work_flag(&mut self) -> bool {
+        mem::take(&mut self.has_background_work)
+    }
+
+    fn assign_sequence_number(&mut self, commit_lsn: u64) -> SequenceNumber {
+        if self.sequence_lsn.replace(commit_lsn) != Some(commit_lsn) {
+            self.sequence = self.sequence.next();
+        }
+        self.sequence
+    }
+
+    fn get_key_prefix(&self, id: TableId) -> KeyPrefix {
+        match self.tables.get(&id) {
+            Some(table) => table.options.key_prefix,
+            None => panic!("table {id} does not exist"),
+        }
+    }
+
+    fn assert_is_published(&self) {
+        let view = self.store.load_view();
+        assert!(
+            view.sequence == self.sequence && self.unpublished_edits.is_empty(),
+            "there are unpublished writes after LSN {}",
+            view.lsn
+        );
+    }
+
+    fn insert_entries(&mut self, table: TableId, entries: &[Entry<'_>]) {
+        if self.modify_active_layer(table, |layer| layer.insert_entries(entries)) {
+            self.range_deleted_tables.insert(table);
+        }
+    }
+
+    fn add_range_tombstone(
+        &mut self,
+        table: TableId,
+        from: &[u8],
+        before: &[u8],
+        sequence: SequenceNumber,
+    ) {
+        self.modify_active_layer(table, |layer| layer.delete_range(from, before, sequence));
+        self.range_deleted_tables.insert(table);
+    }
+
+    fn modify_active_layer<T>(
+        &mut self,
+        id: TableId,
+        modify: impl FnOnce(&mut ActiveLayer) -> T,
+    ) -> T {
+        let Some(table) = self.tables.get_mut(&id) else {
+            panic!("table {id} does not exist");
+        };
+        let old_layer = table.active_layer.as_ref();
+        self.backlog.memory_bytes -= old_layer.map_or(0, ActiveLayer::get_memory_bytes);
+        let layer = table.active_layer.get_or_insert_with(|| {
+            let queue = &self.store.flush_queue;
+            let memtable = queue.create_memtable(id, table.options.key_prefix, None);
+            self.unpublished_edits
+                .push(Edit::AddLayer(memtable.slot.clone()));
+            ActiveLayer::new(memtable)
+        });
+        let result = modify(layer);
+        self.backlog.memory_bytes += layer.get_memory_bytes();
+        result
+    }
+
+    fn retire_active_layer(&mut self, id: TableId) {
+        let table = self.tables.get_mut(&id).expect("the table exists");
+        table.sealed_sequence = self.sequence;
+        if let Some(layer) = table.active_layer.take() {
+            self.unpublished_edits
+                .push(layer.create_range_tombstone_edit());
+            self.retired_memtables.push(layer.memtable);
+        }
+    }
+
+    fn seal_memtable(&mut self, memtable: OpenMemtable) {
+        self.store.flush_queue.seal(memtable);
+        self.has_background_work = true;
+    }
+}
+
+/// Splits `rows` into one batch per table, because a memtable overlaps the cache misses of a batch.
+fn group_by_table<'a>(
+    rows: &[RowWrite<'a>],
+    mut assign_sequence_number: impl FnMut(&RowWrite<'a>) -> SequenceNumber,
+) -> BTreeMap<TableId, Vec<Entry<'a>>> {
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    for row in rows {
+        batches.entry(row.table).or_default().push(Entry {
+            key: row.key,
+            version: row.version,
+            value: row.value,
+            sequence_number: assign_sequence_number(row),
+        });
+    }
+    batches
+}

@@ -1,0 +1,198 @@
+//! Transactions that are too large to buffer: their rows go into private layers as they arrive.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::Bound;
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock};
+use waybill_memtable::Entry;
+use waybill_prefetch::interleave::run_to_completion;
+use waybill_sstable::{IoMode, ReadError};
+
+use super::{RowWrite, StoreWriter, group_by_table};
+use crate::key::LookupKey;
+use crate::layer::LayerSlot;
+use crate::read::lookup::find_entry;
+use crate::state::Edit;
+use crate::write::flush::OpenMemtable;
+use crate::{SequenceNumber, TableId};
+
+/// The memtable of each table that a staging currently fills. [`StagingBudget`] also refers to these.
+type StagedMemtables = Mutex<BTreeMap<TableId, OpenMemtable>>;
+
+/// The version and value of a staged write. A value of `None` is a deletion.
+pub type StagedRow = (u64, Option<Vec<u8>>);
+
+/// Rows that no view shows until [`commit_staging`](crate::StoreWriter::commit_staging). Dropping
+/// the staging and its [`StagedView`]s discards them.
+pub struct Staging {
+    origin: u64,
+    memtables: Arc<StagedMemtables>,
+    view: StagedView,
+}
+
+impl Staging {
+    /// Returns a reader of the rows that are staged now or later. It stays valid after the commit.
+    pub fn get_view(&self) -> StagedView {
+        self.view.clone()
+    }
+}
+
+/// Reads the rows of a [`Staging`] from any thread.
+#[derive(Clone, Default)]
+pub struct StagedView {
+    /// Oldest first. Replaced as a whole, so that a reader holds the lock only for a clone.
+    slots: Arc<RwLock<Arc<Vec<Arc<LayerSlot>>>>>,
+}
+
+impl StagedView {
+    /// Returns the last staged write of `key` in `table`, or `None` if there is none.
+    pub fn get(
+        &self,
+        table: TableId,
+        key: &[u8],
+        mode: IoMode,
+    ) -> Result<Option<StagedRow>, ReadError> {
+        let slots = self.get_slots();
+        for slot in slots.iter().rev().filter(|slot| slot.table == table) {
+            let key = LookupKey::new(slot.key_prefix, key);
+            let layers = [slot.get_layer()];
+            if let Some(entry) =
+                run_to_completion(find_entry(&layers, key, SequenceNumber::MAX, mode))?
+            {
+                let value = entry.get_value().map(<[u8]>::to_vec);
+                return Ok(Some((entry.get_version(), value)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_slots(&self) -> Arc<Vec<Arc<LayerSlot>>> {
+        self.slots.read().clone()
+    }
+
+    fn add_slot(&self, slot: Arc<LayerSlot>) {
+        Arc::make_mut(&mut self.slots.write()).push(slot);
+    }
+}
+
+/// Tracks the open memtables of all stagings, which share one budget.
+#[derive(Default)]
+pub(super) struct StagingBudget {
+    stagings: Vec<Weak<StagedMemtables>>,
+    /// At least the memory of their open memtables, which is summed only when this exceeds the budget.
+    max_staged_bytes: u64,
+}
+
+impl StagingBudget {
+    fn add_staging(&mut self, staging: &Staging) {
+        self.stagings.retain(|staging| staging.strong_count() > 0);
+        self.stagings.push(Arc::downgrade(&staging.memtables));
+    }
+
+    /// Removes the largest memtable from its staging if all of them exceed `budget_bytes`.
+    fn take_excess_memtable(&mut self, budget_bytes: u64) -> Option<OpenMemtable> {
+        if self.max_staged_bytes <= budget_bytes {
+            return None;
+        }
+        let mut sizes = Vec::new();
+        for staging in self.stagings.iter().filter_map(Weak::upgrade) {
+            for (&table, memtable) in staging.lock().iter() {
+                sizes.push((memtable.get_memory_bytes(), staging.clone(), table));
+            }
+        }
+        self.max_staged_bytes = sizes.iter().map(|(size, ..)| size).sum();
+        if self.max_staged_bytes <= budget_bytes {
+            return None;
+        }
+        let (_, staging, table) = sizes.into_iter().max_by_key(|(size, ..)| *size)?;
+        staging.lock().remove(&table)
+    }
+}
+
+impl<S> StoreWriter<S> {
+    /// Begins an empty staging.
+    pub fn begin_staging(&mut self) -> Staging {
+        let staging = Staging {
+            origin: self.store.directory.allocate_number(),
+            memtables: Arc::default(),
+            view: StagedView::default(),
+        };
+        self.staging_budget.add_staging(&staging);
+        staging
+    }
+
+    /// Adds `rows` to `staging`. The last write of a key wins. Ignores `commit_lsn`, and the rows of
+    /// tables that do not exist.
+    pub fn stage_rows(&mut self, staging: &mut Staging, rows: &[RowWrite<'_>]) {
+        for (id, entries) in group_by_table(rows, |_| SequenceNumber::ZERO) {
+            let Some(table) = self.tables.get(&id) else {
+                continue;
+            };
+            let mut memtables = staging.memtables.lock();
+            let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
+            let memtable = memtables.entry(id).or_insert_with(|| {
+                let queue = &self.store.flush_queue;
+                let memtable =
+                    queue.create_memtable(id, table.options.key_prefix, Some(staging.origin));
+                staging.view.add_slot(memtable.slot.clone());
+                memtable
+            });
+            memtable.writer.insert_batch(&entries);
+            self.staging_budget.max_staged_bytes +=
+                memtable.get_memory_bytes().saturating_sub(initial_bytes);
+        }
+        let budget_bytes = self.store.options.staging_bytes;
+        while let Some(memtable) = self.staging_budget.take_excess_memtable(budget_bytes) {
+            self.seal_memtable(memtable);
+        }
+    }
+
+    /// Applies the rows of `staging` above all earlier writes and below all later ones, also those
+    /// with the same `commit_lsn`. The cost does not depend on the number of rows beyond
+    /// `staging_copy_bytes`.
+    pub fn commit_staging(&mut self, staging: Staging, commit_lsn: u64) {
+        let mut open_memtables = mem::take(&mut *staging.memtables.lock());
+        let mut copy_budget_bytes = self.store.options.staging_copy_bytes;
+        self.sequence_lsn = None;
+        let sequence = self.assign_sequence_number(commit_lsn);
+        self.sequence_lsn = None;
+        for slot in staging.view.get_slots().iter() {
+            if !self.tables.contains_key(&slot.table) {
+                continue;
+            }
+            (self.store.result_cache.prefix_versions).stamp_table(slot.table, sequence);
+            let is_open = |memtable: &OpenMemtable| Arc::ptr_eq(&memtable.slot, slot);
+            if open_memtables.get(&slot.table).is_some_and(is_open)
+                && let Some(memtable) = open_memtables.remove(&slot.table)
+            {
+                let memory_bytes = memtable.get_memory_bytes();
+                if memory_bytes <= copy_budget_bytes {
+                    copy_budget_bytes -= memory_bytes;
+                    self.copy_memtable(&memtable, sequence);
+                    continue;
+                }
+                self.backlog.memory_bytes += memory_bytes;
+                self.seal_memtable(memtable);
+            } else {
+                // Replaying a staging that had to spill would take long.
+                self.backlog.memory_bytes += self.store.get_checkpoint_bytes();
+            }
+            self.retire_active_layer(slot.table);
+            self.unpublished_edits.push(Edit::AddLayer(slot.clone()));
+            self.backlog.staged_layer_count += 1;
+        }
+    }
+
+    fn copy_memtable(&mut self, source: &OpenMemtable, sequence: SequenceNumber) {
+        let memtable = source.writer.get_memtable();
+        let entries = memtable.scan(Bound::Unbounded, false, SequenceNumber::MAX);
+        let entries = entries.map(|entry| Entry {
+            sequence_number: sequence,
+            ..entry
+        });
+        let entries: Vec<_> = entries.collect();
+        self.insert_entries(source.slot.table, &entries);
+    }
+}
