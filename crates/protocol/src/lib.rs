@@ -15,7 +15,7 @@ pub use arguments::{Arguments, OwnedArguments};
 pub use command::{Command, Credentials, Hello};
 pub use error::{Error, ErrorCode, Quoted};
 pub use feed::{FeedCursor, FeedRequest};
-pub use operation::{Comparison, Condition, ExpectedVersion, Operation, RowAction};
+pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};

@@ -1,6 +1,7 @@
 //! The grammar of the operations of `COMMIT` and `IMPORT.PART`.
 
 use std::cmp::Ordering;
+use std::iter::Take;
 
 use strum::VariantArray;
 
@@ -12,7 +13,7 @@ use crate::{Arguments, Error, Quoted};
 pub struct Operation<'a> {
     /// The table name.
     pub table: &'a [u8],
-    /// The row's key, or the start of a deleted range.
+    /// The row's key, or the start of a deleted range. Empty for [`RowAction::CheckColumnCount`].
     pub key: &'a [u8],
     /// The effect on that key.
     pub action: RowAction<'a>,
@@ -25,8 +26,12 @@ pub enum RowAction<'a> {
     Put(Arguments<'a>),
     /// Creates the row; conflicts if it exists.
     Insert(Arguments<'a>),
+    /// Creates the row, unless it exists.
+    PutIfAbsent(Arguments<'a>),
     /// Sets columns; conflicts if the row is absent.
-    Update(Arguments<'a>),
+    Update(Assignments<'a>),
+    /// Sets columns; creates the row if it is absent.
+    Merge(Assignments<'a>),
     /// Adds a delta to the named column.
     Increment(&'a [u8], i64),
     /// Deletes the row.
@@ -35,10 +40,21 @@ pub enum RowAction<'a> {
     DeleteRange(&'a [u8]),
     /// Conflicts unless the row's version matches.
     Check(ExpectedVersion),
+    /// Conflicts unless the table has this many columns.
+    CheckColumnCount(u32),
     /// Conflicts unless the condition holds.
     Require(Condition<'a>),
     /// Skips this many operations unless the condition holds.
     If(Condition<'a>, u32),
+}
+
+/// The columns that an `UPDATE` or `MERGE` sets.
+#[derive(Debug)]
+pub struct Assignments<'a> {
+    /// Alternating column names and values.
+    pub pairs: Arguments<'a>,
+    /// The names of the columns that become null.
+    pub null_columns: Take<Arguments<'a>>,
 }
 
 /// The argument of `CHECK`.
@@ -120,7 +136,9 @@ impl<'a> Arguments<'a> {
         let take_action: fn(&mut Self) -> Result<RowAction<'a>, Error> = match keyword.as_bytes() {
             b"PUT" => |rest| rest.take_pairs().map(RowAction::Put),
             b"INSERT" => |rest| rest.take_pairs().map(RowAction::Insert),
-            b"UPDATE" => |rest| rest.take_pairs().map(RowAction::Update),
+            b"UPDATE" => |rest| rest.take_assignments().map(RowAction::Update),
+            b"MERGE" => |rest| rest.take_assignments().map(RowAction::Merge),
+            b"PUTIFABSENT" => |rest| rest.take_pairs().map(RowAction::PutIfAbsent),
             b"INCR" => |rest| {
                 Ok(RowAction::Increment(
                     rest.take_bytes("column")?,
@@ -137,6 +155,10 @@ impl<'a> Arguments<'a> {
                     rest.take_number("operation count")?,
                 ))
             },
+            b"CHECKCOLUMNS" => {
+                let operation = self.take_column_count_check();
+                return operation.map_err(|error| error.at_operation(index));
+            }
             b"IMPORT" => {
                 let error =
                     Error::invalid("IMPORT is allowed only as the first operation of a COMMIT");
@@ -159,6 +181,34 @@ impl<'a> Arguments<'a> {
             return Err(reject_range_end(before).at_row(index, table, key));
         }
         Ok(Operation { table, key, action })
+    }
+
+    #[inline]
+    fn take_assignments(&mut self) -> Result<Assignments<'a>, Error> {
+        let pairs = self.take_pairs()?;
+        let mut null_count: u32 = 0;
+        if self.take_if_keyword("NULL") {
+            null_count = self.take_number("the count of NULL columns")?;
+        }
+        let null_columns = self.clone().take(null_count as usize);
+        let name_count = self.by_ref().take(null_count as usize).count();
+        if name_count < null_count as usize {
+            return Err(Error::invalid(format_args!(
+                "expected {null_count} NULL columns, but only {name_count} arguments follow"
+            )));
+        }
+        Ok(Assignments {
+            pairs,
+            null_columns,
+        })
+    }
+
+    fn take_column_count_check(&mut self) -> Result<Operation<'a>, Error> {
+        Ok(Operation {
+            table: self.take_bytes("table")?,
+            key: &[],
+            action: RowAction::CheckColumnCount(self.take_number("column_count")?),
+        })
     }
 
     fn take_expected_version(&mut self) -> Result<ExpectedVersion, Error> {
@@ -184,8 +234,10 @@ impl<'a> Arguments<'a> {
 
 #[cold]
 fn reject_operation(keyword: &Keyword<'_>, index: usize) -> Error {
-    let error =
-        keyword.reject("PUT, INSERT, UPDATE, INCR, DELETE, DELETERANGE, CHECK, REQUIRE or IF");
+    let error = keyword.reject(
+        "PUT, INSERT, PUTIFABSENT, UPDATE, MERGE, INCR, DELETE, DELETERANGE, CHECK, CHECKCOLUMNS, \
+         REQUIRE or IF",
+    );
     let hint = match index {
         0 => "COMMIT takes an id, or -, before its operations",
         _ => "check the argument count of the previous operation",

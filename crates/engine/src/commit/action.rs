@@ -1,21 +1,22 @@
 //! Resolves the columns of one operation, and encodes its values.
 
-use smallvec::SmallVec;
-use waybill_protocol::{
-    Arguments, ColumnType, Comparison, Condition, Error, ExpectedVersion, RowAction,
-};
+use waybill_protocol::{ColumnType, Comparison, Condition, Error, ExpectedVersion, RowAction};
 
 use super::Span;
 use super::batch::RowDemand;
+use super::columns::{encode_patch, encode_row, parse_value};
 use crate::catalog::Table;
-use crate::format::row::{Value, append_column, check_row_size};
+use crate::format::row::append_column;
 
-/// A [`RowAction`] with columns resolved. Spans of columns hold an encoded row.
+/// A [`RowAction`] with columns resolved. `Update` and `Merge` hold a patch, and the other spans of
+/// columns a row.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum BoundAction {
     Put(Span),
     Insert(Span),
+    PutIfAbsent(Span),
     Update(Span),
+    Merge(Span),
     Increment {
         column_index: usize,
         delta: i64,
@@ -25,6 +26,7 @@ pub(super) enum BoundAction {
         before: Span,
     },
     Check(ExpectedVersion),
+    CheckColumnCount(u32),
     Require {
         operand: Span,
         comparison: Comparison,
@@ -39,11 +41,15 @@ pub(super) enum BoundAction {
 impl BoundAction {
     pub fn get_demand(self) -> RowDemand {
         match self {
-            Self::Put(_) | Self::Delete | Self::DeleteRange { .. } => RowDemand::Nothing,
-            Self::Insert(_) | Self::Check(_) => RowDemand::Version,
-            Self::Update(_) | Self::Increment { .. } | Self::Require { .. } | Self::If { .. } => {
-                RowDemand::Value
+            Self::Put(_) | Self::Delete | Self::DeleteRange { .. } | Self::CheckColumnCount(_) => {
+                RowDemand::Nothing
             }
+            Self::Insert(_) | Self::PutIfAbsent(_) | Self::Check(_) => RowDemand::Version,
+            Self::Update(_)
+            | Self::Merge(_)
+            | Self::Increment { .. }
+            | Self::Require { .. }
+            | Self::If { .. } => RowDemand::Value,
         }
     }
 }
@@ -54,10 +60,32 @@ pub(super) fn bind_action(
     action: RowAction<'_>,
     arena: &mut Vec<u8>,
 ) -> Result<BoundAction, Error> {
+    let start = arena.len();
+    let get_span = |arena: &[u8]| Span {
+        start,
+        end: arena.len(),
+    };
     Ok(match action {
-        RowAction::Put(pairs) => BoundAction::Put(encode_row(table, pairs, arena)?),
-        RowAction::Insert(pairs) => BoundAction::Insert(encode_row(table, pairs, arena)?),
-        RowAction::Update(pairs) => BoundAction::Update(encode_row(table, pairs, arena)?),
+        RowAction::Put(pairs) => {
+            encode_row(table, pairs, arena)?;
+            BoundAction::Put(get_span(arena))
+        }
+        RowAction::Insert(pairs) => {
+            encode_row(table, pairs, arena)?;
+            BoundAction::Insert(get_span(arena))
+        }
+        RowAction::PutIfAbsent(pairs) => {
+            encode_row(table, pairs, arena)?;
+            BoundAction::PutIfAbsent(get_span(arena))
+        }
+        RowAction::Update(assignments) => {
+            encode_patch(table, assignments, arena)?;
+            BoundAction::Update(get_span(arena))
+        }
+        RowAction::Merge(assignments) => {
+            encode_patch(table, assignments, arena)?;
+            BoundAction::Merge(get_span(arena))
+        }
         RowAction::Increment(name, delta) => {
             let (column_index, column) = table.find_column(name, 0)?;
             if column.column_type != ColumnType::Int {
@@ -77,6 +105,7 @@ pub(super) fn bind_action(
             before: Span::append(arena, before),
         },
         RowAction::Check(version) => BoundAction::Check(version),
+        RowAction::CheckColumnCount(count) => BoundAction::CheckColumnCount(count),
         RowAction::Require(condition) => BoundAction::Require {
             operand: encode_operand(table, &condition, arena)?,
             comparison: condition.comparison,
@@ -89,39 +118,6 @@ pub(super) fn bind_action(
     })
 }
 
-/// Appends the row that consists of `pairs` to `arena`.
-#[inline]
-pub(super) fn encode_row(
-    table: &Table,
-    mut pairs: Arguments<'_>,
-    arena: &mut Vec<u8>,
-) -> Result<Span, Error> {
-    let mut columns: SmallVec<[(usize, Value<'_>); 8]> = SmallVec::new();
-    while let (Some(name), Some(argument)) = (pairs.next(), pairs.next()) {
-        let (index, column) =
-            table.find_column(name, columns.last().map_or(0, |last| last.0 + 1))?;
-        columns.push((index, Value::parse(column, argument)?));
-    }
-    if !columns.is_sorted_by(|left, right| left.0 < right.0) {
-        columns.sort_unstable_by_key(|column| column.0);
-        if let Some(pair) = columns.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            return Err(Error::invalid(format_args!(
-                "column {} is given twice",
-                table.definition.columns[pair[0].0].name
-            )));
-        }
-    }
-    let start = arena.len();
-    for &(index, value) in &columns {
-        append_column(arena, index, value);
-    }
-    check_row_size(&arena[start..])?;
-    Ok(Span {
-        start,
-        end: arena.len(),
-    })
-}
-
 /// Appends the right-hand side of `condition` to `arena`, as a row with one column.
 fn encode_operand(
     table: &Table,
@@ -130,7 +126,7 @@ fn encode_operand(
 ) -> Result<Span, Error> {
     let (index, column) = table.find_column(condition.column, 0)?;
     let start = arena.len();
-    append_column(arena, index, Value::parse(column, condition.value)?);
+    append_column(arena, index, parse_value(column, condition.value)?);
     Ok(Span {
         start,
         end: arena.len(),

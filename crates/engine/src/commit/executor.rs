@@ -8,11 +8,13 @@ use waybill_wal::Lsn;
 use super::Span;
 use super::action::BoundAction;
 use super::batch::{CommitBatch, RowSlot, Transaction};
+use super::columns::check_row_size;
 use super::recent_writes::{RecentWrites, find_imported_row};
 use crate::catalog::Catalog;
+use crate::format::patch::{Assignment, decode_patch, patch_row};
 use crate::format::reader::get_row_version;
 use crate::format::record::Record;
-use crate::format::row::{Value, check_row_size, decode_row, get_column, merge_rows};
+use crate::format::row::{Value, decode_row, get_column};
 
 /// Bounds the time for which one commit occupies the sequencer, in bytes copied or compared.
 const MAX_WORK_BYTES: usize = 192 << 20;
@@ -162,10 +164,19 @@ impl Executor {
             },
             BoundAction::Update(patch) => match self.load_row(context, slot, row_index)? {
                 Some((_, base)) => {
-                    self.update_row(row_index, base, decode_row(patch.get_bytes(arena)))?
+                    self.update_row(row_index, base, decode_patch(patch.get_bytes(arena)))?
                 }
                 None => return conflict("the row is absent"),
             },
+            BoundAction::PutIfAbsent(row) => {
+                if self.load_row(context, slot, row_index)?.is_none() {
+                    self.replace_row(row_index, row.get_bytes(arena));
+                }
+            }
+            BoundAction::Merge(patch) => {
+                let (_, base) = self.load_row(context, slot, row_index)?.unwrap_or_default();
+                self.update_row(row_index, base, decode_patch(patch.get_bytes(arena)))?;
+            }
             BoundAction::Increment {
                 column_index,
                 delta,
@@ -183,7 +194,7 @@ impl Executor {
                         "INCR overflows: {current} + {delta} is not a 64-bit integer"
                     ))
                 })?;
-                self.update_row(row_index, base, [(column_index, Value::Integer(sum))])?;
+                self.update_row(row_index, base, [(column_index, Some(Value::Integer(sum)))])?;
             }
             BoundAction::Delete => self.rows[row_index] = RowState::Written(None),
             BoundAction::DeleteRange { before } => {
@@ -199,6 +210,13 @@ impl Executor {
                     (ExpectedVersion::Exactly(expected), _) if expected == version => {}
                     (_, 0) => return conflict("the row is absent"),
                     _ => return conflict(&format!("the row has version {version}")),
+                }
+            }
+            BoundAction::CheckColumnCount(expected) => {
+                let table = context.catalog.get_table(slot.table);
+                let count = table.map_or(0, |table| table.definition.columns.len());
+                if count != expected as usize {
+                    return conflict(&format!("the table has {count} columns"));
                 }
             }
             BoundAction::Require {
@@ -262,10 +280,10 @@ impl Executor {
         &mut self,
         row_index: usize,
         base: Span,
-        patch: impl IntoIterator<Item = (usize, Value<'a>)>,
+        patch: impl IntoIterator<Item = Assignment<'a>>,
     ) -> Result<(), Error> {
         self.merged_row.clear();
-        merge_rows(base.get_bytes(&self.values), patch, &mut self.merged_row);
+        patch_row(base.get_bytes(&self.values), patch, &mut self.merged_row);
         check_row_size(&self.merged_row)?;
         self.add_work(self.merged_row.len())?;
         self.rows[row_index] =

@@ -8,7 +8,7 @@ use waybill_protocol::{Arguments, Error, ErrorCode, Operation, RowAction};
 use waybill_store::TableId;
 use waybill_wal::{BatchBuilder, Lsn};
 
-use super::action::encode_row;
+use super::columns::encode_row;
 use super::{Completion, Outcome, Outcomes, SequencerInput};
 use crate::DatabaseOptions;
 use crate::catalog::Catalog;
@@ -61,7 +61,8 @@ impl ImportPart {
                 row.clear();
                 let value = match action {
                     RowAction::Put(pairs) => {
-                        Some(encode_row(table, pairs, &mut row)?.get_bytes(&row))
+                        encode_row(table, pairs, &mut row)?;
+                        Some(&row[..])
                     }
                     RowAction::Delete => None,
                     _ => return Err(Error::invalid("an import allows only PUT and DELETE")),
@@ -122,7 +123,7 @@ pub struct OpenImports {
 fn reject_unknown_import(import_id: u64) -> Error {
     Error::invalid(format_args!(
         "import {import_id} is not open: it never began, has committed, or was aborted by a \
-         client, a restart, a dropped table, its timeout or its log limit"
+         client, a restart or change of the primary, a dropped table, its timeout or its log limit"
     ))
 }
 

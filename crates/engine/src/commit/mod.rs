@@ -8,6 +8,7 @@ mod action;
 mod backlog;
 mod batch;
 mod budget;
+mod columns;
 mod executor;
 mod imports;
 mod prefetch;

@@ -2,6 +2,7 @@
 //! writes those bytes.
 
 pub mod inspect;
+pub mod patch;
 pub mod payload;
 pub mod reader;
 pub mod record;

@@ -244,3 +244,36 @@ fn wide_table_finds_columns_in_any_order_and_after_one_is_added() {
     let reply = primary.execute("COMMIT - PUT t a 1 c40 1");
     assert!(reply.ends_with("no such column \"c40\""), "{reply}");
 }
+
+#[test]
+fn merge_and_put_if_absent_never_conflict_and_columns_can_become_null() {
+    let primary = Primary::create();
+    let lsn = primary.commit("COMMIT - MERGE t a 1 n 1 PUTIFABSENT t b 2 n 2 s x");
+    primary.commit("COMMIT - MERGE t a 1 s y PUTIFABSENT t b 1 n 3");
+    assert_eq!(primary.list_rows(), ["a=1,y", "b=2,x"]);
+    assert_eq!(primary.list_versioned_rows()[1].1, lsn);
+    primary.commit("COMMIT - UPDATE t a 1 n 5 NULL 1 s MERGE t b 0 NULL 2 s n INCR t b n 4");
+    assert_eq!(primary.list_rows(), ["a=5", "b=4"]);
+    for (operation, reason) in [
+        ("UPDATE t a 1 n 5 NULL 1 n", "column n is given twice"),
+        ("UPDATE t a 0 NULL 1 x", "no such column"),
+        ("MERGE t a 0 NULL 2 n", "expected 2 NULL columns"),
+    ] {
+        let reply = primary.execute(&format!("COMMIT - {operation}"));
+        assert!(reply.contains(reason), "{reply}");
+    }
+}
+
+#[test]
+fn column_count_check_sees_column_that_was_added_after_binding() {
+    let primary = Primary::create();
+    let request = primary.prepare("COMMIT - CHECKCOLUMNS t 2 PUT t a 0");
+    primary.commit("TABLE.ADDCOLUMN t added INT");
+    let reply = primary.finish(request);
+    assert!(
+        reply.starts_with("CONFLICT") && reply.ends_with("the table has 3 columns"),
+        "{reply}"
+    );
+    primary.commit("COMMIT - CHECKCOLUMNS t 3 PUT t a 0");
+    assert_eq!(primary.list_rows(), ["a="]);
+}

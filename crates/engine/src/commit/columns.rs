@@ -1,0 +1,121 @@
+//! Converts the columns of a request into a row or a patch.
+
+use smallvec::SmallVec;
+use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_ROW_BYTES};
+use waybill_protocol::{Arguments, Assignments, Column, ColumnType, Error, Quoted};
+
+use crate::catalog::Table;
+use crate::format::patch::{Assignment, append_assignment};
+use crate::format::row::{Value, append_column, decode_row};
+
+/// Appends the row that consists of `pairs` to `output`.
+#[inline]
+pub fn encode_row(table: &Table, pairs: Arguments<'_>, output: &mut Vec<u8>) -> Result<(), Error> {
+    for &(index, value) in &bind_columns(table, pairs, [])? {
+        append_column(output, index, value.expect("no column is null"));
+    }
+    Ok(())
+}
+
+/// Appends the patch that consists of `assignments` to `output`.
+#[inline]
+pub fn encode_patch(
+    table: &Table,
+    assignments: Assignments<'_>,
+    output: &mut Vec<u8>,
+) -> Result<(), Error> {
+    for &assignment in &bind_columns(table, assignments.pairs, assignments.null_columns)? {
+        append_assignment(output, assignment);
+    }
+    Ok(())
+}
+
+/// Returns the columns in ascending index order.
+#[inline]
+fn bind_columns<'a>(
+    table: &Table,
+    mut pairs: Arguments<'a>,
+    null_columns: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<SmallVec<[Assignment<'a>; 8]>, Error> {
+    let mut columns: SmallVec<[Assignment<'_>; 8]> = SmallVec::new();
+    let mut row_bytes = 0;
+    while let (Some(name), Some(argument)) = (pairs.next(), pairs.next()) {
+        let (index, column) =
+            table.find_column(name, columns.last().map_or(0, |last| last.0 + 1))?;
+        let value = parse_value(column, argument)?;
+        row_bytes += get_value_bytes(value);
+        columns.push((index, Some(value)));
+    }
+    for name in null_columns {
+        columns.push((table.find_column(name, 0)?.0, None));
+    }
+    if !columns.is_sorted_by(|left, right| left.0 < right.0) {
+        columns.sort_unstable_by_key(|column| column.0);
+        if let Some(pair) = columns.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(Error::invalid(format_args!(
+                "column {} is given twice",
+                table.definition.columns[pair[0].0].name
+            )));
+        }
+    }
+    check_row_bytes(row_bytes)?;
+    Ok(columns)
+}
+
+/// Converts an argument to the type of `column`.
+#[inline]
+pub fn parse_value<'a>(column: &Column, argument: &'a [u8]) -> Result<Value<'a>, Error> {
+    let value = match column.column_type {
+        ColumnType::Int => str::from_utf8(argument)
+            .ok()
+            .and_then(|text| text.parse().ok())
+            .map(Value::Integer),
+        ColumnType::Text => str::from_utf8(argument)
+            .is_ok()
+            .then_some(Value::Bytes(argument)),
+        ColumnType::Bytes => Some(Value::Bytes(argument)),
+    };
+    value.ok_or_else(|| {
+        let expected = match column.column_type {
+            ColumnType::Int => "a signed 64-bit integer",
+            _ => "valid UTF-8",
+        };
+        let (name, column_type) = (&column.name, column.column_type.as_str());
+        Error::invalid(format_args!(
+            "column {name} has type {column_type}, and {} is not {expected}",
+            Quoted(argument)
+        ))
+    })
+}
+
+/// Checks that the values of `row` add up to at most [`MAX_ROW_BYTES`].
+#[inline]
+pub fn check_row_size(row: &[u8]) -> Result<(), Error> {
+    if row.len() + MAX_COLUMN_COUNT * size_of::<i64>() <= MAX_ROW_BYTES {
+        return Ok(());
+    }
+    check_row_bytes(
+        decode_row(row)
+            .map(|column| get_value_bytes(column.1))
+            .sum(),
+    )
+}
+
+#[inline]
+fn check_row_bytes(row_bytes: usize) -> Result<(), Error> {
+    if row_bytes > MAX_ROW_BYTES {
+        return Err(Error::invalid(format_args!(
+            "the row has {row_bytes} bytes, the limit is {MAX_ROW_BYTES}"
+        )));
+    }
+    Ok(())
+}
+
+/// Returns what `value` counts toward [`MAX_ROW_BYTES`].
+#[inline]
+pub fn get_value_bytes(value: Value<'_>) -> usize {
+    match value {
+        Value::Integer(_) => size_of::<i64>(),
+        Value::Bytes(bytes) => bytes.len(),
+    }
+}
