@@ -12,9 +12,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::extent::{Extent, read_array};
 
+/// The format version of new files.
+pub const FORMAT_VERSION: u32 = 2;
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBSSTABL",
-    version: 1,
+    version: FORMAT_VERSION,
 };
 const CONTENTS_BYTES: usize = 32;
 /// The contents, with the magic, version and checksum of a sealed file.
@@ -22,6 +24,8 @@ pub const FOOTER_BYTES: usize = CONTENTS_BYTES + 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Footer {
+    /// The format version of the file.
+    pub version: u32,
     /// Binds the checksums of the extents to this file.
     pub salt: u64,
     /// The checksums of all extents, folded in order with [`extend_digest`].
@@ -45,7 +49,8 @@ impl Footer {
             &self.data_page_count.to_le_bytes(),
             &self.page_count.to_le_bytes(),
         ];
-        FORMAT.seal(&fields.concat())
+        let version = self.version;
+        SealedFormat { version, ..FORMAT }.seal(&fields.concat())
     }
 
     pub fn decode(
@@ -53,13 +58,15 @@ impl Footer {
         path: &Path,
         offset: u64,
     ) -> Result<Self, StorageError> {
-        let contents = FORMAT.unseal(bytes, path).map_err(|error| match error {
+        let unsealed = FORMAT.unseal_any_version(bytes, path);
+        let (version, contents) = unsealed.map_err(|error| match error {
             StorageError::Corrupt { reason, .. } => {
                 StorageError::corrupt(path, offset, format!("footer {reason}"))
             }
             error => error,
         })?;
         Ok(Self {
+            version,
             salt: u64::from_le_bytes(read_array(contents, 0)),
             extent_digest: u64::from_le_bytes(read_array(contents, 8)),
             root: Extent::decode(u64::from_le_bytes(read_array(contents, 16))),

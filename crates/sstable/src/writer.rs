@@ -9,7 +9,7 @@ use waybill_vfs::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::extent::{self, Extent, PAGE_BYTES};
-use crate::footer::{Footer, extend_digest};
+use crate::footer::{FORMAT_VERSION, Footer, extend_digest};
 
 /// Small enough to stay in the L2 cache until the kernel has copied it.
 const WRITE_BYTES: usize = 256 * 1024;
@@ -82,6 +82,7 @@ impl ExtentWriter {
         root: Extent,
     ) -> Result<(Footer, u64), StorageError> {
         let footer = Footer {
+            version: FORMAT_VERSION,
             salt: self.salt,
             extent_digest: self.extent_digest,
             root,

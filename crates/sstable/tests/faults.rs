@@ -125,14 +125,14 @@ fn other_format_version_is_unsupported() {
     bytes.extend(
         SealedFormat {
             magic: *b"WBSSTABL",
-            version: 2,
+            version: 3,
         }
         .seal(&[0; 32]),
     );
     fixture.overwrite_file(&bytes);
     let error = fixture.open(&BlockCache::new(0)).unwrap_err();
     assert!(
-        matches!(error, StorageError::UnsupportedFormat { version: 2, .. }),
+        matches!(error, StorageError::UnsupportedFormat { version: 3, .. }),
         "{error}"
     );
 }

@@ -4,10 +4,10 @@ use std::fmt;
 use std::path::Path;
 
 use waybill_sstable::{BlockCache, Sstable};
-use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError};
+use waybill_vfs::{IoContext, SharedFileSystem, StagedFile, StorageError, read_whole_file};
 
 use crate::Result;
-use crate::manifest::{MANIFEST_FORMAT, MANIFEST_NAME, Manifest, TableRecord};
+use crate::manifest::{MANIFEST_NAME, Manifest, TableRecord};
 use crate::run::directory::format_file_name;
 use crate::state::DurableTables;
 
@@ -75,20 +75,16 @@ impl Checkpoint {
 
     /// Returns the checksummed bytes of the manifest file.
     pub fn encode(&self) -> Vec<u8> {
-        let contents = postcard::to_stdvec(&self.manifest).expect("a manifest is serializable");
-        MANIFEST_FORMAT.seal(&contents)
+        self.manifest.encode()
     }
 
     /// Verifies and decodes the result of [`Checkpoint::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let path = Path::new(MANIFEST_NAME);
-        Self::decode_contents(MANIFEST_FORMAT.unseal(bytes, path)?, path)
+        Self::decode_file(bytes, Path::new(MANIFEST_NAME))
     }
 
-    fn decode_contents(contents: &[u8], path: &Path) -> Result<Self> {
-        let manifest: Manifest = postcard::from_bytes(contents).map_err(|error| {
-            StorageError::corrupt(path, 0, format!("invalid manifest: {error}"))
-        })?;
+    fn decode_file(bytes: &[u8], path: &Path) -> Result<Self> {
+        let manifest = Manifest::decode(bytes, path)?;
         Ok(Self {
             lsn: manifest.lsn,
             metadata: manifest.metadata.clone(),
@@ -127,8 +123,8 @@ pub fn create_store(
 /// Reads the checkpoint in `directory`. Changes no file. A missing manifest is corruption.
 pub fn read_checkpoint(file_system: &SharedFileSystem, directory: &Path) -> Result<Checkpoint> {
     let path = directory.join(MANIFEST_NAME);
-    match MANIFEST_FORMAT.read_file(&**file_system, &path)? {
-        Some(contents) => Checkpoint::decode_contents(&contents, &path),
+    match read_whole_file(&**file_system, &path)? {
+        Some(bytes) => Checkpoint::decode_file(&bytes, &path),
         None => Err(StorageError::corrupt(&path, 0, "the manifest is missing")),
     }
 }

@@ -32,7 +32,7 @@ pub use pacing::{
     BULK_REQUEST_BYTES, prioritize_bulk_requests, run_bulk_request, set_bulk_idle_ratio,
 };
 pub use read_ring::{ColdOperation, ReadRing};
-pub use sealed_file::{SealedFormat, StagedFile, replace_file};
+pub use sealed_file::{SealedFormat, StagedFile, read_whole_file, replace_file};
 
 /// Alignment of the offsets, lengths and buffers of direct I/O.
 pub const BLOCK_SIZE_BYTES: usize = 4096;

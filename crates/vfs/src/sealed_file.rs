@@ -32,13 +32,31 @@ impl SealedFormat {
 
     /// Verifies the bytes of a sealed file and returns its contents. `path` names it in errors.
     pub fn unseal<'a>(&self, bytes: &'a [u8], path: &Path) -> Result<&'a [u8], StorageError> {
+        Ok(self.unseal_since(self.version, bytes, path)?.1)
+    }
+
+    /// As [`unseal`](Self::unseal), but accepts the earlier versions too, and returns the version.
+    pub fn unseal_any_version<'a>(
+        &self,
+        bytes: &'a [u8],
+        path: &Path,
+    ) -> Result<(u32, &'a [u8]), StorageError> {
+        self.unseal_since(1, bytes, path)
+    }
+
+    fn unseal_since<'a>(
+        &self,
+        min_version: u32,
+        bytes: &'a [u8],
+        path: &Path,
+    ) -> Result<(u32, &'a [u8]), StorageError> {
         let (version, contents) = bytes
             .split_last_chunk()
             .filter(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(**checksum))
             .and_then(|(body, _)| body.strip_prefix(&self.magic)?.split_first_chunk())
             .ok_or_else(|| StorageError::corrupt(path, 0, "checksum or magic mismatch"))?;
         match u32::from_le_bytes(*version) {
-            version if version == self.version => Ok(contents),
+            version if (min_version..=self.version).contains(&version) => Ok((version, contents)),
             version => Err(StorageError::UnsupportedFormat {
                 path: path.to_owned(),
                 version,
@@ -63,16 +81,25 @@ impl SealedFormat {
         file_system: &dyn FileSystem,
         path: &Path,
     ) -> Result<Option<Vec<u8>>, StorageError> {
-        if !file_system.exists(path).context("access", path)? {
-            return Ok(None);
-        }
-        let file = file_system
-            .open(path, OpenMode::Read)
-            .context("open", path)?;
-        let mut bytes = vec![0; file.get_length().context("access", path)? as usize];
-        read_durable_bytes(&*file, path, &mut bytes, 0)?;
-        Ok(Some(self.unseal(&bytes, path)?.to_vec()))
+        let bytes = read_whole_file(file_system, path)?;
+        (bytes.map(|bytes| Ok(self.unseal(&bytes, path)?.to_vec()))).transpose()
     }
+}
+
+/// Returns the bytes of the synced file at `path`, or `None` if it does not exist.
+pub fn read_whole_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<Option<Vec<u8>>, StorageError> {
+    if !file_system.exists(path).context("access", path)? {
+        return Ok(None);
+    }
+    let file = file_system
+        .open(path, OpenMode::Read)
+        .context("open", path)?;
+    let mut bytes = vec![0; file.get_length().context("access", path)? as usize];
+    read_durable_bytes(&*file, path, &mut bytes, 0)?;
+    Ok(Some(bytes))
 }
 
 /// Durably and atomically replaces the file at `path` with `bytes`, by way of `<path>.tmp`.
@@ -176,5 +203,18 @@ mod tests {
         .seal(b"");
         let error = FORMAT.unseal(&bytes, Path::new("file")).unwrap_err();
         assert_eq!(error.to_string(), "file has format version 2, expected 1");
+    }
+
+    #[test]
+    fn unseal_any_version_accepts_earlier_versions_and_refuses_later_ones() {
+        let [current, later] = [2, 3].map(|version| SealedFormat { version, ..FORMAT });
+        let path = Path::new("file");
+        for format in [FORMAT, current] {
+            let bytes = format.seal(b"contents");
+            let unsealed = current.unseal_any_version(&bytes, path).unwrap();
+            assert_eq!(unsealed, (format.version, &b"contents"[..]));
+        }
+        let error = (current.unseal_any_version(&later.seal(b""), path)).unwrap_err();
+        assert_eq!(error.to_string(), "file has format version 3, expected 2");
     }
 }

@@ -20,7 +20,7 @@ use zstd::bulk::Decompressor;
 use super::Message;
 
 /// Nodes exchange messages only if their protocol versions are equal.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 const HEADER_BYTES: usize = 20;
 const MAX_BODY_BYTES: usize = 4 << 20;

@@ -1,20 +1,23 @@
 //! The stored form of a checkpoint: a sealed file with a postcard-encoded [`Manifest`].
 
+mod version_1;
+
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waybill_sstable::SstableInfo;
-use waybill_vfs::SealedFormat;
+use waybill_vfs::{SealedFormat, StorageError};
 
 use crate::run::key_sample::KeySample;
-use crate::{TableId, TableOptions};
+use crate::{Result, TableId, TableOptions};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 
-pub(crate) const MANIFEST_FORMAT: SealedFormat = SealedFormat {
+const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBMANFST",
-    version: 1,
+    version: 2,
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,6 +72,20 @@ pub(crate) struct FileRecord {
 }
 
 impl Manifest {
+    /// Returns the bytes of the sealed file, in the current format version.
+    pub fn encode(&self) -> Vec<u8> {
+        FORMAT.seal(&postcard::to_stdvec(self).expect("a manifest is serializable"))
+    }
+
+    /// Verifies and decodes a sealed file of any supported format version. `path` names it in errors.
+    pub fn decode(bytes: &[u8], path: &Path) -> Result<Self> {
+        let result = match FORMAT.unseal_any_version(bytes, path)? {
+            (1, contents) => postcard::from_bytes::<version_1::Manifest>(contents).map(Self::from),
+            (_, contents) => postcard::from_bytes(contents),
+        };
+        result.map_err(|error| StorageError::corrupt(path, 0, format!("invalid manifest: {error}")))
+    }
+
     pub fn iter_files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         let runs = self.tables.values().flat_map(|table| &table.runs);
         runs.flat_map(|run| run.files.iter().chain(&run.range_tombstone_file))
