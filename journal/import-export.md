@@ -22,8 +22,37 @@ receipts. It is XXH3-128: a crafted collision could only make its author's own i
 A plain `--force` was the first idea for importing again on purpose. But the forced run can have an
 unknown outcome too, and repeating it would apply it twice. `--run-id` names the repetition instead.
 
-Known gap: the protocol does not expose table ids, so a receipt survives dropping and creating its
-table. An empty table with a receipt is an error; a table that was filled again is not detected.
+### A receipt does not prove that the rows are there
+
+The first version exited with 0 whenever it found a receipt, unless the table was empty. Restoring
+10,000 deleted rows from an export with the same bytes therefore restored none, and importing tariff
+A, B and A left B in force.
+
+| Option | Verdict |
+|---|---|
+| Deduplicate only with `--run-id` | The default retry would undo later commits |
+| Always fail on a receipt | A retry after a lost reply could never succeed |
+| **Compare the file with the table, and fail on a difference** | Chosen. It costs one read per row, and only a pipe pays it on a first run, until its first new row |
+
+## Truncated input
+
+`zcat cut.csv.gz | waybill import` committed a price of 3 for 36707: a pipe ends in the same way after
+a failure. Reading gzip ourselves checks its trailer. For plain CSV the only evidence is the final
+newline, so it is required, of files too, since an interrupted copy looks the same. An export writes
+each line's end only with the next line, so that its own failure is always detectable. A cut exactly
+between two rows of another program's output needs `--expect-rows`.
+
+## A column that is added during an import
+
+The rows were checked against the old columns, so they erased the new one. Listing the tables again
+before the commit works only together with the primary's own abort of imports on a schema change.
+`CHECKCOLUMNS` in the commit states the condition directly.
+
+## Resuming `tail`
+
+All lines of an import have one LSN, so `--after LSN` skipped 781,753 of 1,000,000 rows after a
+restart. The feed's own cursor exists only per page. A line's cursor is `LSN:COUNT`; resuming reads the
+transaction from its start and skips that many changes.
 
 ## The `csv` crate accepts everything
 

@@ -78,7 +78,10 @@ impl Client {
     /// every commit before this call. A client that knows only followers asks one of those.
     pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
         let command = Command::new("TABLE.LIST");
-        let reply = self.execute_on_primary(&command).await?;
+        self.observe_table_list(self.execute_on_primary(&command).await?)
+    }
+
+    pub(crate) fn observe_table_list(&self, reply: Value) -> Result<Vec<TableDefinition>> {
         let [lsn, tables] = reply.into_tuple()?;
         self.observe_lsn_reply(lsn)?;
         let tables = tables.into_array()?.into_iter();

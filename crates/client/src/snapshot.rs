@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::router::Target;
-use crate::{Client, Command, FromRow, Lsn, Query, ReadReply, Result, Scan};
+use crate::{Client, Command, FromRow, Lsn, Query, ReadReply, Result, Scan, TableDefinition};
 
 /// One state of the database, pinned on one node.
 ///
@@ -45,6 +45,14 @@ impl Snapshot {
         let router = self.client.get_router();
         let outcome = router.execute(Target::Node(&self.address), &command).await;
         ReadReply::parse(outcome.result?.0, queries)
+    }
+
+    /// Returns the tables that the snapshot's node has now, which may be later than the snapshot.
+    pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
+        let command = Command::new("TABLE.LIST");
+        let router = self.client.get_router();
+        let outcome = router.execute(Target::Node(&self.address), &command).await;
+        self.client.observe_table_list(outcome.result?.0)
     }
 
     /// Returns all rows in the range of `scan`, in pages of at most its limit.

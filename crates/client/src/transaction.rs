@@ -106,6 +106,11 @@ impl Transaction {
         self
     }
 
+    /// Conflicts unless `table` has `column_count` columns, so that no `put` erases a newer one.
+    pub fn check_columns(&mut self, table: &str, column_count: usize) -> &mut Self {
+        self.add_operation("CHECKCOLUMNS", table, column_count.to_string())
+    }
+
     /// Conflicts unless `condition`, which is a column, a comparison and a value, holds.
     pub fn require(
         &mut self,

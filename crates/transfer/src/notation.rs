@@ -8,7 +8,35 @@ use anyhow::{Context, Result, bail, ensure};
 /// Starts a byte string in hexadecimal, as in PostgreSQL's `bytea` output.
 const HEX_PREFIX: &str = "\\x";
 /// The keys that mark a spreadsheet's row of sums, which is not data.
-pub const TOTAL_LABELS: [&str; 5] = ["Total", "TOTAL", "Totals", "Subtotal", "Grand Total"];
+const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
+/// A spreadsheet prints a number of 12 or more digits with an exponent, and drops its last digits.
+const MIN_ROUNDED_EXPONENT: u16 = 11;
+
+pub fn is_total_label(text: &str) -> bool {
+    let label = text.strip_suffix(':').unwrap_or(text);
+    (TOTAL_LABELS.iter()).any(|total| label.eq_ignore_ascii_case(total))
+}
+
+/// Returns whether `text` is a long number as a spreadsheet saves it, such as `3.23457E+17`.
+pub fn is_rounded_number(text: &str) -> bool {
+    let [b'1'..=b'9', fraction @ .., b'E' | b'e', b'+', tens, ones] = text.as_bytes() else {
+        return false;
+    };
+    let is_fraction = match fraction {
+        [] => true,
+        [b'.' | b',', digits @ ..] => digits.iter().all(u8::is_ascii_digit),
+        _ => false,
+    };
+    is_fraction
+        && [tens, ones].into_iter().all(u8::is_ascii_digit)
+        && u16::from(tens - b'0') * 10 + u16::from(ones - b'0') >= MIN_ROUNDED_EXPONENT
+}
+
+/// Returns whether `character` is white space, a byte order mark, or a zero-width or direction mark.
+pub fn is_invisible(character: char) -> bool {
+    character.is_whitespace()
+        || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
+}
 
 /// Quotes the start of `text` for an error message.
 pub fn quote_excerpt(text: &str) -> String {
@@ -43,7 +71,7 @@ pub fn parse_bytes(text: &str) -> Result<Vec<u8>> {
 pub fn format_key<'a>(key: &'a [u8], key_name: &str) -> Cow<'a, str> {
     let is_literal = |text: &&str| {
         *text != key_name
-            && !TOTAL_LABELS.contains(text)
+            && !is_total_label(text)
             && !text.contains(char::is_control)
             && parse_key(text).is_ok_and(|parsed| *parsed == *key)
     };
@@ -54,14 +82,20 @@ pub fn format_key<'a>(key: &'a [u8], key_name: &str) -> Cow<'a, str> {
 pub fn parse_key(text: &str) -> Result<Cow<'_, [u8]>> {
     ensure!(!text.is_empty(), "the key is empty");
     ensure!(
-        text.trim().len() == text.len(),
+        text.trim_matches(is_invisible).len() == text.len(),
         "the key {} starts or ends with white space; --trim removes it",
         quote_excerpt(text)
     );
-    Ok(match text.starts_with(HEX_PREFIX) {
-        true => parse_bytes(text)?.into(),
-        false => text.as_bytes().into(),
-    })
+    ensure!(
+        !is_rounded_number(text),
+        "the key {text:?} is a number that a spreadsheet has rounded; format the column as text \
+         and fill it from the original, or write the key as {}",
+        format_bytes(text.as_bytes())
+    );
+    if text.starts_with(HEX_PREFIX) {
+        return Ok(parse_bytes(text)?.into());
+    }
+    Ok(text.as_bytes().into())
 }
 
 /// Accepts a fraction of one or two zeros, which programs add to columns that have nulls. Three
@@ -86,19 +120,35 @@ pub fn parse_integer(text: &str) -> Result<i64> {
     })
 }
 
-/// Returns whether `text`, after any leading apostrophes, is empty or starts as a formula does.
-fn needs_apostrophe(text: &str) -> bool {
-    let first_byte = text.bytes().find(|&byte| byte != b'\'');
-    first_byte.is_none_or(|byte| b"=+-@\t\r".contains(&byte))
+/// Returns whether a spreadsheet, which may trim a cell first, would evaluate `text`.
+fn is_formula(text: &str) -> bool {
+    text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@'])
 }
 
-/// Prepends an apostrophe to text that a spreadsheet would evaluate as a formula, and to empty
-/// text, because an empty CSV cell is null.
+fn needs_apostrophe(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
+    text.is_empty() || is_formula(text) || is_rounded_number(text)
+}
+
+/// Prepends an apostrophe to text that a spreadsheet would evaluate as a formula, to empty text,
+/// because an empty CSV cell is null, and to text that an import would refuse as rounded.
 pub fn escape_cell(text: &str) -> Cow<'_, str> {
-    match needs_apostrophe(text) {
-        true => format!("'{text}").into(),
-        false => text.into(),
+    if needs_apostrophe(text) {
+        return format!("'{text}").into();
     }
+    text.into()
+}
+
+/// Returns whether an export quotes `cell`. A spreadsheet may split a line at commas, semicolons
+/// and tabs at once, which must not expose a formula. Other delimiters than the comma get as few
+/// quotes as that allows, because many of their readers take a quote for data.
+pub fn needs_quotes(cell: &str, delimiter: u8) -> bool {
+    let is_special = |(index, byte): (usize, u8)| match byte {
+        b'"' | b'\r' | b'\n' | b'\t' => true,
+        b',' | b';' => delimiter == b',' || is_formula(&cell[index + 1..]),
+        _ => byte == delimiter,
+    };
+    cell.is_empty() || cell.bytes().enumerate().any(is_special)
 }
 
 /// Reverses [`escape_cell`]. Other leading apostrophes are data, as in `'s-Hertogenbosch`.
@@ -117,7 +167,7 @@ mod tests {
         #[test]
         fn cell_round_trips_and_is_never_empty_or_a_formula(text in "['=+@\t\r a-]{0,4}") {
             let cell = escape_cell(&text);
-            prop_assert!(cell.starts_with(['\'', ' ', 'a']));
+            prop_assert!(!cell.is_empty() && !is_formula(&cell));
             prop_assert_eq!(unescape_cell(&cell), &text);
         }
 

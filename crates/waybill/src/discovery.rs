@@ -44,6 +44,13 @@ pub struct DiscoveredNode {
     pub info: Result<Info>,
 }
 
+impl DiscoveredNode {
+    fn get_database_id(&self) -> Option<&str> {
+        let database_id = self.info.as_ref().ok()?.get("database_id");
+        database_id.filter(|id| !id.is_empty())
+    }
+}
+
 impl CredentialOptions {
     /// Loads the password and the trusted certificates.
     pub fn load_connector(&self) -> Result<Connector> {
@@ -100,11 +107,32 @@ impl AddressOptions {
         nodes
     }
 
+    /// As [`Self::discover_nodes`], without the nodes of other databases than that of the listed
+    /// ones. Such a node can have taken an address that a listed node still names.
+    pub async fn discover_database(&self, connector: &Connector) -> Result<Vec<DiscoveredNode>> {
+        let mut nodes = self.discover_nodes(connector).await;
+        let listed = (nodes.iter()).filter(|node| self.addresses.contains(&node.address));
+        let mut listed = listed.filter_map(|node| Some((&node.address, node.get_database_id()?)));
+        let Some((address, database_id)) = listed.next() else {
+            return Ok(nodes);
+        };
+        if let Some((other_address, _)) = listed.find(|(_, id)| *id != database_id) {
+            bail!("{address} and {other_address} hold different databases");
+        }
+        let database_id = database_id.to_owned();
+        nodes.retain(|node| node.get_database_id().is_none_or(|id| id == database_id));
+        Ok(nodes)
+    }
+
+    pub fn is_discovery_enabled(&self) -> bool {
+        !self.no_discovery
+    }
+
     /// Returns the listed nodes in their order, and then those that they name.
     pub async fn discover_sources(&self) -> Result<Sources> {
         let connector = self.load_connector()?;
         let mut addresses = self.addresses.clone();
-        let discovered = self.discover_nodes(&connector).await.into_iter();
+        let discovered = self.discover_database(&connector).await?.into_iter();
         addresses.extend(
             (discovered.map(|node| node.address))
                 .filter(|address| !self.addresses.contains(address)),
@@ -118,7 +146,7 @@ impl AddressOptions {
     /// Returns a client that writes to the primary and reads from the followers.
     pub async fn connect_client(&self) -> Result<Client> {
         let connector = self.load_connector()?;
-        let nodes = self.discover_nodes(&connector).await;
+        let nodes = self.discover_database(&connector).await?;
         Ok(Client::connect_with(nodes.iter().map(|node| &node.address), &connector).await?)
     }
 

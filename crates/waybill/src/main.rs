@@ -4,6 +4,7 @@ mod commands;
 mod digests;
 mod discovery;
 mod exit_status;
+mod freshness;
 mod logging;
 mod request;
 mod runtime;

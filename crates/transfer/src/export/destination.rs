@@ -1,14 +1,17 @@
 //! The output of an export. A file gets its name only when it is complete and durable.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use tempfile::TempPath;
 
 use crate::STANDARD_STREAM;
+
+const OWNER_MODE: u32 = 0o600;
+const GROUP_MASK: u32 = 0o060;
 
 pub enum Destination {
     /// Standard output, a pipe or a device, which must not be replaced.
@@ -31,19 +34,18 @@ impl Destination {
         if is_stream(path) {
             return Ok((Self::Stream, File::options().write(true).open(path)?));
         }
-        // A file that is replaced keeps its permissions, and a symbolic link to it remains one.
-        let (path, kept_permissions) = match path.metadata() {
-            Ok(metadata) => (path.canonicalize()?, Some(metadata.permissions())),
+        // A symbolic link to a file that is replaced remains one.
+        let (path, replaced) = match path.metadata() {
+            Ok(metadata) => (path.canonicalize()?, Some(metadata)),
             Err(_) => (std::path::absolute(path)?, None),
         };
         let (file, temporary) = tempfile::Builder::new()
             .prefix(".waybill-export-")
-            .permissions((kept_permissions.clone()).unwrap_or(Permissions::from_mode(0o666)))
+            .permissions(Permissions::from_mode(OWNER_MODE))
             .tempfile_in(get_directory(&path))?
             .into_parts();
-        if let Some(permissions) = kept_permissions {
-            // The umask has removed some of them.
-            file.set_permissions(permissions)?;
+        if let Some(replaced) = replaced {
+            copy_group_access(&replaced, &file)?;
         }
         Ok((Self::File { temporary, path }, file))
     }
@@ -59,6 +61,16 @@ impl Destination {
     }
 }
 
+/// Keeps the access of a consumer in the replaced file's group, but gives it to no other group.
+fn copy_group_access(replaced: &Metadata, file: &File) -> io::Result<()> {
+    if fchown(file, None, Some(replaced.gid())).is_ok() {
+        file.set_permissions(Permissions::from_mode(
+            OWNER_MODE | replaced.mode() & GROUP_MASK,
+        ))?;
+    }
+    Ok(())
+}
+
 fn get_directory(absolute_path: &Path) -> &Path {
     absolute_path.parent().unwrap_or(absolute_path)
 }
@@ -67,12 +79,18 @@ fn get_directory(absolute_path: &Path) -> &Path {
 mod tests {
     use super::*;
 
-    #[test]
-    fn replaced_file_keeps_permissions_that_the_umask_would_remove() {
-        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
-        std::fs::set_permissions(&path, Permissions::from_mode(0o666)).unwrap();
-        let (destination, file) = Destination::open(&path).unwrap();
+    fn publish_and_get_mode(path: &Path) -> u32 {
+        let (destination, file) = Destination::open(path).unwrap();
         destination.publish(file).unwrap();
-        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o666);
+        path.metadata().unwrap().mode() & 0o777
+    }
+
+    #[test]
+    fn only_the_owner_and_the_group_of_a_replaced_file_get_access() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rows.csv");
+        assert_eq!(publish_and_get_mode(&path), 0o600);
+        std::fs::set_permissions(&path, Permissions::from_mode(0o666)).unwrap();
+        assert_eq!(publish_and_get_mode(&path), 0o660);
     }
 }

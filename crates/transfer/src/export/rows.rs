@@ -1,18 +1,38 @@
 //! Writes rows in either format. Every column appears in every row, so that an import of the
 //! file omits none.
+//!
+//! The end of each line is written only with the next line, or by [`RowWriter::finish`]. An import
+//! therefore refuses what a failed export leaves in a pipe.
 
 use std::borrow::Cow;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 
-use anyhow::{Result, bail};
-use waybill_client::{ColumnType, Row, TableDefinition};
+use anyhow::{Context, Result, bail, ensure};
+use memchr::memmem;
+use waybill_client::{ColumnType, Row};
 
-use crate::notation::{escape_cell, format_bytes, format_key};
-use crate::{Format, choose_key_name};
+use crate::Format;
+use crate::job::Job;
+use crate::notation::{
+    escape_cell, format_bytes, format_key, format_text, needs_quotes, parse_integer, quote_excerpt,
+};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// A JSON parser that uses doubles, as JavaScript's does, rounds integers above this magnitude.
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+/// The options that say how CSV and TSV are written.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct CsvOptions {
+    /// Write text as it is, for a program such as PostgreSQL's COPY, and empty text as "". A
+    /// spreadsheet would run text that starts as a formula does.
+    #[arg(long)]
+    verbatim: bool,
+    /// Start CSV or TSV with a byte order mark, without which Excel misreads UTF-8.
+    #[arg(long)]
+    byte_order_mark: bool,
+}
 
 enum Value<'a> {
     Null,
@@ -20,108 +40,164 @@ enum Value<'a> {
     Text(Cow<'a, str>),
 }
 
-pub fn write_rows(
-    output: impl Write,
+pub struct RowWriter<W: Write> {
+    output: BufWriter<W>,
     format: Format,
-    table: &TableDefinition,
-    rows: impl Iterator<Item = Row>,
-) -> Result<()> {
-    let key_name = choose_key_name(table);
-    let mut names = vec![&*key_name];
-    names.extend(table.columns.iter().map(|(name, _)| &**name));
-    let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
-    match format {
-        Format::Csv => write_csv(&mut output, b',', table, &names, rows)?,
-        Format::Tsv => write_csv(&mut output, b'\t', table, &names, rows)?,
-        Format::Jsonl => write_json_lines(&mut output, table, &names, rows)?,
-    }
-    Ok(output.flush()?)
+    options: CsvOptions,
+    job: Job,
+    /// For each column, the part of the key whose field has its name and so stands for both.
+    key_part_indexes: Vec<Option<usize>>,
+    /// The name of each field, as a JSON string.
+    json_names: Vec<String>,
+    /// The end of the last line.
+    pending_terminator: &'static [u8],
 }
 
-fn write_csv(
-    output: &mut impl Write,
-    delimiter: u8,
-    table: &TableDefinition,
-    names: &[&str],
-    rows: impl Iterator<Item = Row>,
-) -> Result<()> {
-    let mut builder = csv::WriterBuilder::new();
-    let mut writer = builder.delimiter(delimiter).from_writer(output);
-    let mut record: csv::ByteRecord = (names.iter())
-        .map(|name| escape_cell(name).into_owned())
-        .collect();
-    writer.write_byte_record(&record)?;
-    for row in rows {
-        record.clear();
-        for value in get_values(&row, table, names[0])? {
-            match value {
-                Value::Null => record.push_field(b""),
-                Value::Digits(digits) => record.push_field(digits.as_bytes()),
-                Value::Text(text) => record.push_field(escape_cell(&text).as_bytes()),
+impl<W: Write> RowWriter<W> {
+    /// Writes the header, if the format has one.
+    pub fn start(output: W, format: Format, options: CsvOptions, job: &Job) -> Result<Self> {
+        let columns = job.table.columns.iter().map(|(name, _)| name);
+        let find_key_part =
+            |name: &String| job.key_names.iter().position(|key_name| key_name == name);
+        let other_columns = columns.clone().filter(|name| find_key_part(name).is_none());
+        let names: Vec<_> = job.key_names.iter().chain(other_columns).collect();
+        let json_names = names.iter().map(serde_json::to_string);
+        let mut writer = Self {
+            output: BufWriter::with_capacity(BUFFER_BYTES, output),
+            format,
+            options,
+            job: job.clone(),
+            key_part_indexes: columns.map(find_key_part).collect(),
+            json_names: json_names.collect::<Result<_, _>>()?,
+            pending_terminator: b"",
+        };
+        if format != Format::Jsonl {
+            if options.byte_order_mark {
+                writer.output.write_all(BYTE_ORDER_MARK.as_bytes())?;
+            }
+            let header = names.into_iter().map(|name| Value::Text(name.into()));
+            writer.write_csv_line(&header.collect::<Vec<_>>())?;
+        }
+        Ok(writer)
+    }
+
+    pub fn write_row(&mut self, row: &Row) -> Result<()> {
+        let values = self.get_values(row);
+        let values =
+            values.with_context(|| format!("row {}", quote_excerpt(&format_text(&row.key))))?;
+        self.output.write_all(self.pending_terminator)?;
+        if self.format == Format::Jsonl {
+            return self.write_json_line(&values);
+        }
+        Ok(self.write_csv_line(&values)?)
+    }
+
+    /// Ends the last line, which marks the output as complete.
+    pub fn finish(mut self) -> io::Result<W> {
+        self.output.write_all(self.pending_terminator)?;
+        (self.output.into_inner()).map_err(io::IntoInnerError::into_error)
+    }
+
+    fn write_csv_line(&mut self, values: &[Value]) -> io::Result<()> {
+        let delimiter = if self.format == Format::Tsv {
+            b'\t'
+        } else {
+            b','
+        };
+        for (index, value) in values.iter().enumerate() {
+            if index > 0 {
+                self.output.write_all(&[delimiter])?;
+            }
+            let cell = match value {
+                Value::Null => continue,
+                Value::Digits(digits) => Cow::Borrowed(*digits),
+                Value::Text(text) if self.options.verbatim => Cow::Borrowed(&**text),
+                Value::Text(text) => escape_cell(text),
+            };
+            if needs_quotes(&cell, delimiter) {
+                write!(self.output, "\"{}\"", cell.replace('"', "\"\""))?;
+            } else {
+                self.output.write_all(cell.as_bytes())?;
             }
         }
-        // As an `io::Error`, a closed pipe is recognized by the caller.
-        writer
-            .write_byte_record(&record)
-            .map_err(extract_io_error)?;
+        self.pending_terminator = b"\n";
+        Ok(())
     }
-    Ok(writer.flush()?)
-}
 
-fn extract_io_error(error: csv::Error) -> std::io::Error {
-    match error.into_kind() {
-        csv::ErrorKind::Io(error) => error,
-        kind => unreachable!("records of equal length can only fail to be written: {kind:?}"),
-    }
-}
-
-fn write_json_lines(
-    output: &mut impl Write,
-    table: &TableDefinition,
-    names: &[&str],
-    rows: impl Iterator<Item = Row>,
-) -> Result<()> {
-    let names_in_json = names.iter().map(serde_json::to_vec);
-    let names_in_json = names_in_json.collect::<Result<Vec<_>, _>>()?;
-    let mut line = Vec::new();
-    for row in rows {
-        line.clear();
-        for (name, value) in names_in_json.iter().zip(get_values(&row, table, names[0])?) {
-            line.push(if line.is_empty() { b'{' } else { b',' });
-            line.extend(name);
-            line.push(b':');
+    fn write_json_line(&mut self, values: &[Value]) -> Result<()> {
+        let output = &mut self.output;
+        for (index, (name, value)) in self.json_names.iter().zip(values).enumerate() {
+            output.write_all(if index == 0 { b"{" } else { b"," })?;
+            output.write_all(name.as_bytes())?;
+            output.write_all(b":")?;
             match value {
-                Value::Null => line.extend(b"null"),
+                Value::Null => output.write_all(b"null")?,
                 Value::Digits(digits) => match digits.parse::<i64>()?.unsigned_abs() {
-                    ..=MAX_SAFE_INTEGER => line.extend(digits.as_bytes()),
-                    _ => serde_json::to_writer(&mut line, digits)?,
+                    ..=MAX_SAFE_INTEGER => output.write_all(digits.as_bytes())?,
+                    _ => write!(output, "\"{digits}\"")?,
                 },
-                Value::Text(text) => serde_json::to_writer(&mut line, &text)?,
+                // As an `io::Error`, a closed pipe is recognized by the caller.
+                Value::Text(text) => {
+                    serde_json::to_writer(&mut *output, text).map_err(io::Error::from)?;
+                }
             }
         }
-        line.extend(b"}\n");
-        output.write_all(&line)?;
+        self.pending_terminator = b"}\n";
+        Ok(())
     }
-    Ok(())
+
+    /// Returns the value of each field. A reply lists columns in the table's order.
+    fn get_values<'a>(&self, row: &'a Row) -> Result<Vec<Value<'a>>> {
+        let mut values = Vec::with_capacity(self.json_names.len());
+        self.split_key(&row.key, &mut values)?;
+        let mut stored = row.columns.iter().peekable();
+        let columns = self.job.table.columns.iter().zip(&self.key_part_indexes);
+        for ((column, column_type), key_part_index) in columns {
+            let value = match (stored.next_if(|(name, _)| name == column), column_type) {
+                (None, _) => Value::Null,
+                (Some((_, bytes)), ColumnType::Int) => Value::Digits(str::from_utf8(bytes)?),
+                (Some((_, bytes)), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
+                (Some((_, bytes)), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
+            };
+            match key_part_index {
+                None => values.push(value),
+                Some(index) => ensure!(
+                    is_same_value(&values[*index], &value),
+                    "column {column} differs from the part of the key that has its name; give \
+                     the part another name in --key"
+                ),
+            }
+        }
+        if let Some((name, _)) = stored.next() {
+            let name = String::from_utf8_lossy(name);
+            bail!("column {name} is not in the table's definition");
+        }
+        Ok(values)
+    }
+
+    fn split_key<'a>(&self, mut key: &'a [u8], values: &mut Vec<Value<'a>>) -> Result<()> {
+        let separator = &self.job.key_separator;
+        let (last_name, other_names) = (self.job.key_names.split_last()).expect("a key has a name");
+        for name in other_names {
+            let length = memmem::find(key, separator.as_bytes()).with_context(|| {
+                let part_count = self.job.key_names.len();
+                format!("the key does not have {part_count} parts separated by {separator:?}")
+            })?;
+            values.push(Value::Text(format_key(&key[..length], name)));
+            key = &key[length + separator.len()..];
+        }
+        values.push(Value::Text(format_key(key, last_name)));
+        Ok(())
+    }
 }
 
-/// Returns the key and then the value of each column. A reply lists columns in the table's order.
-fn get_values<'a>(row: &'a Row, table: &TableDefinition, key_name: &str) -> Result<Vec<Value<'a>>> {
-    let mut values = Vec::with_capacity(1 + table.columns.len());
-    values.push(Value::Text(format_key(&row.key, key_name)));
-    let mut stored = row.columns.iter().peekable();
-    for (column, column_type) in &table.columns {
-        let value = stored.next_if(|(name, _)| name == column);
-        values.push(match (value, column_type) {
-            (None, _) => Value::Null,
-            (Some((_, bytes)), ColumnType::Int) => Value::Digits(str::from_utf8(bytes)?),
-            (Some((_, bytes)), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
-            (Some((_, bytes)), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
-        });
+/// Returns whether an import of the field `key_part` would give a column the value `column`.
+fn is_same_value(key_part: &Value, column: &Value) -> bool {
+    match (key_part, column) {
+        (Value::Text(part), Value::Text(text)) => part == text,
+        (Value::Text(part), Value::Digits(digits)) => {
+            parse_integer(part).is_ok_and(|integer| digits.parse() == Ok(integer))
+        }
+        _ => false,
     }
-    if let Some((name, _)) = stored.next() {
-        let name = String::from_utf8_lossy(name);
-        bail!("column {name} was added as the export began; run it again");
-    }
-    Ok(values)
 }

@@ -70,15 +70,20 @@ pub struct Record {
     pub line: u64,
     /// The index of the first cell that starts with a quote and does not end with one.
     pub misquoted_index: Option<usize>,
+    /// The indexes of the quoted cells before that one, in ascending order.
+    pub quoted_indexes: Vec<usize>,
+    /// Whether a line break follows the record.
+    pub is_terminated: bool,
 }
 
 pub struct RecordReader<R> {
     reader: Reader<Recorder<R>>,
     lines: LineCounter,
+    is_quoting_enabled: bool,
 }
 
 impl<R: Read> RecordReader<R> {
-    pub fn new(input: R, delimiter: u8) -> Self {
+    pub fn new(input: R, delimiter: u8, is_quoting_enabled: bool) -> Self {
         let recorder = Recorder {
             input,
             bytes: Vec::new(),
@@ -86,6 +91,7 @@ impl<R: Read> RecordReader<R> {
         };
         let reader = ReaderBuilder::new()
             .delimiter(delimiter)
+            .quoting(is_quoting_enabled)
             .has_headers(false)
             .flexible(true)
             .buffer_capacity(BUFFER_BYTES)
@@ -93,6 +99,7 @@ impl<R: Read> RecordReader<R> {
         Self {
             reader,
             lines: LineCounter::default(),
+            is_quoting_enabled,
         }
     }
 
@@ -112,26 +119,38 @@ impl<R: Read> RecordReader<R> {
             record.line = self.lines.break_count + 1;
             self.lines.add_bytes(bytes);
             if !record.cells.as_slice().trim_ascii().is_empty() {
-                record.misquoted_index = find_misquoted_cell(&record.cells, bytes);
+                record.is_terminated = matches!(bytes, [.., b'\r' | b'\n']);
+                if self.is_quoting_enabled {
+                    record.locate_quotes(bytes);
+                }
                 return Ok(true);
             }
         }
     }
 }
 
-/// Compares `cells` with the `bytes` from which they were parsed.
-fn find_misquoted_cell(cells: &ByteRecord, mut bytes: &[u8]) -> Option<usize> {
-    cells.iter().position(|cell| {
-        let mut length = cell.len();
-        if bytes.starts_with(b"\"") {
-            length += 2 + memchr::memchr_iter(b'"', cell).count();
-            let quoted = bytes.get(..length).unwrap_or_default();
-            let quote_count = memchr::memchr_iter(b'"', quoted).count();
-            if !quoted.ends_with(b"\"") || quote_count != 2 * (length - cell.len() - 1) {
-                return true;
+impl Record {
+    /// Compares the cells with the `bytes` from which they were parsed.
+    fn locate_quotes(&mut self, mut bytes: &[u8]) {
+        self.quoted_indexes.clear();
+        self.misquoted_index = None;
+        for (index, cell) in self.cells.iter().enumerate() {
+            let mut length = cell.len();
+            if bytes.starts_with(b"\"") {
+                length += 2 + memchr::memchr_iter(b'"', cell).count();
+                let quoted = bytes.get(..length).unwrap_or_default();
+                let quote_count = memchr::memchr_iter(b'"', quoted).count();
+                if !quoted.ends_with(b"\"") || quote_count != 2 * (length - cell.len() - 1) {
+                    self.misquoted_index = Some(index);
+                    return;
+                }
+                self.quoted_indexes.push(index);
             }
+            bytes = bytes.get(length + 1..).unwrap_or_default();
         }
-        bytes = bytes.get(length + 1..).unwrap_or_default();
-        false
-    })
+    }
+
+    pub fn is_quoted(&self, index: usize) -> bool {
+        self.quoted_indexes.binary_search(&index).is_ok()
+    }
 }

@@ -7,26 +7,44 @@ use anyhow::{Context, Result, bail, ensure};
 use super::csv_records::{Record, RecordReader};
 use super::decode_text;
 use super::encoder::{RowEncoder, describe_location};
-use super::fields::{Field, FieldMatcher};
-use crate::notation::{TOTAL_LABELS, format_bytes, unescape_cell};
+use super::fields::{Field, FieldMatcher, is_same_name};
+use super::options::{ImportOptions, Quoting};
+use crate::notation::{
+    format_bytes, is_rounded_number, is_total_label, needs_quotes, quote_excerpt, unescape_cell,
+};
 
 /// In ascending order of preference.
 const DELIMITERS: [u8; 4] = *b"|\t;,";
+/// Files with these delimiters are often written without any quoting.
+const PLAIN_DELIMITERS: [u8; 2] = *b"|\t";
 
 /// Reads all rows of `input`, which starts with `sample`.
 pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> Result<()> {
-    let mut reader = RecordReader::new(input, choose_delimiter(sample, &encoder.matcher));
+    let options = encoder.options;
+    let is_quoting_enabled = options.quoting != Some(Quoting::None);
+    let delimiter = choose_delimiter(sample, &encoder.matcher, is_quoting_enabled);
+    let mut reader = RecordReader::new(input, delimiter, is_quoting_enabled);
     let header = read_header(&mut reader)?;
     let names = get_names(&header)?;
     let fields = encoder.matcher.match_fields(&names);
     let fields = fields.with_context(|| format!("line {}", header.line))?;
+    check_termination(&header, options)?;
     // A header such as `key, status` shows that the spaces belong to the delimiter.
     let is_padded = names.len() > 1 && names[1..].iter().all(|name| name.starts_with(' '));
-    let is_trimmed = is_padded || encoder.options.trim;
+    let is_trimmed = is_padded || options.trim;
+    // A quoted header shows that the file's writer quotes cells without need.
+    let is_quoting_uncertain = options.quoting.is_none()
+        && PLAIN_DELIMITERS.contains(&delimiter)
+        && header.quoted_indexes.is_empty();
 
     let mut record = Record::default();
     while reader.read_record(&mut record)? {
-        check_cells(&record, &header, &fields)?;
+        check_quotes(&record, &fields)?;
+        check_termination(&record, options)?;
+        check_cells(&record, &names, &fields)?;
+        if is_quoting_uncertain {
+            check_quotes_are_syntax(&record, &fields, delimiter, options)?;
+        }
         encoder.add_row(record.line, &fields, |index| {
             let mut cell = decode_text(record.cells.get(index).unwrap_or_default())?;
             if is_trimmed {
@@ -37,9 +55,17 @@ pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> R
                 cell = cell.trim();
             }
             ensure!(
-                !fields[index].is_key || !TOTAL_LABELS.contains(&cell),
+                !fields[index].is_key() || !is_total_label(cell),
                 "{cell:?} marks a row of sums; remove it, or write the key as {}",
                 format_bytes(cell.as_bytes())
+            );
+            if options.verbatim {
+                return Ok((!cell.is_empty() || record.is_quoted(index)).then_some(cell));
+            }
+            ensure!(
+                fields[index].is_key() || !is_rounded_number(cell),
+                "{cell:?} is a number that a spreadsheet has rounded; format the column as text \
+                 and fill it from the original, or pass --verbatim if it is the intended text"
             );
             Ok((!cell.is_empty()).then(|| unescape_cell(cell)))
         })?;
@@ -47,10 +73,51 @@ pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> R
     Ok(())
 }
 
+/// A cut inside the last cell leaves a valid row, so only the line break shows that it is whole.
+fn check_termination(record: &Record, options: &ImportOptions) -> Result<()> {
+    ensure!(
+        record.is_terminated || options.allow_missing_final_newline,
+        "line {}: the input ends without a final newline, so it may be truncated; if it is \
+         complete, add the newline or pass --allow-missing-final-newline",
+        record.line
+    );
+    Ok(())
+}
+
+/// Fails if the record is also plausible in a file whose quotes are data.
+fn check_quotes_are_syntax(
+    record: &Record,
+    fields: &[Field],
+    delimiter: u8,
+    options: &ImportOptions,
+) -> Result<()> {
+    for &index in &record.quoted_indexes {
+        let cell = String::from_utf8_lossy(&record.cells[index]);
+        let is_needed = needs_quotes(&cell, delimiter) && (options.verbatim || !cell.is_empty());
+        // A quote in each of two rows, such as a ditto mark, encloses whole rows.
+        let break_count = cell.matches('\n').count();
+        let delimiter_count = cell.matches(char::from(delimiter)).count();
+        let has_whole_rows = break_count > 0 && delimiter_count == break_count * (fields.len() - 1);
+        ensure!(
+            is_needed && !has_whole_rows,
+            "{}: the quotes around {} may be part of the data; --quoting none keeps them, and \
+             --quoting csv removes them",
+            describe_location(record.line, fields, index),
+            quote_excerpt(&cell)
+        );
+    }
+    Ok(())
+}
+
 /// Returns the delimiter with which the header has the most known names, and then the most cells.
-fn choose_delimiter(sample: &[u8], matcher: &FieldMatcher) -> u8 {
+fn choose_delimiter(sample: &[u8], matcher: &FieldMatcher, is_quoting_enabled: bool) -> u8 {
     let get_score = |&delimiter: &u8| {
-        let header = read_header(&mut RecordReader::new(sample, delimiter)).ok()?;
+        let header = read_header(&mut RecordReader::new(
+            sample,
+            delimiter,
+            is_quoting_enabled,
+        ))
+        .ok()?;
         let names = get_names(&header).ok()?;
         let known_count = names.iter().filter(|name| matcher.is_known(name)).count();
         Some((known_count, names.len()))
@@ -92,15 +159,14 @@ fn check_quotes(record: &Record, fields: &[Field]) -> Result<()> {
         None => Ok(()),
         Some(index) => bail!(
             "{}: the closing quote is missing or is followed by text; a quote inside quotes is \
-             written \"\"",
+             written \"\", and --quoting none reads a file whose quotes are data",
             describe_location(record.line, fields, index)
         ),
     }
 }
 
 /// Only empty cells beyond the last named field may be added or left out.
-fn check_cells(record: &Record, header: &Record, fields: &[Field]) -> Result<()> {
-    check_quotes(record, fields)?;
+fn check_cells(record: &Record, names: &[&str], fields: &[Field]) -> Result<()> {
     let (cell_count, field_count) = (record.cells.len(), fields.len());
     let is_needed = |index: &usize| match fields.get(*index) {
         Some(field) => !field.name.is_empty(),
@@ -112,9 +178,15 @@ fn check_cells(record: &Record, header: &Record, fields: &[Field]) -> Result<()>
         bail!("{location}: the row has {cell_count} cells, but the header has {field_count}");
     }
     ensure!(
-        record.cells.as_slice() != header.cells.as_slice() || record.cells != header.cells,
+        !is_header(record, names),
         "line {}: the row repeats the header; remove it",
         record.line
     );
     Ok(())
+}
+
+/// Concatenated files repeat their header, perhaps with a byte order mark or in another spelling.
+fn is_header(record: &Record, names: &[&str]) -> bool {
+    let mut pairs = record.cells.iter().zip(names);
+    pairs.all(|(cell, name)| str::from_utf8(cell).is_ok_and(|cell| is_same_name(cell, name)))
 }

@@ -3,16 +3,19 @@
 //! Everything for which the primary could reject a row is checked here, where its line is known.
 
 use std::borrow::Cow;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
-use smallvec::SmallVec;
-use waybill_client::{ColumnType, ColumnValue, TableDefinition, Transaction};
+use smallvec::{SmallVec, smallvec};
+use waybill_client::{ColumnType, ColumnValue, Transaction};
 use waybill_protocol::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ImportOptions;
+use super::comparison::RowDigest;
 use super::fields::{Field, FieldMatcher};
-use crate::notation::{parse_bytes, parse_integer, parse_key, quote_excerpt};
+use crate::job::Job;
+use crate::notation::{is_invisible, parse_bytes, parse_integer, parse_key, quote_excerpt};
 
 /// The client's part size, so that each batch is sent as one part.
 const BATCH_BYTES: usize = 256 << 10;
@@ -22,12 +25,21 @@ const LINE_MASK: u128 = (1 << 40) - 1;
 /// The values of one row. Those of most tables need no allocation.
 pub type RowVec<T> = SmallVec<[T; 16]>;
 
+/// Consecutive rows of a file.
+#[derive(Default)]
+pub struct Batch {
+    pub operations: Transaction,
+    /// Empty unless the rows are being compared with the table.
+    pub digests: Vec<RowDigest>,
+}
+
 pub struct RowEncoder<'a> {
-    table: &'a TableDefinition,
+    job: &'a Job,
+    is_comparing: &'a AtomicBool,
     pub options: &'a ImportOptions,
     pub matcher: FieldMatcher<'a>,
-    send_batch: &'a mut dyn FnMut(Transaction) -> Result<()>,
-    batch: Transaction,
+    send_batch: &'a mut dyn FnMut(Batch) -> Result<()>,
+    batch: Batch,
     row_count: u64,
     /// An 88-bit hash of each key above its line number, unless duplicates are allowed. Among a
     /// billion keys a collision, which refuses the file, has a probability of 2e-9.
@@ -40,25 +52,26 @@ enum Value<'a> {
 }
 
 /// The part of a row that has been parsed.
-#[derive(Default)]
 struct ParsedRow<'a> {
-    key: Cow<'a, [u8]>,
+    key_parts: SmallVec<[Cow<'a, [u8]>; 4]>,
     columns: RowVec<(&'a str, Value<'a>)>,
     size_bytes: usize,
 }
 
 impl<'a> RowEncoder<'a> {
     pub fn new(
-        table: &'a TableDefinition,
+        job: &'a Job,
         options: &'a ImportOptions,
-        send_batch: &'a mut dyn FnMut(Transaction) -> Result<()>,
+        is_comparing: &'a AtomicBool,
+        send_batch: &'a mut dyn FnMut(Batch) -> Result<()>,
     ) -> Self {
         Self {
-            table,
+            job,
+            is_comparing,
             options,
-            matcher: FieldMatcher::new(table, options),
+            matcher: FieldMatcher::new(job, options),
             send_batch,
-            batch: Transaction::new(),
+            batch: Batch::default(),
             row_count: 0,
             key_hashes: Vec::new(),
         }
@@ -72,9 +85,14 @@ impl<'a> RowEncoder<'a> {
         fields: &[Field],
         get_text: impl Fn(usize) -> Result<Option<&'text str>>,
     ) -> Result<()> {
-        let mut row = ParsedRow::default();
+        let mut row = ParsedRow {
+            key_parts: smallvec![Cow::default(); self.job.key_names.len()],
+            columns: RowVec::new(),
+            size_bytes: 0,
+        };
         for (index, field) in fields.iter().enumerate() {
-            if field.is_key || field.column_index.is_some() || !self.options.ignore_unknown_fields {
+            if field.is_key() || field.column_index.is_some() || !self.options.ignore_unknown_fields
+            {
                 let result = get_text(index).and_then(|text| self.add_value(&mut row, field, text));
                 result.with_context(|| describe_location(line, fields, index))?;
             }
@@ -84,12 +102,33 @@ impl<'a> RowEncoder<'a> {
             Value::Bytes(bytes) => (*name, ColumnValue::Bytes(bytes)),
         });
         let columns: RowVec<_> = columns.collect();
-        self.batch.put(&self.table.name, &row.key, &columns);
+        let key = match &row.key_parts[..] {
+            [key] => Cow::Borrowed(&**key),
+            parts => parts.join(self.job.key_separator.as_bytes()).into(),
+        };
+        ensure!(
+            key.len() <= MAX_KEY_BYTES,
+            "{}: the key has {} bytes, the limit is {MAX_KEY_BYTES}",
+            describe_location(
+                line,
+                fields,
+                fields.iter().position(Field::is_key).unwrap_or(0)
+            ),
+            key.len()
+        );
+        self.batch
+            .operations
+            .put(&self.job.table.name, &key, &columns);
+        if self.is_comparing.load(Ordering::Relaxed) {
+            self.batch
+                .digests
+                .push(RowDigest::new(line, &key, &columns));
+        }
         self.row_count += 1;
         if !self.options.allow_duplicate_keys {
-            (self.key_hashes).push(xxh3_128(&row.key) & !LINE_MASK | u128::from(line));
+            (self.key_hashes).push(xxh3_128(&key) & !LINE_MASK | u128::from(line));
         }
-        if self.batch.get_length() >= BATCH_BYTES {
+        if self.batch.operations.get_length() >= BATCH_BYTES {
             (self.send_batch)(std::mem::take(&mut self.batch))?;
         }
         Ok(())
@@ -120,28 +159,39 @@ impl<'a> RowEncoder<'a> {
     where
         'a: 'row,
     {
-        let text = text.map(|text| if self.options.trim { text.trim() } else { text });
+        let text = text.map(|text| {
+            if self.options.trim {
+                text.trim_matches(is_invisible)
+            } else {
+                text
+            }
+        });
         let Some(text) = text.filter(|&text| Some(text) != self.options.null.as_deref()) else {
-            ensure!(!field.is_key, "the key is missing");
+            ensure!(!field.is_key(), "the key is missing");
             return Ok(());
         };
-        if field.is_key {
-            row.key = parse_key(text)?;
+        if let Some(part_index) = field.key_part_index {
+            let part = parse_key(text)?;
+            // Otherwise two rows could get one key, or one row could fall under another's prefix.
+            let separator = &self.job.key_separator;
             ensure!(
-                row.key.len() <= MAX_KEY_BYTES,
-                "the key has {} bytes, the limit is {MAX_KEY_BYTES}",
-                row.key.len()
+                part_index + 1 == row.key_parts.len()
+                    || !has_early_separator(&part, separator.as_bytes()),
+                "{} contains the separator {separator:?}, as only the last part of a key may; \
+                 --key-separator chooses another",
+                quote_excerpt(text)
             );
+            row.key_parts[part_index] = part;
         }
         let Some(column_index) = field.column_index else {
             ensure!(
-                field.is_key || text.trim().is_empty(),
+                field.is_key() || text.trim().is_empty(),
                 "the value {} is in a field without a name; --ignore-unknown-fields skips it",
                 quote_excerpt(text)
             );
             return Ok(());
         };
-        let (name, column_type) = &self.table.columns[column_index];
+        let (name, column_type) = &self.job.table.columns[column_index];
         let value = match column_type {
             ColumnType::Text => Value::Bytes(text.as_bytes().into()),
             _ if text.trim().is_empty() => return Ok(()),
@@ -168,4 +218,12 @@ pub fn describe_location(line: u64, fields: &[Field], index: usize) -> String {
         Some(field) => format!("line {line}, column {number} ({})", field.name),
         None => format!("line {line}, column {number}"),
     }
+}
+
+/// Returns whether `separator` starts inside `part` once both are joined, as `::` does in `a:`.
+fn has_early_separator(part: &[u8], separator: &[u8]) -> bool {
+    (0..part.len()).any(|index| {
+        let joined = part[index..].iter().chain(separator);
+        joined.take(separator.len()).eq(separator)
+    })
 }

@@ -4,39 +4,58 @@ use anyhow::{Result, bail, ensure};
 use waybill_client::TableDefinition;
 
 use super::ImportOptions;
-use crate::choose_key_name;
-use crate::notation::quote_excerpt;
+use crate::job::Job;
+use crate::notation::{is_invisible, quote_excerpt};
 
 /// Where the values of one field go. A field with neither target is ignored.
 #[derive(Clone, Debug)]
 pub struct Field {
     /// The name as the file spells it.
     pub name: String,
-    pub is_key: bool,
+    /// The part of the key that the field holds.
+    pub key_part_index: Option<usize>,
     pub column_index: Option<usize>,
 }
 
+impl Field {
+    pub fn is_key(&self) -> bool {
+        self.key_part_index.is_some()
+    }
+}
+
 pub struct FieldMatcher<'a> {
+    job: &'a Job,
     table: &'a TableDefinition,
     options: &'a ImportOptions,
-    key_name: String,
     /// [`normalize_name`] of each column.
     normalized_columns: Vec<String>,
 }
 
 /// Makes `Scan Count`, `scanCount` and `scan_count` equal.
 fn normalize_name(name: &str) -> String {
-    let is_separator = |character: char| character.is_whitespace() || "_-".contains(character);
-    name.replace(is_separator, "").to_lowercase()
+    get_significant_characters(name).collect()
+}
+
+/// Compares as [`normalize_name`] does, but stops at the first difference.
+pub fn is_same_name(first: &str, second: &str) -> bool {
+    get_significant_characters(first).eq(get_significant_characters(second))
+}
+
+fn get_significant_characters(name: &str) -> impl Iterator<Item = char> {
+    let is_significant = |character: &char| !is_invisible(*character) && !"_-".contains(*character);
+    name.chars()
+        .filter(is_significant)
+        .flat_map(char::to_lowercase)
 }
 
 impl<'a> FieldMatcher<'a> {
-    pub fn new(table: &'a TableDefinition, options: &'a ImportOptions) -> Self {
+    pub fn new(job: &'a Job, options: &'a ImportOptions) -> Self {
+        let table = &job.table;
         let columns = table.columns.iter();
         Self {
             table,
             options,
-            key_name: (options.key.clone()).unwrap_or_else(|| choose_key_name(table)),
+            job,
             normalized_columns: columns.map(|(name, _)| normalize_name(name)).collect(),
         }
     }
@@ -44,20 +63,25 @@ impl<'a> FieldMatcher<'a> {
     /// Returns whether `name` is that of the key or of a column.
     pub fn is_known(&self, name: &str) -> bool {
         let name = normalize_name(name);
-        name == normalize_name(&self.key_name) || self.normalized_columns.contains(&name)
+        (self.job.key_names.iter()).any(|key_name| is_same_name(key_name, &name))
+            || self.normalized_columns.contains(&name)
     }
 
-    /// Returns a field for each of `names`, of which exactly one is the key.
+    /// Returns a field for each of `names`, among which is each part of the key.
     pub fn match_fields(&self, names: &[&str]) -> Result<Vec<Field>> {
-        let key_index = self.find_key(names)?;
+        let key_indexes =
+            (self.job.key_names.iter()).map(|key_name| self.find_key(key_name, names));
+        let key_indexes = key_indexes.collect::<Result<Vec<_>>>()?;
         let mut fields: Vec<Field> = Vec::new();
         let mut name_by_column = vec![None; self.table.columns.len()];
         for (index, &name) in names.iter().enumerate() {
-            let is_key = index == key_index;
+            let key_part_index = key_indexes.iter().position(|&key_index| key_index == index);
+            let is_key = key_part_index.is_some();
             // The default key name was chosen to be that of no column.
-            let column_index = match is_key && self.options.key.is_none() {
-                true => None,
-                false => self.find_column(name)?,
+            let column_index = if is_key && !self.job.is_key_named {
+                None
+            } else {
+                self.find_column(name)?
             };
             match column_index {
                 Some(index) => {
@@ -78,10 +102,14 @@ impl<'a> FieldMatcher<'a> {
             }
             fields.push(Field {
                 name: name.trim().to_owned(),
-                is_key,
+                key_part_index,
                 column_index,
             });
         }
+        ensure!(
+            fields.iter().filter(|field| field.is_key()).count() == key_indexes.len(),
+            "--key names one field twice"
+        );
         ensure!(
             !name_by_column.contains(&None) || self.options.erase_missing_columns,
             "no field for the columns {}; an import replaces whole rows, so add the fields, or \
@@ -91,24 +119,22 @@ impl<'a> FieldMatcher<'a> {
         Ok(fields)
     }
 
-    fn find_key(&self, names: &[&str]) -> Result<usize> {
-        let normalized_key = normalize_name(&self.key_name);
-        let mut indexes = find_indexes(names, |name| *name == self.key_name);
+    fn find_key(&self, key_name: &str, names: &[&str]) -> Result<usize> {
+        let mut indexes = find_indexes(names, |name| *name == key_name);
         if indexes.is_empty() {
             indexes = find_indexes(names, |name| {
-                normalize_name(name) == normalized_key
-                    && (self.options.key.is_some() || self.find_exact_column(name).is_none())
+                is_same_name(name, key_name)
+                    && (self.job.is_key_named || self.find_exact_column(name).is_none())
             });
         }
         match indexes[..] {
             [index] => Ok(index),
             [] => bail!(
-                "expected a header with the key field {:?}, got {}; remove any lines above the \
+                "expected a header with the key field {key_name:?}, got {}; remove any lines above the \
                  header, or name another field with --key",
-                self.key_name,
                 quote_excerpt(&names.join(", "))
             ),
-            _ => bail!("several fields name the key {:?}", self.key_name),
+            _ => bail!("several fields name the key {key_name:?}"),
         }
     }
 

@@ -62,6 +62,11 @@ pub fn read_rows(input: impl Read, encoder: &mut RowEncoder) -> Result<()> {
         }
         let values: RowVec<_> = members.iter().map(|(_, value)| get_text(value)).collect();
         encoder.add_row(line, &fields, |index| match &values[index] {
+            Ok(_) if fields[index].is_key() && is_floating_point(members[index].1) => bail!(
+                "the key {} is a floating-point number, which may have been rounded; write it as \
+                 a string or an integer",
+                members[index].1
+            ),
             Ok(text) => Ok(text.as_deref()),
             Err(error) => bail!("{error}"),
         })?;
@@ -82,6 +87,10 @@ fn parse_members(line: &[u8]) -> Result<RowVec<(Text<'_>, &RawValue)>> {
         let message = error.to_string().replace("at line 1 column", "at column");
         anyhow!("expected one JSON object per line: {message}")
     })
+}
+
+fn is_floating_point(value: &RawValue) -> bool {
+    !value.get().starts_with('"') && value.get().contains(['.', 'e', 'E'])
 }
 
 /// Returns the contents of a string, the literal of a number, or `None` for null.

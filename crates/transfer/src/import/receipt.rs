@@ -4,13 +4,15 @@
 //! a row that the import's own commit `INSERT`s: it exists exactly if the file was applied, and
 //! any second commit of the file conflicts with it.
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use waybill_client::ColumnType::{self, Int, Text};
-use waybill_client::{Client, Command, Query, ReadReply, Row, Scan, Transaction};
+use waybill_client::{Client, Command, Query, ReadReply, Row, Transaction};
 
 use super::{ImportOptions, ImportReport};
+use crate::job::Job;
 
 const TABLE: &str = "waybill_imports";
 const COLUMNS: [(&str, ColumnType); 3] = [("file", Text), ("row_count", Int), ("unix_time", Int)];
@@ -22,25 +24,32 @@ pub async fn create_table(client: &Client) -> Result<()> {
     Ok(())
 }
 
-pub struct Receipt<'a> {
-    options: &'a ImportOptions,
-    /// `TABLE/CONTENT_HASH/RUN_ID`
+pub struct Receipt {
+    /// `TABLES/CONTENT_HASHES/RUN_ID`
     key: String,
+    file_names: String,
 }
 
-impl<'a> Receipt<'a> {
-    pub fn new(options: &'a ImportOptions, content_hash: u128) -> Self {
+impl Receipt {
+    pub fn new(jobs: &[Job], content_hashes: &[u128], options: &ImportOptions) -> Self {
+        // The order of the arguments does not make another import.
+        let tables = jobs.iter().map(|job| &*job.table.name);
+        let sorted: BTreeMap<_, _> = tables.zip(content_hashes).collect();
+        let tables: Vec<_> = sorted.keys().copied().collect();
+        let hashes: Vec<_> = sorted.values().map(|hash| format!("{hash:032x}")).collect();
         let run_id = options.run_id.as_deref().unwrap_or_default();
-        let key = format!("{}/{content_hash:032x}/{run_id}", options.table);
-        Self { options, key }
+        let file_names: Vec<_> = jobs.iter().map(|job| job.file.to_string_lossy()).collect();
+        Self {
+            key: format!("{}/{}/{run_id}", tables.join(","), hashes.join(",")),
+            file_names: file_names.join(", "),
+        }
     }
 
     pub fn build_insert(&self, row_count: u64) -> Transaction {
-        let file_name = self.options.file.to_string_lossy();
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH);
         let unix_time = unix_time.unwrap_or_default().as_secs();
         let columns = [
-            ("file", file_name.as_bytes().into()),
+            ("file", self.file_names.as_bytes().into()),
             ("row_count", (row_count as i64).into()),
             ("unix_time", (unix_time as i64).into()),
         ];
@@ -51,28 +60,17 @@ impl<'a> Receipt<'a> {
 
     /// Returns the earlier import that has this receipt.
     pub async fn find(&self, client: &Client) -> Result<Option<ImportReport>> {
-        let table = &self.options.table;
-        let queries = [
-            Query::get(TABLE, &self.key),
-            Query::scan(&Scan::new(table, 1)),
-        ];
+        let queries = [Query::get(TABLE, &self.key)];
         let mut command = Command::new("READ");
         let reply = client.execute_on_primary(command.add_queries(&queries));
         let mut reply = ReadReply::parse(reply.await?, &queries)?;
         let Some(row) = reply.take_row::<Row>(0)? else {
             return Ok(None);
         };
-        // The commit has one frame, so the row's version is the commit's LSN.
-        let (lsn, row_count) = (row.version, row.get("row_count")?);
-        // A receipt outlives a dropped table. Success would then hide that the rows are missing.
-        ensure!(
-            row_count == 0 || !reply.results[1].is_empty(),
-            "this file was imported at LSN {lsn}, but table {table} has since been emptied or \
-             dropped; pass a new --run-id to import it again"
-        );
         Ok(Some(ImportReport {
-            lsn,
-            row_count,
+            // The commit has one frame, so the row's version is the commit's LSN.
+            lsn: row.version,
+            row_count: row.get("row_count")?,
             is_repeated: true,
         }))
     }

@@ -1,87 +1,191 @@
-//! The bytes of the input, hashed and counted as they are read.
+//! The contents of an input: decompressed, hashed and counted as they are read.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use flate2::read::MultiGzDecoder;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::STANDARD_STREAM;
 
+const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 const HASH_BUFFER_BYTES: usize = 128 << 10;
 
-/// How much of the input has been read.
-pub struct Progress {
-    offset: AtomicU64,
-    /// `None` for a pipe.
-    pub length: Option<u64>,
-}
-
-impl Progress {
-    pub fn get_offset(&self) -> u64 {
-        self.offset.load(Ordering::Relaxed)
-    }
-}
-
+/// An open file or pipe.
 pub struct Source {
     file: File,
-    hasher: Xxh3,
-    progress: Arc<Progress>,
+    metadata: Metadata,
 }
 
 impl Source {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = match path == STANDARD_STREAM {
-            true => io::stdin().as_fd().try_clone_to_owned()?.into(),
-            false => File::open(path)?,
+        let file: File = if path == STANDARD_STREAM {
+            io::stdin().as_fd().try_clone_to_owned()?.into()
+        } else {
+            File::open(path)?
         };
         let metadata = file.metadata()?;
         if metadata.is_dir() {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        Ok(Self {
-            file,
+        Ok(Self { file, metadata })
+    }
+
+    /// Returns `None` for a pipe.
+    pub fn get_length(&self) -> Option<u64> {
+        self.metadata.is_file().then_some(self.metadata.len())
+    }
+
+    /// Returns the contents, and adds each byte that is read from the file to `byte_count`.
+    pub fn read_contents<'a>(&'a self, byte_count: &'a AtomicU64) -> io::Result<Contents<'a>> {
+        let mut input = CountingReader {
+            source: self,
+            byte_count,
+        };
+        let mut signature = Vec::new();
+        (input.by_ref().take(GZIP_SIGNATURE.len() as u64)).read_to_end(&mut signature)?;
+        let is_gzip = signature == GZIP_SIGNATURE;
+        let input = io::Cursor::new(signature).chain(input);
+        Ok(Contents {
+            input: if is_gzip {
+                Box::new(MultiGzDecoder::new(input))
+            } else {
+                Box::new(input)
+            },
+            is_gzip,
             hasher: Xxh3::new(),
-            progress: Arc::new(Progress {
-                offset: AtomicU64::new(0),
-                length: metadata.is_file().then_some(metadata.len()),
-            }),
         })
     }
 
-    pub fn get_progress(&self) -> Arc<Progress> {
-        self.progress.clone()
+    /// Returns the hash of the contents, or `None` if they can be read only once.
+    pub fn hash_in_advance(&self) -> io::Result<Option<u128>> {
+        if !self.metadata.is_file() {
+            return Ok(None);
+        }
+        let start = (&self.file).stream_position()?;
+        let byte_count = AtomicU64::new(0);
+        let mut contents = self.read_contents(&byte_count)?;
+        let mut buffer = vec![0; HASH_BUFFER_BYTES];
+        while contents.read(&mut buffer)? > 0 {}
+        (&self.file).seek(SeekFrom::Start(start))?;
+        Ok(Some(contents.get_hash()))
     }
 
+    /// A file that is still being written ends early, or mixes two versions.
+    fn check_unchanged(&self) -> io::Result<()> {
+        let current = self.file.metadata()?;
+        let is_changed = current.len() != self.metadata.len()
+            || current.modified()? != self.metadata.modified()?;
+        if self.metadata.is_file() && is_changed {
+            return Err(io::Error::other(
+                "the file changed while it was read; import it once it is complete",
+            ));
+        }
+        Ok(())
+    }
+}
+
+struct CountingReader<'a> {
+    source: &'a Source,
+    byte_count: &'a AtomicU64,
+}
+
+impl Read for CountingReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = (&self.source.file).read(buffer)?;
+        if length == 0 {
+            self.source.check_unchanged()?;
+        }
+        self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+        Ok(length)
+    }
+}
+
+/// The decompressed bytes of a [`Source`]. They end only after every gzip trailer has matched.
+pub struct Contents<'a> {
+    input: Box<dyn Read + 'a>,
+    is_gzip: bool,
+    hasher: Xxh3,
+}
+
+impl Contents<'_> {
     /// Returns the hash of the bytes read so far. Receipts store it, so it must never change.
     pub fn get_hash(&self) -> u128 {
         self.hasher.digest128()
     }
+}
 
-    /// Returns the hash of the whole input, or `None` if that can be read only once.
-    pub fn hash_in_advance(&self) -> io::Result<Option<u128>> {
-        if self.progress.length.is_none() {
-            return Ok(None);
-        }
-        let (mut file, mut hasher) = (&self.file, Xxh3::new());
-        let start = file.stream_position()?;
-        let mut buffer = vec![0; HASH_BUFFER_BYTES];
-        while let length @ 1.. = file.read(&mut buffer)? {
-            hasher.update(&buffer[..length]);
-        }
-        file.seek(SeekFrom::Start(start))?;
-        Ok(Some(hasher.digest128()))
+impl Read for Contents<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.input.read(buffer).map_err(|error| {
+            let is_format_error = matches!(
+                error.kind(),
+                io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidInput
+            );
+            if self.is_gzip && is_format_error {
+                return io::Error::other(format!("the gzip data is truncated or damaged: {error}"));
+            }
+            error
+        })?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
     }
 }
 
-impl Read for Source {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.file.read(buffer)?;
-        self.hasher.update(&buffer[..length]);
-        (self.progress.offset).fetch_add(length as u64, Ordering::Relaxed);
-        Ok(length)
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use flate2::Compression;
+    use flate2::write::GzEncoder;
+
+    use super::*;
+
+    fn compress(text: &str) -> Vec<u8> {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(text.as_bytes()).unwrap();
+        encoder.finish().unwrap()
+    }
+
+    fn hash_file(bytes: &[u8]) -> io::Result<Option<u128>> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        Source::open(file.path()).unwrap().hash_in_advance()
+    }
+
+    #[test]
+    fn gzip_members_give_the_contents_of_the_plain_file() {
+        let members = [compress("key,n\n"), compress("a,1\n")].concat();
+        assert_eq!(
+            hash_file(&members).unwrap(),
+            hash_file(b"key,n\na,1\n").unwrap()
+        );
+    }
+
+    #[test]
+    fn refuses_gzip_that_is_cut_anywhere_or_has_a_wrong_trailer() {
+        let bytes = compress("key,n\na,36707\n");
+        let cuts = (GZIP_SIGNATURE.len()..bytes.len()).map(|length| bytes[..length].to_vec());
+        let flips = (bytes.len() - 8..bytes.len()).map(|index| {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            damaged
+        });
+        for damaged in cuts.chain(flips) {
+            let message = hash_file(&damaged).unwrap_err().to_string();
+            assert!(message.contains("truncated or damaged"), "{message}");
+        }
+    }
+
+    #[test]
+    fn refuses_a_file_that_grows_while_it_is_read() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let source = Source::open(file.path()).unwrap();
+        file.write_all(b"key,n\n").unwrap();
+        let message = source.hash_in_advance().unwrap_err().to_string();
+        assert!(message.contains("changed while it was read"), "{message}");
     }
 }

@@ -4,7 +4,9 @@ use clap::Parser;
 use waybill_client::ColumnType::{Bytes, Int, Text};
 use waybill_client::{ColumnType, TableDefinition, Transaction};
 
-use super::{ImportOptions, encode_rows};
+use super::ImportOptions;
+use super::reader::encode_rows;
+use crate::job::plan_jobs;
 
 const COLUMNS: [(&str, ColumnType); 2] = [("scan_count", Int), ("city", Text)];
 
@@ -23,8 +25,9 @@ fn encode(columns: &[(&str, ColumnType)], file: &[u8], flags: &str) -> Result<Tr
         columns: columns.collect(),
     };
     let mut operations = Transaction::new();
-    let result = encode_rows(file, &table, &options, |batch| {
-        operations.append(&batch);
+    let jobs = plan_jobs(&[table], ("t", &options.file), &[], &options.keys).unwrap();
+    let result = encode_rows(file, &jobs[0], &options, &false.into(), |batch| {
+        operations.append(&batch.operations);
         Ok(())
     });
     let row_count = result.map_err(|error| format!("{error:#}"))?;
@@ -44,28 +47,30 @@ fn reads_the_same_rows_from_every_dialect() {
     let plain = "key,scan_count,city\na,1,Köln\nb,,\n";
     let utf16 = "\u{feff}key\tscan_count\tcity\r\na\t1\tKöln\r\nb\t\t\r\n".encode_utf16();
     let utf16: Vec<_> = utf16.flat_map(u16::to_le_bytes).collect();
-    let windows_1252 = b"key,scan_count,city\na,1,K\xf6ln\nb,,";
+    let windows_1252 = b"key,scan_count,city\na,1,K\xf6ln\nb,,\n";
     let text_cases = [
         (plain, ""),
+        (plain.trim_end(), "--allow-missing-final-newline"),
+        (&plain.replace("\na", "\n\u{200b}a"), "--trim"),
         (&format!("\u{feff}{plain}"), ""),
         (&plain.replace('\n', "\r"), ""),
         (&plain.replace(',', ", "), ""),
         (&plain.replace(',', "|"), ""),
         (&plain.replace('\n', ",,\n"), ""),
         (
-            "sep=;\r\nKEY ;Scan Count;City\r\n;;\r\n\r\na;1.0;Köln\r\n \r\nb;;",
+            "sep=;\r\nKEY ;Scan Count;City\r\n;;\r\n\r\na;1.0;Köln\r\n \r\nb;;\r\n",
             "",
         ),
         (
-            "\n\"key\",\"scanCount\",\"city\"\n\"a\",\"1\",\"Köln\"\n\"b\",\"\",\"\"",
+            "\n\"key\",\"scanCount\",\"city\"\n\"a\",\"1\",\"Köln\"\n\"b\",\"\",\"\"\n",
             "",
         ),
         (
-            "id,x,scan_count,city\na,x,1,Köln\nb,x,,",
+            "id,x,scan_count,city\na,x,1,Köln\nb,x,,\n",
             "--key id --ignore-unknown-fields",
         ),
         (
-            "key,scan_count,city\na ,1, Köln\nb,NULL,NULL",
+            "key,scan_count,city\na ,1, Köln\nb,NULL,NULL\n",
             "--trim --null NULL",
         ),
         (
@@ -95,6 +100,8 @@ fn keeps_text_that_only_resembles_a_notation() {
         ("'", ""),
         (" x ", " x "),
         ("NULL", "NULL"),
+        ("'3.2E+17", "3.2E+17"),
+        ("1E5", "1E5"),
         ("\\x00", "\\x00"),
         ("5\" box", "5\" box"),
         ("\"a,\"\"b\"\"\r\nc\"", "a,\"b\"\r\nc"),
@@ -114,7 +121,7 @@ fn keeps_text_that_only_resembles_a_notation() {
 fn key_field_also_fills_the_column_of_its_name() {
     let mut expected = Transaction::new();
     expected.put("t", "7", &[("id", 7.into())]);
-    assert_eq!(encode(&[("id", Int)], b"ID\n7", "--key id"), Ok(expected));
+    assert_eq!(encode(&[("id", Int)], b"ID\n7\n", "--key id"), Ok(expected));
 }
 
 #[track_caller]
@@ -169,12 +176,36 @@ fn bad_row_names_its_line_and_column() {
         ),
         (unclosed_quote.as_bytes(), ": the row exceeds"),
         (b"key,scan_count,city", ": the row repeats the header"),
+        (
+            "\u{feff}Key,Scan Count,City".as_bytes(),
+            ": the row repeats the header",
+        ),
+        (
+            b"total:,1,",
+            ", column 1 (key): \"total:\" marks a row of sums",
+        ),
+        (
+            "b\u{200e},1,x".as_bytes(),
+            ", column 1 (key): the key \"b\\u{200e}\" starts or ends",
+        ),
+        (
+            b"3.23457E+17,1,x",
+            ", column 1 (key): the key \"3.23457E+17\" is a number that",
+        ),
+        (
+            b"\"3,2e+17\",1,x",
+            ", column 1 (key): the key \"3,2e+17\" is a number that",
+        ),
+        (
+            b"b,1,3E+11",
+            ", column 3 (city): \"3E+11\" is a number that",
+        ),
         (b"a,2,y", ": the key equals that of line 3"),
     ];
     for line_break in ["\n", "\r\n", "\r"] {
         let start = "key,scan_count,city\n\na,1,\"x\ny\"\n".replace('\n', line_break);
         for (row, expected) in cases {
-            let file = [start.as_bytes(), row].concat();
+            let file = [start.as_bytes(), row, line_break.as_bytes()].concat();
             assert_refused(&COLUMNS, &file, &format!("line 5{expected}"));
         }
     }
@@ -184,6 +215,14 @@ fn bad_row_names_its_line_and_column() {
 fn refuses_a_file_that_does_not_fit_the_table() {
     for (file, expected) in [
         ("", "the file is empty"),
+        (
+            "key,scan_count,city",
+            "line 1: the input ends without a final newline",
+        ),
+        (
+            r#"{"key":3.2e17,"scan_count":1,"city":""}"#,
+            "line 1, column 1 (key): the key 3.2e17 is a floating-point number",
+        ),
         ("PK\x03\x04", "the file is a workbook"),
         ("k\0e\0y\0", "the header has NUL bytes"),
         (
@@ -204,11 +243,11 @@ fn refuses_a_file_that_does_not_fit_the_table() {
             "line 1: several fields name the key",
         ),
         (
-            "key,scan_count,city,\na,1,x,y",
+            "key,scan_count,city,\na,1,x,y\n",
             "line 2, column 4: the value \"y\" is in a field",
         ),
         (
-            "key, scan_count, city\na, 1, \"x\"",
+            "key, scan_count, city\na, 1, \"x\"\n",
             "line 2, column 3 (city): a space precedes",
         ),
         (
@@ -242,7 +281,96 @@ fn refuses_a_file_that_does_not_fit_the_table() {
     );
     assert_refused(
         &[("b", Bytes)],
-        b"key,b\na,00ff",
+        b"key,b\na,00ff\n",
         "line 2, column 2 (b): expected \\x",
     );
+}
+
+#[test]
+fn input_that_is_cut_inside_a_row_is_refused() {
+    let csv = "key,city,scan_count\na,\"x\ny\",20869\nb,Köln,36707\n";
+    let json = "{\"key\":\"a\",\"city\":\"x\",\"scan_count\":36707}\n".to_owned();
+    for (file, complete_lengths) in [
+        (csv, vec![20, 34, csv.len()]),
+        (&json, vec![json.len() - 1, json.len()]),
+    ] {
+        let is_accepted =
+            |&length: &usize| encode(&COLUMNS, &file.as_bytes()[..length], "").is_ok();
+        let accepted_lengths: Vec<_> = (0..=file.len()).filter(is_accepted).collect();
+        assert_eq!(accepted_lengths, complete_lengths);
+    }
+}
+
+#[test]
+fn empty_json_lines_input_needs_an_expected_row_count() {
+    let message = encode(&COLUMNS, b"\n", "--format jsonl").unwrap_err();
+    assert!(message.starts_with("the file is empty"), "{message}");
+    let result = encode(&COLUMNS, b"", "--format jsonl --expect-rows 0");
+    assert_eq!(result, Ok(Transaction::new()));
+}
+
+#[test]
+fn quotes_that_may_be_data_are_never_dropped_silently() {
+    let columns = [("city", Text)];
+    for (file, flags, text) in [
+        (
+            "key\tcity\na\t\"Fragile\"\n",
+            "--quoting none",
+            "\"Fragile\"",
+        ),
+        ("key\tcity\na\t\"Fragile\"\n", "--quoting csv", "Fragile"),
+        ("\"key\"\t\"city\"\na\t\"Fragile\"\n", "", "Fragile"),
+        ("key\tcity\na\t\"\"\"Fragile\"\"\"\n", "", "\"Fragile\""),
+        ("key\tcity\na\t\"x\ny\"\n", "", "x\ny"),
+        ("key\tcity\na\t5\" box\n", "", "5\" box"),
+        ("key,city\na,\"\"\n", "--verbatim", ""),
+        ("key,city\na,'+31\n", "--verbatim", "'+31"),
+    ] {
+        let mut expected = Transaction::new();
+        expected.put("t", "a", &[("city", text.into())]);
+        assert_eq!(
+            encode(&columns, file.as_bytes(), flags),
+            Ok(expected),
+            "{file}"
+        );
+    }
+    for file in [
+        "key\tcity\na\t\"Fragile\"\n",
+        "key|city\na|\"Fragile, glass\"\n",
+        "key\tcity\na\t\"\nb\t\"\n",
+    ] {
+        assert_refused(
+            &columns,
+            file.as_bytes(),
+            "line 2, column 2 (city): the quotes around",
+        );
+    }
+}
+
+#[test]
+fn composite_key_joins_its_fields_in_the_listed_order() {
+    let columns = [("city", Text)];
+    let mut expected = Transaction::new();
+    expected.put("t", "SP1/Köln/03/01", &[("city", "Köln".into())]);
+    for file in [
+        "At,City,Shipment\n03/01,Köln,SP1\n",
+        r#"{"shipment":"SP1","at":"03/01","city":"Köln"}"#,
+    ] {
+        let result = encode(&columns, file.as_bytes(), "--key shipment,city,at");
+        assert_eq!(result.as_ref(), Ok(&expected));
+    }
+    for (rows, expected) in [
+        (
+            "acme/eu,1\n",
+            "line 2, column 1 (id): \"acme/eu\" contains the separator",
+        ),
+        ("acme,\n", "line 2, column 2 (at): the key is missing"),
+        ("a,1\na,2\na,1\n", "line 4: the key equals that of line 2"),
+    ] {
+        let file = format!("id,at\n{rows}");
+        let message = encode(&[], file.as_bytes(), "--key id,at").unwrap_err();
+        assert!(message.starts_with(expected), "{message}");
+    }
+    let message = encode(&[], b"id,at\na:,b\n", "--key id,at --key-separator ::").unwrap_err();
+    assert!(message.contains("contains the separator"), "{message}");
 }

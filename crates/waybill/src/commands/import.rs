@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use waybill_transfer::{ImportOptions, import_file};
+use waybill_transfer::{ImportOptions, import_files};
 
 use crate::discovery::AddressOptions;
 
@@ -34,7 +34,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
         bar.set_position(offset);
     };
-    let report = import_file(&client, &options.import, report_progress).await?;
+    let report = import_files(&client, &options.import, report_progress).await?;
     writeln!(io::stdout(), "{report}")?;
     Ok(ExitCode::SUCCESS)
 }

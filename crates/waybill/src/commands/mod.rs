@@ -41,9 +41,9 @@ pub enum Command {
     Promote(promote::Options),
     /// List or change the voters, and the number of synchronous followers.
     Member(member::Options),
-    /// Load a CSV or JSON Lines file into a table, in one transaction and at most once.
+    /// Load CSV or JSON Lines files into tables, in one transaction and at most once.
     Import(import::Options),
-    /// Write one snapshot of a table as CSV or JSON Lines.
+    /// Write one snapshot of tables as CSV or JSON Lines.
     Export(export::Options),
     /// Print committed changes as JSON Lines, as they happen.
     Tail(tail::Options),

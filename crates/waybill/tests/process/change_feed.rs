@@ -6,11 +6,13 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::process::Signal;
 use serde_json::json;
 use waybill_client::{Change, Client, FeedTransaction, Row, Scan};
 
 use crate::harness::{
     Connection, Load, Node, Proxy, assert_contains, build_command, generate_puts, run_command,
+    send_signal,
 };
 
 /// The tables that the changes so far produce.
@@ -265,6 +267,7 @@ fn tail_prints_json_lines_and_follows_new_commits() {
     let expected = json!({
         "lsn": lsn, "time": lines[1]["time"], "id": "scan-1", "table": "t", "change": "put",
         "key": "a", "version": lsn, "columns": {"n": "7", "s": "\\x5c78"},
+        "cursor": lsn.to_string(), "is_complete": true,
     });
     assert_eq!(lines[1], expected);
 
@@ -279,4 +282,62 @@ fn tail_prints_json_lines_and_follows_new_commits() {
     tail.kill().unwrap();
     tail.wait().unwrap();
     assert_contains(&line.unwrap().unwrap(), r#""change":"delete","key":"a""#);
+}
+
+/// Commits an import that takes many pages and fills a pipe, and returns its LSN.
+fn commit_large_import(connection: &mut Connection) -> u64 {
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    for part_index in 0..30 {
+        connection.add_import_part(import_id, part_index, 1000);
+    }
+    connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 30"))
+}
+
+#[test]
+fn tail_resumes_after_the_cursor_of_any_line() {
+    let primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let mut connection = primary.connect();
+    let start_lsn = connection.execute_for_number("TABLE.CREATE other n INT");
+    connection.execute_for_number("COMMIT - PUT other a 0 PUT t a 0 PUT t b 0 PUT other b 0");
+    commit_large_import(&mut connection);
+    let last_lsn = connection.execute_for_number("COMMIT - PUT t c 0");
+    let run_tail = |flags: &str, node: &Node| {
+        let arguments = format!(
+            "tail --once --no-discovery --address {} {flags}",
+            node.address
+        );
+        run_command(&mut build_command(&arguments))
+    };
+    let lines = run_tail(&format!("--table t --after {start_lsn}"), &primary).parse_json_lines();
+    let last_indexes = (0..lines.len()).filter(|&index| lines[index]["is_complete"] == true);
+    assert_eq!(last_indexes.collect::<Vec<_>>(), [1, 30_001, 30_002]);
+    for index in [0, 1, 12_345, 30_000, 30_002] {
+        let cursor = lines[index]["cursor"].as_str().unwrap();
+        let output = run_tail(&format!("--table t --after {cursor}"), &follower).expect_status(0);
+        assert!(output.parse_json_lines() == lines[index + 1..], "{cursor}");
+    }
+
+    let output = run_tail(&format!("--after {}", last_lsn + 1000), &primary).expect_status(1);
+    assert_contains(&output.stderr, "beyond the newest commit");
+    let output = run_tail("--after 0 --table misspelled", &primary).expect_status(1);
+    assert_contains(&output.stderr, "did not exist");
+}
+
+#[test]
+fn tail_finishes_its_transaction_after_a_signal() {
+    let primary = Node::create_primary("");
+    let lsn = commit_large_import(&mut primary.connect());
+    let arguments = format!("tail --after {} --address {}", lsn - 1, primary.address);
+    let mut tail = build_command(&arguments)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut output = BufReader::new(tail.stdout.take().unwrap());
+    output.fill_buf().unwrap();
+    send_signal(tail.id() as i32, Signal::TERM);
+    let lines: Vec<_> = output.lines().map(Result::unwrap).collect();
+    assert_eq!(lines.len(), 30_000);
+    assert!(lines[29_999].ends_with(r#""is_complete":true}"#));
+    assert_eq!(tail.wait().unwrap().code(), Some(0));
 }

@@ -33,6 +33,16 @@ impl Output {
     }
 }
 
+impl From<std::process::Output> for Output {
+    fn from(output: std::process::Output) -> Self {
+        Self {
+            status: output.status.code(),
+            stdout: String::from_utf8(output.stdout).unwrap(),
+            stderr: String::from_utf8(output.stderr).unwrap(),
+        }
+    }
+}
+
 /// Returns a command with the space-separated `arguments`.
 pub fn build_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_waybill"));
@@ -41,12 +51,7 @@ pub fn build_command(arguments: &str) -> Command {
 }
 
 pub fn run_command(command: &mut Command) -> Output {
-    let output = command.output().unwrap();
-    Output {
-        status: output.status.code(),
-        stdout: String::from_utf8(output.stdout).unwrap(),
-        stderr: String::from_utf8(output.stderr).unwrap(),
-    }
+    command.output().unwrap().into()
 }
 
 pub fn run_in_directory(arguments: &str, directory: &Path) -> Output {

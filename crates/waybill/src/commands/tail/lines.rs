@@ -1,38 +1,15 @@
-//! `waybill tail`
+//! The lines that `waybill tail` prints.
 
 use std::borrow::Cow;
-use std::io::{self, BufWriter, Write};
-use std::process::ExitCode;
-use std::time::Duration;
+use std::io::{self, Write};
 
-use anyhow::Result;
-use clap::Args;
 use serde::{Serialize, Serializer};
 use waybill_client::{Change, FeedTransaction};
 use waybill_transfer::format_text;
 
-use crate::discovery::AddressOptions;
+use super::cursor::Cursor;
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// With `--once`, only a follower that lacks the newest commit is worth waiting for.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
-
-#[derive(Args)]
-pub struct Options {
-    /// Start after this commit LSN. 0 is the beginning [default: at the next commit]
-    #[arg(long, value_name = "LSN")]
-    after: Option<u64>,
-    /// Print only the changes of these comma-separated tables.
-    #[arg(long = "table", value_name = "TABLE", value_delimiter = ',')]
-    tables: Vec<String>,
-    /// Exit after the newest commit instead of waiting for more.
-    #[arg(long)]
-    once: bool,
-    #[command(flatten)]
-    nodes: AddressOptions,
-}
-
-/// One line of output.
+/// The members of a line that do not depend on the changes behind it.
 #[derive(Serialize)]
 struct Line<'a> {
     lsn: u64,
@@ -71,60 +48,91 @@ enum ChangeFields<'a> {
     DropTable,
 }
 
-pub async fn run(options: Options) -> Result<ExitCode> {
-    let client = options.nodes.connect_client().await?;
-    // Unlike a read, this asks the primary. A follower may lack the newest commits.
-    let tables = client.list_tables().await?;
-    let newest_lsn = client.get_session_lsn();
-    for name in &options.tables {
-        if !tables.iter().any(|table| table.name == *name) {
-            tracing::warn!("table {name:?} does not exist now");
-        }
-    }
-    if let Some(lsn) = options.after.filter(|&lsn| lsn > newest_lsn) {
-        tracing::warn!("--after {lsn} is beyond the newest commit, at LSN {newest_lsn}");
-    }
-
-    let mut feed = client.open_feed(options.after.unwrap_or(newest_lsn));
-    let mut output = BufWriter::new(io::stdout().lock());
-    let timeout = if options.once {
-        CATCH_UP_TIMEOUT
-    } else {
-        WAIT_TIMEOUT
-    };
-    loop {
-        for transaction in feed.read_page(timeout).await? {
-            write_transaction(&mut output, &transaction, &options.tables)?;
-        }
-        output.flush()?;
-        // A cursor inside a transaction is not a number.
-        let lsn = feed.get_cursor().parse::<u64>();
-        if options.once && lsn.is_ok_and(|lsn| lsn >= newest_lsn) {
-            return Ok(ExitCode::SUCCESS);
-        }
-    }
+/// Prints the selected changes. Each line waits for the next one or for the end of its
+/// transaction, because only that shows whether it is the transaction's last.
+pub struct LineWriter<'a, W> {
+    output: W,
+    /// Empty for all tables.
+    tables: &'a [String],
+    /// The changes up to this position are not printed.
+    start: Cursor,
+    /// The changes of the current transaction so far, whether selected or not.
+    change_count: u64,
+    /// The waiting line, without its closing brace.
+    pending_line: Vec<u8>,
+    /// The position after the waiting line, if there is one.
+    pending_cursor: Option<Cursor>,
+    is_between_transactions: bool,
 }
 
-fn write_transaction(
-    output: &mut impl Write,
-    transaction: &FeedTransaction,
-    tables: &[String],
-) -> io::Result<()> {
-    let time = humantime::format_rfc3339_micros(transaction.time).to_string();
-    for (table, change) in transaction.changes.iter().map(convert_change) {
-        if tables.is_empty() || tables.iter().any(|name| name == table) {
+impl<'a, W: Write> LineWriter<'a, W> {
+    pub fn new(output: W, tables: &'a [String], start: Cursor) -> Self {
+        Self {
+            output,
+            tables,
+            start,
+            change_count: 0,
+            pending_line: Vec::new(),
+            pending_cursor: None,
+            is_between_transactions: true,
+        }
+    }
+
+    pub fn is_between_transactions(&self) -> bool {
+        self.is_between_transactions
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+
+    /// Writes a transaction, or the next part of one.
+    pub fn write_transaction(&mut self, transaction: &FeedTransaction) -> io::Result<()> {
+        let lsn = transaction.lsn;
+        let time = humantime::format_rfc3339_micros(transaction.time).to_string();
+        for change in &transaction.changes {
+            self.change_count += 1;
+            let cursor = Cursor::inside_transaction(lsn, self.change_count);
+            let (table, change) = convert_change(change);
+            let is_selected =
+                self.tables.is_empty() || self.tables.iter().any(|name| name == table);
+            if !is_selected || cursor <= self.start {
+                continue;
+            }
+            if let Some(previous_cursor) = self.pending_cursor.replace(cursor) {
+                self.write_pending_line(previous_cursor, false)?;
+            }
             let line = Line {
-                lsn: transaction.lsn,
+                lsn,
                 time: &time,
                 id: transaction.id.as_deref().map(format_text),
                 table,
                 change,
             };
-            serde_json::to_writer(&mut *output, &line)?;
-            output.write_all(b"\n")?;
+            serde_json::to_writer(&mut self.pending_line, &line)?;
+            self.pending_line.pop();
         }
+        self.is_between_transactions = transaction.is_complete;
+        if transaction.is_complete {
+            self.change_count = 0;
+            if self.pending_cursor.take().is_some() {
+                self.write_pending_line(Cursor::after_transaction(lsn), true)?;
+            }
+        }
+        Ok(())
     }
-    Ok(())
+
+    fn write_pending_line(&mut self, cursor: Cursor, is_complete: bool) -> io::Result<()> {
+        let line = &mut self.pending_line;
+        writeln!(
+            line,
+            r#","cursor":"{cursor}","is_complete":{is_complete}}}"#
+        )?;
+        // One write keeps a buffered output from being flushed inside a line.
+        self.output.write_all(line)?;
+        line.clear();
+        Ok(())
+    }
 }
 
 fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {

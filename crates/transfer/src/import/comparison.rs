@@ -1,0 +1,97 @@
+//! Compares the rows of a file with those of its table.
+
+use std::fmt;
+
+use anyhow::Result;
+use waybill_client::{Client, ColumnValue, Columns, ErrorCode, Lsn, Query, Row};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::notation::{format_text, quote_excerpt};
+
+const MAX_READ_ROW_COUNT: usize = 1024;
+
+/// A row of a file, reduced to what a comparison needs.
+pub struct RowDigest {
+    line: u64,
+    key: Vec<u8>,
+    column_hash: u64,
+}
+
+impl RowDigest {
+    pub fn new(line: u64, key: &[u8], columns: &Columns) -> Self {
+        let hashes = columns.iter().map(|&(name, value)| match value {
+            ColumnValue::Int(integer) => hash_column(
+                name.as_bytes(),
+                itoa::Buffer::new().format(integer).as_bytes(),
+            ),
+            ColumnValue::Bytes(bytes) => hash_column(name.as_bytes(), bytes),
+        });
+        Self {
+            line,
+            key: key.to_vec(),
+            column_hash: hashes.fold(0, u64::wrapping_add),
+        }
+    }
+
+    fn has_columns_of(&self, row: &Row) -> bool {
+        let hashes = (row.columns.iter()).map(|(name, value)| hash_column(name, value));
+        hashes.fold(0, u64::wrapping_add) == self.column_hash
+    }
+}
+
+fn hash_column(name: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(name))
+}
+
+/// A row of a file that its table does not hold.
+pub struct Difference {
+    /// The state in which it was found.
+    pub lsn: Lsn,
+    description: String,
+}
+
+impl fmt::Display for Difference {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.description)
+    }
+}
+
+impl Difference {
+    /// Returns the first row of `digests` that is absent from `table` or, unless
+    /// `is_update_allowed`, has other values there.
+    pub async fn find(
+        client: &Client,
+        table: &str,
+        mut digests: &[RowDigest],
+        is_update_allowed: bool,
+    ) -> Result<Option<Self>> {
+        let mut limit = MAX_READ_ROW_COUNT;
+        while !digests.is_empty() {
+            let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
+            let queries = chunk.iter().map(|digest| Query::get(table, &digest.key));
+            let reply = match client.read(&queries.collect::<Vec<_>>()).await {
+                // Large rows can exceed the limit of a reply. One row never does.
+                Err(error) if error.get_code() == Some(ErrorCode::Invalid) && limit > 1 => {
+                    limit /= 4;
+                    continue;
+                }
+                reply => reply?,
+            };
+            for (digest, rows) in chunk.iter().zip(&reply.results) {
+                let state = match rows.first() {
+                    None => "is now absent from",
+                    Some(row) if is_update_allowed || digest.has_columns_of(row) => continue,
+                    Some(_) => "now has other values in",
+                };
+                let key = quote_excerpt(&format_text(&digest.key));
+                let line = digest.line;
+                return Ok(Some(Self {
+                    lsn: reply.lsn,
+                    description: format!("the row {key} of line {line} {state} table {table}"),
+                }));
+            }
+            digests = remainder;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,73 @@
+//! The options of `waybill import`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use encoding_rs::Encoding;
+
+use crate::Format;
+use crate::job::KeyOptions;
+
+/// What to import, and how to read it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ImportOptions {
+    /// The table, which must exist. Each row of the file replaces the row with the same key.
+    pub(super) table: String,
+    /// The file, which may be compressed with gzip, or - for standard input.
+    pub(super) file: PathBuf,
+    /// More pairs of a table and its file, which are imported in the same transaction.
+    #[arg(value_name = "TABLE FILE")]
+    pub(super) other_pairs: Vec<String>,
+    #[command(flatten)]
+    pub(super) keys: KeyOptions,
+    /// Import a file again on purpose: it is applied once for each ID, such as a date.
+    #[arg(long, value_name = "ID")]
+    pub(super) run_id: Option<String>,
+    /// Import nothing unless the files have exactly this many rows together.
+    #[arg(long, value_name = "COUNT")]
+    pub(super) expect_rows: Option<u64>,
+    /// Accept a CSV file whose last row has no line break, although it may be truncated.
+    #[arg(long)]
+    pub(super) allow_missing_final_newline: bool,
+    /// Set the columns that the file omits to null, also in rows that exist.
+    #[arg(long)]
+    pub(super) erase_missing_columns: bool,
+    /// Skip the fields for which the table has no column.
+    #[arg(long)]
+    pub(super) ignore_unknown_fields: bool,
+    /// Let the last of several rows with the same key win.
+    #[arg(long)]
+    pub(super) allow_duplicate_keys: bool,
+    /// Remove white space around keys and values.
+    #[arg(long)]
+    pub(super) trim: bool,
+    /// A value that means null, such as NULL or \N. An empty CSV cell always does.
+    #[arg(long, value_name = "TEXT")]
+    pub(super) null: Option<String>,
+    /// Take CSV cells as they are: a leading apostrophe is data, and "" is empty text.
+    #[arg(long)]
+    pub(super) verbatim: bool,
+    /// The meaning of a quote at the start of a cell. [default: csv, but a quote that could be
+    /// data in a file with tabs or | is refused]
+    #[arg(long)]
+    pub(super) quoting: Option<Quoting>,
+    /// The format. [default: from the file's extension or contents]
+    #[arg(long)]
+    pub(super) format: Option<Format>,
+    /// The encoding of a file without a byte order mark, such as windows-1252. [default: utf-8]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    pub(super) encoding: Option<&'static Encoding>,
+}
+
+fn parse_encoding(name: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(name.as_bytes()).context("unknown encoding")
+}
+
+/// The meaning of a quote at the start of a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Quoting {
+    /// It encloses the cell's value.
+    Csv,
+    /// It is part of the value.
+    None,
+}

@@ -1,0 +1,143 @@
+//! Turns the inputs of an import into batches of operations, on a thread of its own.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use anyhow::{Context, Result, bail, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use tokio::sync::{mpsc, oneshot};
+
+use super::encoder::{Batch, RowEncoder};
+use super::source::Source;
+use super::{ImportOptions, csv_rows, json_rows};
+use crate::Format;
+use crate::job::Job;
+
+/// The number of encoded batches that may wait for the connection.
+const QUEUE_CAPACITY: usize = 16;
+/// The format and the delimiter are detected from this many bytes. The widest header fits.
+const SAMPLE_BYTES: u64 = 256 << 10;
+/// Starts a ZIP archive, such as a workbook; an old workbook; and gzip, xz and Zstandard streams.
+const ARCHIVE_SIGNATURES: [&[u8]; 5] = [
+    b"PK\x03\x04",
+    b"\xd0\xcf\x11\xe0",
+    b"\x1f\x8b",
+    b"\xfd7zXZ",
+    b"\x28\xb5\x2f\xfd",
+];
+
+/// The state that the reading thread shares with its consumer.
+#[derive(Default)]
+pub struct SharedState {
+    /// The bytes read from all files.
+    pub byte_count: AtomicU64,
+    /// Whether batches carry the digests of their rows.
+    pub is_comparing: AtomicBool,
+}
+
+/// What is known once all inputs are read.
+#[derive(Default)]
+pub struct InputSummary {
+    pub row_count: u64,
+    /// The hash of the bytes from which each job's rows were parsed.
+    pub content_hashes: Vec<u128>,
+}
+
+pub struct BatchReader {
+    /// Each batch with the index of its job.
+    batches: mpsc::Receiver<(usize, Batch)>,
+    summary: oneshot::Receiver<Result<InputSummary>>,
+}
+
+impl BatchReader {
+    pub fn start(
+        inputs: Vec<(Job, Source)>,
+        options: ImportOptions,
+        state: Arc<SharedState>,
+    ) -> Self {
+        let (batch_sender, batches) = mpsc::channel(QUEUE_CAPACITY);
+        let (summary_sender, summary) = oneshot::channel();
+        // The thread is detached, because after an error it may be blocked on standard input.
+        std::thread::spawn(move || {
+            let _ = summary_sender.send(read_inputs(&inputs, &options, &state, &batch_sender));
+        });
+        Self { batches, summary }
+    }
+
+    /// Returns `None` at the end of the inputs, or after an error, which [`Self::finish`] reports.
+    pub async fn receive_batch(&mut self) -> Option<(usize, Batch)> {
+        self.batches.recv().await
+    }
+
+    pub async fn finish(self) -> Result<InputSummary> {
+        self.summary.await?
+    }
+}
+
+fn read_inputs(
+    inputs: &[(Job, Source)],
+    options: &ImportOptions,
+    state: &SharedState,
+    batch_sender: &mpsc::Sender<(usize, Batch)>,
+) -> Result<InputSummary> {
+    let mut summary = InputSummary::default();
+    for (job_index, (job, source)) in inputs.iter().enumerate() {
+        let mut contents = source.read_contents(&state.byte_count)?;
+        let send_batch = |batch| Ok(batch_sender.blocking_send((job_index, batch))?);
+        let mut result = encode_rows(&mut contents, job, options, &state.is_comparing, send_batch);
+        if inputs.len() > 1 {
+            result = result.with_context(|| job.file.display().to_string());
+        }
+        summary.row_count += result?;
+        summary.content_hashes.push(contents.get_hash());
+    }
+    if let Some(expected_count) = options.expect_rows {
+        ensure!(
+            summary.row_count == expected_count,
+            "the input has {} rows, but --expect-rows is {expected_count}",
+            summary.row_count
+        );
+    }
+    Ok(summary)
+}
+
+/// Passes the rows of `input` to `send_batch`, and returns their number.
+pub fn encode_rows(
+    input: impl Read,
+    job: &Job,
+    options: &ImportOptions,
+    is_comparing: &AtomicBool,
+    mut send_batch: impl FnMut(Batch) -> Result<()>,
+) -> Result<u64> {
+    // Passing UTF-8 through keeps invalid bytes, which are then reported instead of replaced.
+    let mut text = DecodeReaderBytesBuilder::new()
+        .encoding(options.encoding.filter(|&name| name != encoding_rs::UTF_8))
+        .bom_override(true)
+        .strip_bom(true)
+        .utf8_passthru(true)
+        .build(input);
+    let mut sample = Vec::new();
+    (&mut text).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    if (ARCHIVE_SIGNATURES.iter()).any(|signature| sample.starts_with(signature)) {
+        bail!("the file is a workbook or an archive; save it as CSV, or decompress it");
+    }
+    let is_json = match options.format.or(Format::from_extension(&job.file)) {
+        Some(format) => format == Format::Jsonl,
+        None => matches!(sample.trim_ascii_start(), [b'{' | b'[', ..]),
+    };
+    let text = io::Cursor::new(&sample).chain(text);
+    let mut encoder = RowEncoder::new(job, options, is_comparing, &mut send_batch);
+    if is_json {
+        json_rows::read_rows(text, &mut encoder)?;
+    } else {
+        csv_rows::read_rows(text, &sample, &mut encoder)?;
+    }
+    let row_count = encoder.finish()?;
+    // Without a header, nothing tells an empty table from the output of a program that failed.
+    ensure!(
+        row_count > 0 || !is_json || options.expect_rows.is_some(),
+        "the file is empty; --expect-rows accepts it"
+    );
+    Ok(row_count)
+}
