@@ -7,6 +7,7 @@ COPY crates crates
 RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo build --release --locked --package waybill-db
 
 FROM debian:bookworm-slim
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -r /var/lib/apt/lists
 RUN useradd --uid 7400 --no-create-home waybill && install --directory --owner waybill --mode 0700 /data
 COPY --from=build /source/target/release/waybill /usr/local/bin/waybill
 USER 7400

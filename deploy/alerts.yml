@@ -71,3 +71,33 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is near --max-connections."
+      - alert: WaybillFailing
+        expr: waybill_health == 2
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its job. `waybill status` gives the reasons."
+      - alert: WaybillDegraded
+        expr: waybill_health == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is degraded. `waybill status` gives the reasons."
+      - alert: WaybillLeftAsynchronous
+        expr: max by (job) (waybill_sync_followers) == 0 and max by (job) (max_over_time(waybill_sync_followers[14d])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has no synchronous followers any more. Raise `waybill member sync-followers` again.
+      - alert: WaybillCertificateExpiring
+        expr: waybill_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace it and send SIGHUP."
+      # A node forgets the report when it restarts, so this looks for a recent one in the history.
+      - alert: WaybillBackupOverdue
+        expr: absent(min_over_time(waybill_backup_age_seconds{job="waybill"}[25h]) < 3600)
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: No backup has succeeded for a day.

@@ -36,6 +36,7 @@ build_debian_package() {
     architecture=$(dpkg --print-architecture)
     debian_package=$output_directory/waybill_${version}_$architecture.deb
     install_files "$root/usr"
+    install --mode 644 LICENSE "$root/usr/share/doc/waybill/copyright"
     install -D --mode 644 deploy/waybill.service "$root/lib/systemd/system/waybill.service"
     install -D --mode 644 deploy/waybill.toml "$root/etc/waybill/waybill.toml"
     install -D --target-directory "$root/DEBIAN" deploy/debian/*
@@ -48,8 +49,8 @@ build_debian_package() {
 Package: waybill
 Version: $version
 Architecture: $architecture
-Maintainer: The Waybill authors
-Depends: passwd, ${dependencies#shlibs:Depends=}
+Maintainer: The Waybill authors <${DEBEMAIL:-maintainers@waybill.example}>
+Depends: ca-certificates, passwd, procps, ${dependencies#shlibs:Depends=}
 Section: database
 Priority: optional
 Description: single-primary database with a crash-safe log and read followers

@@ -20,6 +20,12 @@ impl ThreadClass {
     /// Since Linux 6.12, a thread with a shorter time slice preempts one with a longer slice as
     /// soon as it is woken. Its share of the processor stays the same.
     pub fn apply(self) {
+        // SAFETY: The call has no preconditions.
+        let process_policy = unsafe { libc::sched_getscheduler(std::process::id() as libc::pid_t) };
+        // The operator has chosen another policy, which all threads inherit.
+        if process_policy != libc::SCHED_OTHER {
+            return;
+        }
         let (policy, slice, niceness) = match self {
             Self::Pipeline => (libc::SCHED_OTHER, Duration::from_micros(100), 0),
             Self::Foreground => (libc::SCHED_OTHER, Duration::from_micros(500), 0),

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -27,9 +28,14 @@ const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(50);
 /// addresses that names have resolved to.
 #[derive(Clone, Debug, Default)]
 pub struct Connector {
+    credentials: Arc<RwLock<Credentials>>,
+    resolver: Arc<Resolver>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Credentials {
     password: Option<Password>,
     tls: Option<Arc<ClientConfig>>,
-    resolver: Arc<Resolver>,
 }
 
 /// The reply of a node that did not answer `+OK`, without its type byte. It is the inner error of
@@ -40,16 +46,32 @@ pub struct Refusal(pub String);
 
 impl Connector {
     /// Sends `password` at the start of every connection.
-    pub fn with_password(mut self, password: Password) -> Self {
-        self.password = Some(password);
-        self
+    pub fn with_password(self, password: Password) -> Self {
+        self.with_change(|credentials| credentials.password = Some(password))
     }
 
     /// Requires TLS. A node's certificate must chain to one in the PEM file `ca_file`, and must
     /// name the host of the node's address.
-    pub fn with_tls(mut self, ca_file: impl AsRef<Path>) -> Result<Self, LoadError> {
-        self.tls = Some(load_client_config(ca_file.as_ref())?);
-        Ok(self)
+    pub fn with_tls(self, ca_file: impl AsRef<Path>) -> Result<Self, LoadError> {
+        let config = load_client_config(ca_file.as_ref())?;
+        Ok(self.with_change(|credentials| credentials.tls = Some(config)))
+    }
+
+    /// Leaves the earlier clones unchanged.
+    fn with_change(mut self, change: impl FnOnce(&mut Credentials)) -> Self {
+        let mut credentials = self.get_credentials();
+        change(&mut credentials);
+        self.credentials = Arc::new(RwLock::new(credentials));
+        self
+    }
+
+    /// Gives this connector and its clones the password and the trusted certificates of `other`.
+    pub fn replace_credentials(&self, other: &Self) {
+        *self.credentials.write() = other.get_credentials();
+    }
+
+    fn get_credentials(&self) -> Credentials {
+        self.credentials.read().clone()
     }
 
     /// Opens a connection to `address`, given as `HOST:PORT`. The password is sent only after the
@@ -83,10 +105,10 @@ impl Connector {
         let socket = connect_to_any(socket_addresses).await?;
         socket.set_nodelay(true)?;
         *step = "the TLS handshake";
-        let mut stream: Box<dyn Stream> = match &self.tls {
+        let mut stream: Box<dyn Stream> = match self.get_credentials().tls {
             None => Box::new(socket),
             Some(config) => {
-                let handshake = TlsConnector::from(config.clone())
+                let handshake = TlsConnector::from(config)
                     .connect(parse_server_name(address)?, add_receive_buffer(socket));
                 Box::new(handshake.await.map_err(explain_handshake_error)?)
             }
@@ -103,13 +125,13 @@ impl Connector {
         let start = |config| {
             ClientConnection::new(config, parse_server_name(address)?).map_err(io::Error::other)
         };
-        self.tls.clone().map(start).transpose()
+        self.get_credentials().tls.map(start).transpose()
     }
 
     /// For a caller that does its own I/O: returns the first request of a new connection, if any.
     pub fn encode_auth_request(&self) -> Option<Vec<u8>> {
-        let secret = self.password.as_ref()?.expose_secret();
-        Some(encode_request(&[b"AUTH", secret]))
+        let password = self.get_credentials().password?;
+        Some(encode_request(&[b"AUTH", password.expose_secret()]))
     }
 }
 
@@ -159,6 +181,12 @@ fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
 fn explain_handshake_error(error: io::Error) -> io::Error {
     let hint = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::InvalidMessage(_)) => "; the node may not have TLS enabled",
+        // The verifier's error has no variant in `rustls`.
+        Some(cause @ rustls::Error::InvalidCertificate(_))
+            if cause.to_string().contains("CaUsedAsEndEntity") =>
+        {
+            "; the node's certificate needs basicConstraints=CA:FALSE"
+        }
         _ => "",
     };
     io::Error::new(

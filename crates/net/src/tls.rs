@@ -22,7 +22,10 @@ pub(crate) type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpSt
 
 /// The server's side of TLS.
 #[derive(Clone)]
-pub struct TlsAcceptor(tokio_rustls::TlsAcceptor);
+pub struct TlsAcceptor {
+    acceptor: tokio_rustls::TlsAcceptor,
+    chain: Vec<CertificateDer<'static>>,
+}
 
 impl TlsAcceptor {
     /// Loads a certificate chain, leaf first, and its private key from PEM files.
@@ -34,12 +37,22 @@ impl TlsAcceptor {
             .map_err(|_| LoadError::new(key_file, "it holds no unencrypted PEM private key"))?;
         let config = ServerConfig::builder_with_provider(get_provider())
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .and_then(|builder| {
+                builder
+                    .with_no_client_auth()
+                    .with_single_cert(chain.clone(), key)
+            })
             .map_err(|error| {
                 let certificate = certificate_file.display();
                 LoadError::new(key_file, format!("it is no key for {certificate}: {error}"))
             })?;
-        Ok(Self(Arc::new(config).into()))
+        let acceptor = Arc::new(config).into();
+        Ok(Self { acceptor, chain })
+    }
+
+    /// Returns the certificates of the chain in DER.
+    pub fn list_certificates(&self) -> impl Iterator<Item = &[u8]> {
+        self.chain.iter().map(AsRef::as_ref)
     }
 
     /// Performs the handshake. A peer that starts in plain text receives `plain_text_reply`.
@@ -53,7 +66,7 @@ impl TlsAcceptor {
             socket.write_all(plain_text_reply).await?;
             return Err(io::Error::other("the peer did not start a TLS handshake"));
         }
-        let stream: AcceptedStream = self.0.accept(socket).await?;
+        let stream: AcceptedStream = self.acceptor.accept(socket).await?;
         Ok(Box::new(stream))
     }
 }

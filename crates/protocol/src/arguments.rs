@@ -152,6 +152,14 @@ impl<'a> Arguments<'a> {
         Ok(Self::new(self.request, ranges))
     }
 
+    pub(crate) fn expect_keyword(&mut self, expected: &str) -> Result<(), Error> {
+        let keyword = self.take_keyword(expected)?;
+        if keyword.as_bytes() != expected.as_bytes() {
+            return Err(keyword.reject(expected));
+        }
+        Ok(())
+    }
+
     pub(crate) fn expect_end(&mut self) -> Result<(), Error> {
         match self.next() {
             Some(argument) => Err(Error::invalid(format_args!(

@@ -8,6 +8,8 @@ use crate::{
     TableDefinition,
 };
 
+const DEFAULT_SLOW_LOG_COUNT: usize = 10;
+
 /// The arguments of `AUTH`. The `Debug` output omits them.
 pub struct Credentials<'a> {
     /// The user name.
@@ -29,6 +31,8 @@ pub struct Hello<'a> {
     pub version: Option<ProtocolVersion>,
     /// The user name and password.
     pub credentials: Option<Credentials<'a>>,
+    /// The name of the connection.
+    pub client_name: Option<&'a [u8]>,
 }
 
 /// A parsed command. A commit `id` is `None` for `-`. `docs/commands.md` gives the semantics.
@@ -58,6 +62,7 @@ pub enum Command<'a> {
         table: &'a [u8],
     },
     ListTables,
+    ListTableSizes,
     BeginImport,
     AddImportPart {
         import_id: u64,
@@ -87,6 +92,17 @@ pub enum Command<'a> {
     Echo(&'a [u8]),
     Quit,
     SetClientAttribute,
+    SetClientName(&'a [u8]),
+    ListClients,
+    KillClient {
+        id: u64,
+    },
+    ListSlowRequests {
+        count: usize,
+    },
+    ReportBackup {
+        lsn: u64,
+    },
     DisableReplies,
     BeginMulti,
     ExecuteMulti,
@@ -155,6 +171,7 @@ impl<'a> Command<'a> {
                 table: arguments.take_bytes("table; TABLE.DROP takes an id, or -, before it")?,
             },
             b"TABLE.LIST" => Self::ListTables,
+            b"TABLE.STATS" => Self::ListTableSizes,
             b"IMPORT.BEGIN" => Self::BeginImport,
             b"IMPORT.ABORT" => Self::AbortImport {
                 import_id: arguments.take_number("import_id")?,
@@ -174,15 +191,19 @@ impl<'a> Command<'a> {
             // Stock clients pass section names and subcommands, which all get the same reply.
             b"INFO" => return Ok(Self::Info),
             b"COMMAND" => return Ok(Self::DescribeCommands),
-            b"CLIENT" => {
-                let subcommand = arguments.take_keyword("subcommand")?;
-                return match subcommand.as_bytes() {
-                    b"SETNAME" | b"SETINFO" => Ok(Self::SetClientAttribute),
-                    b"REPLY" if arguments.take_if_keyword("ON") => Ok(Self::SetClientAttribute),
-                    b"REPLY" => Ok(Self::DisableReplies),
-                    _ => Err(subcommand.reject("CLIENT SETNAME or CLIENT SETINFO")),
+            b"CLIENT" => return arguments.take_client_subcommand(),
+            b"SLOWLOG" => {
+                arguments.expect_keyword("GET")?;
+                let count = if arguments.is_empty() {
+                    DEFAULT_SLOW_LOG_COUNT
+                } else {
+                    arguments.take_number("count")?
                 };
+                Self::ListSlowRequests { count }
             }
+            b"BACKUP.REPORT" => Self::ReportBackup {
+                lsn: arguments.take_number("lsn")?,
+            },
             // These take effect whatever their arguments, as the client pipelines requests after them.
             b"MULTI" => return Ok(Self::BeginMulti),
             b"SELECT" => {
@@ -249,6 +270,26 @@ impl<'a> Arguments<'a> {
         Ok((id != b"-").then_some(id))
     }
 
+    fn take_client_subcommand(&mut self) -> Result<Command<'a>, Error> {
+        let subcommand = self.take_keyword("subcommand")?;
+        let command = match subcommand.as_bytes() {
+            b"SETINFO" => return Ok(Command::SetClientAttribute),
+            b"REPLY" if self.take_if_keyword("ON") => Command::SetClientAttribute,
+            b"REPLY" => return Ok(Command::DisableReplies),
+            b"SETNAME" => Command::SetClientName(self.take_bytes("name")?),
+            b"LIST" => Command::ListClients,
+            b"KILL" => {
+                self.expect_keyword("ID")?;
+                Command::KillClient {
+                    id: self.take_number("ID")?,
+                }
+            }
+            _ => return Err(subcommand.reject("SETNAME, SETINFO, LIST or KILL")),
+        };
+        self.expect_end()?;
+        Ok(command)
+    }
+
     fn take_hello(&mut self) -> Result<Hello<'a>, Error> {
         let version = match self.next() {
             None => None,
@@ -262,6 +303,7 @@ impl<'a> Arguments<'a> {
             }
         };
         let mut credentials = None;
+        let mut client_name = None;
         loop {
             if self.take_if_keyword("AUTH") {
                 credentials = Some(Credentials {
@@ -269,11 +311,12 @@ impl<'a> Arguments<'a> {
                     password: self.take_bytes("password")?,
                 });
             } else if self.take_if_keyword("SETNAME") {
-                self.take_bytes("client name")?;
+                client_name = Some(self.take_bytes("client name")?);
             } else {
                 return Ok(Hello {
                     version,
                     credentials,
+                    client_name,
                 });
             }
         }

@@ -4,13 +4,17 @@
 //! administer the node or become a peer. A full reserve closes its least recently used connection,
 //! so idle and unauthenticated sockets cannot hold it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
+use waybill_protocol::limits::MAX_NAME_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 
 use crate::resources::DescriptorPlan;
@@ -20,11 +24,53 @@ pub struct Client {
     pub id: u64,
     /// Set by the listener before it admits the next connection.
     pub task: OnceLock<AbortHandle>,
+    pub address: SocketAddr,
+    name: Mutex<String>,
+    accept_time: Instant,
+    request_count: AtomicU64,
+}
+
+impl Client {
+    pub fn get_name(&self) -> String {
+        self.name.lock().clone()
+    }
+
+    /// Shortens `name`, and makes it one word of printable text.
+    pub fn set_name(&self, name: &[u8]) {
+        let text = String::from_utf8_lossy(&name[..name.len().min(MAX_NAME_BYTES)]);
+        let is_separator = |character: char| character.is_whitespace() || character.is_control();
+        *self.name.lock() = text.replace(is_separator, "_");
+    }
+
+    /// Only the task of the connection may call this.
+    #[inline]
+    pub fn count_request(&self) {
+        let count = self.request_count.load(Relaxed);
+        self.request_count.store(count + 1, Relaxed);
+    }
+
+    fn close_connection(&self) {
+        self.task.get().inspect(|task| task.abort());
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "id={} addr={} name={}",
+            self.id,
+            self.address,
+            self.get_name()
+        )
+    }
 }
 
 pub struct Clients {
     plan: DescriptorPlan,
     last_id: AtomicU64,
+    /// The connections of clients, also in the reserve.
+    by_id: Mutex<BTreeMap<u64, Arc<Client>>>,
     client_permits: Arc<Semaphore>,
     reserve_permits: Arc<Semaphore>,
     peer_permits: Arc<Semaphore>,
@@ -45,6 +91,7 @@ impl Clients {
         Arc::new(Self {
             plan,
             last_id: AtomicU64::new(0),
+            by_id: Mutex::default(),
             client_permits: Arc::new(Semaphore::new(plan.client_count)),
             reserve_permits: Arc::new(Semaphore::new(plan.reserve_count)),
             peer_permits: Arc::new(Semaphore::new(plan.peer_count)),
@@ -57,8 +104,25 @@ impl Clients {
         self.plan.client_count - self.client_permits.available_permits()
     }
 
+    /// Returns the reply to `CLIENT LIST`.
+    pub fn format_list(&self) -> String {
+        let clients: Vec<Arc<Client>> = self.by_id.lock().values().cloned().collect();
+        let format_line = |client: &Arc<Client>| {
+            let age = client.accept_time.elapsed().as_secs();
+            let request_count = client.request_count.load(Relaxed);
+            format!("{client} age={age} tot-cmds={request_count}\n")
+        };
+        clients.iter().map(format_line).collect()
+    }
+
+    /// Returns whether the connection existed.
+    pub fn close_connection(&self, id: u64) -> bool {
+        let client = self.by_id.lock().get(&id).cloned();
+        client.inspect(|client| client.close_connection()).is_some()
+    }
+
     /// Returns a slot for a new connection, or `None` if the whole reserve is executing commands.
-    pub async fn admit_connection(self: &Arc<Self>) -> Option<Slot> {
+    pub async fn admit_connection(self: &Arc<Self>, address: SocketAddr) -> Option<Slot> {
         let client_permit = self.client_permits.clone().try_acquire_owned().ok();
         let is_in_reserve = client_permit.is_none();
         let permit = match client_permit {
@@ -68,7 +132,12 @@ impl Clients {
         let client = Arc::new(Client {
             id: self.last_id.fetch_add(1, Relaxed) + 1,
             task: OnceLock::new(),
+            address,
+            name: Mutex::default(),
+            accept_time: Instant::now(),
+            request_count: AtomicU64::new(0),
         });
+        self.by_id.lock().insert(client.id, client.clone());
         let slot = Slot {
             client,
             clients: self.clone(),
@@ -82,7 +151,7 @@ impl Clients {
     async fn acquire_reserve_permit(&self) -> Option<OwnedSemaphorePermit> {
         if self.reserve_permits.available_permits() == 0 {
             let evicted = self.idle_reserve.lock().pop_front()?;
-            evicted.task.get()?.abort();
+            evicted.close_connection();
         }
         self.reserve_permits.clone().acquire_owned().await.ok()
     }
@@ -103,7 +172,9 @@ impl Slot {
     /// Moves the connection to the slots of peers, or fails if none is free.
     pub fn become_peer(&mut self) -> Result<(), Error> {
         let limit = self.clients.plan.peer_count;
-        self.exchange_permit(self.clients.peer_permits.clone(), limit, "peers")
+        self.exchange_permit(self.clients.peer_permits.clone(), limit, "peers")?;
+        self.clients.by_id.lock().remove(&self.client.id);
+        Ok(())
     }
 
     fn exchange_permit(
@@ -138,6 +209,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
+        self.clients.by_id.lock().remove(&self.client.id);
         self.prevent_eviction();
     }
 }

@@ -3,7 +3,7 @@
 use waybill_protocol::ReplyWriter;
 
 /// The name and summary of each command.
-const COMMANDS: [(&str, &str); 27] = [
+const COMMANDS: &[(&str, &str)] = &[
     (
         "table.create",
         "table column type ... [KEYPREFIX n]: creates a table",
@@ -53,6 +53,18 @@ const COMMANDS: [(&str, &str); 27] = [
         "cluster.sync",
         "count: sets the number of followers that must sync a commit",
     ),
+    (
+        "table.stats",
+        "returns the approximate row count and the size of each table",
+    ),
+    (
+        "slowlog",
+        "GET [count]: lists the most recent slow requests",
+    ),
+    (
+        "backup.report",
+        "lsn: tells the node that a backup has reached an LSN",
+    ),
     ("info", "describes the node"),
     (
         "hello",
@@ -64,7 +76,7 @@ const COMMANDS: [(&str, &str); 27] = [
     ("quit", "closes the connection"),
     (
         "client",
-        "SETNAME name | SETINFO attribute value: accepted for compatibility",
+        "SETNAME name | LIST | KILL ID id: names, lists or closes connections",
     ),
     ("command", "DOCS: lists the commands"),
 ];

@@ -29,7 +29,11 @@ pub async fn serve_connection(
     context: &Arc<ServerContext>,
 ) -> io::Result<()> {
     let deadline = Instant::now() + context.options.security.auth_timeout;
-    let transport = timeout_at(deadline, Transport::accept(socket, context)).await??;
+    let transport = timeout_at(
+        deadline,
+        Transport::accept(socket, context, slot.client.clone()),
+    )
+    .await??;
     let mut session = Session::new(context, transport, &mut slot);
     let disposition = run_session(&mut session, deadline).await?;
     session.end_turn().await?;

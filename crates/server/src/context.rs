@@ -4,29 +4,36 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tokio::signal::unix::Signal;
 use tokio::sync::Semaphore;
 use waybill_engine::Database;
+use waybill_net::Connector;
 use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
 
-use crate::ServeOptions;
 use crate::budget::MemoryBudget;
 use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
+use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
 use crate::resources::ResourceLimits;
 use crate::security::Security;
+use crate::slow_log::SlowLog;
 use crate::snapshots::Snapshots;
+use crate::{ServeOptions, ServerError};
 
 const MAX_CONCURRENT_DIGEST_COUNT: usize = 2;
 const MAX_CONCURRENT_FEED_PAGE_COUNT: usize = 4;
+const CERTIFICATE_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 const SNAPSHOT_EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct ServerContext {
     pub node: Arc<Node>,
     pub options: ServeOptions,
-    pub security: Security,
+    security: ArcSwap<Security>,
     pub limits: ResourceLimits,
     pub budget: Arc<MemoryBudget>,
     /// The writes that outlive their connection, for example while they wait for a quorum.
@@ -35,6 +42,10 @@ pub struct ServerContext {
     pub cold_reader: ColdReader,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
+    pub slow_log: SlowLog,
+    pub deletion_log: DeletionLog,
+    /// The LSN and the time of the last `BACKUP.REPORT`.
+    pub last_backup: Mutex<Option<(u64, Instant)>>,
     /// Limits the digests that run at once, as each reads the whole database.
     pub digest_permits: Arc<Semaphore>,
     /// Limits the threads and the memory that pages of the change feed use at once.
@@ -56,9 +67,12 @@ impl ServerContext {
     ) -> Self {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
+            slow_log: SlowLog::new(options.http.slow_log_threshold),
+            deletion_log: DeletionLog::default(),
+            last_backup: Mutex::default(),
             node,
             options,
-            security,
+            security: ArcSwap::from_pointee(security),
             limits,
             budget: MemoryBudget::new(budget_bytes),
             abandoned_write_budget: MemoryBudget::new(budget_bytes / 4),
@@ -71,6 +85,42 @@ impl ServerContext {
             start_time: Instant::now(),
             run_id: rand::random(),
         }
+    }
+
+    pub fn get_security(&self) -> Arc<Security> {
+        self.security.load_full()
+    }
+
+    /// Reloads the passwords and certificates at each `hangup`, and warns of an expiry.
+    pub async fn maintain_credentials(
+        &self,
+        mut hangup: Signal,
+        connector: &Connector,
+    ) -> Infallible {
+        loop {
+            let validity = self.get_security().certificate_validity;
+            if let Some((_, problem)) = validity.and_then(|validity| validity.find_problem()) {
+                tracing::warn!("{problem}; replace it and send SIGHUP");
+            }
+            if tokio::time::timeout(CERTIFICATE_WARNING_INTERVAL, hangup.recv())
+                .await
+                .is_ok()
+            {
+                match self.reload_credentials(connector) {
+                    Ok(()) => tracing::info!("passwords and certificates reloaded"),
+                    Err(error) => {
+                        tracing::error!(%error, "keeping the old passwords and certificates")
+                    }
+                }
+            }
+        }
+    }
+
+    fn reload_credentials(&self, connector: &Connector) -> Result<(), ServerError> {
+        let security = Security::load(&self.options.security)?;
+        connector.replace_credentials(&self.options.security.load_connector()?);
+        self.security.store(Arc::new(security));
+        Ok(())
     }
 
     pub fn get_readable(&self) -> Result<Arc<Database>, Error> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use waybill_protocol::{Error, ErrorCode, ReplyWriter};
 
-/// The inclusive upper bounds of the commit latency buckets. A last bucket has no bound.
+/// The inclusive upper bounds of the latency buckets. A last bucket has no bound.
 pub const LATENCY_BOUNDS_MICROS: [u64; 16] = [
     250, 500, 1_000, 1_500, 2_000, 3_000, 5_000, 7_500, 10_000, 20_000, 50_000, 100_000, 250_000,
     1_000_000, 2_500_000, 10_000_000,
@@ -18,19 +18,40 @@ const ERROR_CODE_COUNT: usize = ErrorCode::ALL.len();
 /// Further threads share shards, which is slower but still exact.
 const SHARD_COUNT: usize = 64;
 
+struct HistogramShard {
+    sum_micros: AtomicU64,
+    buckets: [AtomicU64; BUCKET_COUNT],
+}
+
+impl HistogramShard {
+    const fn new() -> Self {
+        Self {
+            sum_micros: AtomicU64::new(0),
+            buckets: [const { AtomicU64::new(0) }; BUCKET_COUNT],
+        }
+    }
+
+    fn record_samples(&self, count: u64, latency: Duration) {
+        let micros = latency.as_micros() as u64;
+        let index = LATENCY_BOUNDS_MICROS.partition_point(|&bound| bound < micros);
+        self.buckets[index].fetch_add(count, Relaxed);
+        self.sum_micros.fetch_add(count * micros, Relaxed);
+    }
+}
+
 #[repr(align(128))]
 struct Shard {
     read_count: AtomicU64,
-    latency_sum_micros: AtomicU64,
-    latency_buckets: [AtomicU64; BUCKET_COUNT],
+    read_latency: HistogramShard,
+    commit_latency: HistogramShard,
     error_counts: [AtomicU64; ERROR_CODE_COUNT],
 }
 
 static SHARDS: [Shard; SHARD_COUNT] = [const {
     Shard {
         read_count: AtomicU64::new(0),
-        latency_sum_micros: AtomicU64::new(0),
-        latency_buckets: [const { AtomicU64::new(0) }; BUCKET_COUNT],
+        read_latency: HistogramShard::new(),
+        commit_latency: HistogramShard::new(),
         error_counts: [const { AtomicU64::new(0) }; ERROR_CODE_COUNT],
     }
 }; SHARD_COUNT];
@@ -52,10 +73,12 @@ pub fn record_read() {
 
 /// Counts `count` acknowledgements that each took `latency`.
 pub fn record_commits(count: u64, latency: Duration) {
-    let (shard, micros) = (get_shard(), latency.as_micros() as u64);
-    let index = LATENCY_BOUNDS_MICROS.partition_point(|&bound| bound < micros);
-    shard.latency_buckets[index].fetch_add(count, Relaxed);
-    shard.latency_sum_micros.fetch_add(count * micros, Relaxed);
+    get_shard().commit_latency.record_samples(count, latency);
+}
+
+/// Counts `count` executed reads that each took `latency`.
+pub fn record_read_latency(count: u64, latency: Duration) {
+    get_shard().read_latency.record_samples(count, latency);
 }
 
 /// Writes and counts an error reply.
@@ -64,36 +87,49 @@ pub fn write_error(writer: &mut ReplyWriter<'_>, error: &Error) {
     get_shard().error_counts[error.code as usize].fetch_add(1, Relaxed);
 }
 
+fn sum_shards(select: impl Fn(&Shard) -> &AtomicU64) -> u64 {
+    SHARDS.iter().map(|shard| select(shard).load(Relaxed)).sum()
+}
+
+pub struct Histogram {
+    pub sum: Duration,
+    /// The samples in each bucket alone, not cumulative.
+    pub buckets: [u64; BUCKET_COUNT],
+}
+
+impl Histogram {
+    fn collect(select: fn(&Shard) -> &HistogramShard) -> Self {
+        Self {
+            sum: Duration::from_micros(sum_shards(|shard| &select(shard).sum_micros)),
+            buckets: std::array::from_fn(|index| sum_shards(|shard| &select(shard).buckets[index])),
+        }
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+}
+
 /// The sums of all shards.
 pub struct Totals {
     pub read_count: u64,
-    pub latency_sum: Duration,
-    /// The commits in each bucket alone, not cumulative.
-    pub latency_buckets: [u64; BUCKET_COUNT],
+    pub read_latency: Histogram,
+    pub commit_latency: Histogram,
     pub error_counts: [(ErrorCode, u64); ERROR_CODE_COUNT],
 }
 
 impl Totals {
     pub fn collect() -> Self {
-        let sum_shards = |select: &dyn Fn(&Shard) -> &AtomicU64| {
-            SHARDS.iter().map(|shard| select(shard).load(Relaxed)).sum()
-        };
         Self {
-            read_count: sum_shards(&|shard| &shard.read_count),
-            latency_sum: Duration::from_micros(sum_shards(&|shard| &shard.latency_sum_micros)),
-            latency_buckets: std::array::from_fn(|index| {
-                sum_shards(&|shard| &shard.latency_buckets[index])
-            }),
+            read_count: sum_shards(|shard| &shard.read_count),
+            read_latency: Histogram::collect(|shard| &shard.read_latency),
+            commit_latency: Histogram::collect(|shard| &shard.commit_latency),
             error_counts: std::array::from_fn(|index| {
                 (
                     ErrorCode::ALL[index],
-                    sum_shards(&|shard| &shard.error_counts[index]),
+                    sum_shards(|shard| &shard.error_counts[index]),
                 )
             }),
         }
-    }
-
-    pub fn get_commit_count(&self) -> u64 {
-        self.latency_buckets.iter().sum()
     }
 }

@@ -131,6 +131,9 @@ impl Health {
             let reason = format!("{effect}the free disk space is below --disk-reserve");
             self.add_problem(severity, reason);
         }
+        let validity = context.get_security().certificate_validity;
+        self.problems
+            .extend(validity.and_then(|validity| validity.find_problem()));
         let max_connections = context.limits.descriptors.client_count;
         if context.clients.get_count() >= max_connections {
             let reason = format!("the limit of {max_connections} connections is reached");

@@ -57,7 +57,7 @@ impl ImportPacer {
     pub async fn wait_for_admission(&self, node: &Node, part_bytes: usize) {
         let try_admit = || {
             let (mut controller, now) = (self.controller.lock(), Instant::now());
-            controller.adjust_rate(now, || Totals::collect().latency_buckets);
+            controller.adjust_rate(now, || Totals::collect().commit_latency.buckets);
             controller.try_admit(part_bytes, now)
         };
         let is_admitted = || node.get_backlog_bytes() < PACING_BACKLOG_BYTES && try_admit();

@@ -1,5 +1,7 @@
 //! The reply to `INFO`.
 
+use std::time::SystemTime;
+
 use waybill_engine::Database;
 use waybill_replication::NodeStatus;
 
@@ -8,22 +10,26 @@ use crate::health::Health;
 
 /// Returns the `name:value` lines of `INFO`.
 pub fn format_info(context: &ServerContext) -> String {
-    list_info_fields(context, &context.node.get_status())
+    let status = context.node.get_status();
+    list_info_fields(context, &status, &Health::assess(context, &status))
         .iter()
         .map(|(name, value)| format!("{name}:{value}\r\n"))
         .collect()
 }
 
-pub fn list_info_fields(context: &ServerContext, status: &NodeStatus) -> Vec<(String, String)> {
+pub fn list_info_fields(
+    context: &ServerContext,
+    status: &NodeStatus,
+    health: &Health,
+) -> Vec<(String, String)> {
     let mut fields = vec![("version".to_owned(), env!("CARGO_PKG_VERSION").to_owned())];
     fields.extend(status.get_info_fields());
-    let health = Health::assess(context, status);
     fields.push((
         "health".to_owned(),
         health.get_severity().as_str().to_owned(),
     ));
-    for (index, (_, reason)) in health.problems.into_iter().enumerate() {
-        fields.push((format!("problem{index}"), reason));
+    for (index, (_, reason)) in health.problems.iter().enumerate() {
+        fields.push((format!("problem{index}"), reason.clone()));
     }
     let server_fields = [
         ("process_id", u64::from(std::process::id())),
@@ -41,11 +47,27 @@ pub fn list_info_fields(context: &ServerContext, status: &NodeStatus) -> Vec<(St
         ("memory_limit_bytes", context.limits.memory_bytes),
         ("snapshot_count", context.snapshots.get_count() as u64),
     ];
+    let last_backup = *context.last_backup.lock();
+    let backup_fields = last_backup.into_iter().flat_map(|(lsn, time)| {
+        [
+            ("backup_lsn", lsn),
+            ("backup_age_s", time.elapsed().as_secs()),
+        ]
+    });
+    let certificate_field = context.get_security().certificate_validity.map(|validity| {
+        let unix_time = validity.end_time.duration_since(SystemTime::UNIX_EPOCH);
+        (
+            "certificate_expiry_time",
+            unix_time.unwrap_or_default().as_secs(),
+        )
+    });
     let database_fields = list_database_fields(context.node.get_database().as_deref());
     fields.extend(
         database_fields
             .into_iter()
             .chain(server_fields)
+            .chain(backup_fields)
+            .chain(certificate_field)
             .map(|(name, value)| (name.to_owned(), value.to_string())),
     );
     fields

@@ -5,12 +5,14 @@
 //! asynchronously, and long operations move to a blocking thread.
 
 mod budget;
+mod certificate;
 mod clients;
 mod cold_reads;
 mod command_docs;
 mod connection;
 mod context;
 mod counters;
+mod deletion_log;
 mod health;
 mod http;
 mod import_pacing;
@@ -25,22 +27,24 @@ mod reply_queue;
 mod resources;
 mod security;
 mod session;
+mod slow_log;
 mod snapshots;
+mod table_sizes;
 mod transport;
 mod watchdog;
 
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use waybill_replication::{Node, NodeError};
 use waybill_vfs::OsFileSystem;
 
 use context::ServerContext;
 pub use http::HttpOptions;
+use listener::Listener;
 use memory_governor::govern_memory;
 pub use options::ServeOptions;
 use resources::ResourceLimits;
@@ -96,13 +100,19 @@ pub enum ServerError {
 }
 
 impl ServerError {
+    /// Returns whether an option, or a file that it names, must be corrected.
+    pub fn is_invalid_setting(&self) -> bool {
+        !matches!(self, Self::Node(_) | Self::Listen { .. } | Self::Runtime(_))
+    }
+
     /// Returns whether stored data failed verification.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Node(error) if error.is_corruption())
     }
 }
 
-/// Runs a node until SIGINT or SIGTERM, or until it fails.
+/// Runs a node until SIGINT or SIGTERM, or until it fails. SIGHUP reloads its passwords and
+/// certificates.
 ///
 /// Periodically, and near the memory limit, it calls `release_free_heap`, which should make the
 /// global allocator return its free memory to the kernel.
@@ -113,21 +123,19 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let (listener, mut interrupt, mut terminate) = runtime.block_on(async {
-        Ok::<(TcpListener, _, _), ServerError>((
-            listener::bind(&options.listen, &security).await?,
-            signal(SignalKind::interrupt())?,
-            signal(SignalKind::terminate())?,
-        ))
-    })?;
-    let address = listener.local_addr()?;
+    let _runtime_guard = runtime.enter();
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let hangup = signal(SignalKind::hangup())?;
+    let listener = runtime.block_on(Listener::bind(&options.listen, &security))?;
+    let address = listener.address;
     let http_listener = (options.http.http_listen.as_ref())
-        .map(|name| runtime.block_on(listener::bind(name, &security)))
+        .map(|name| runtime.block_on(Listener::bind(name, &security)))
         .transpose()?;
     if address.ip().is_unspecified() && options.advertise.is_none() {
         tracing::warn!(%address, "other machines cannot use this address; set --advertise");
     }
-    let node_options = options.get_node_options(address, connector, &limits);
+    let node_options = options.get_node_options(address, connector.clone(), &limits);
     let database_options = node_options.database.clone();
     memory_governor::prepare_process(&database_options);
     options.advertise = Some(node_options.advertise_address.clone());
@@ -146,10 +154,13 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
         budget_bytes,
     ));
     // Before the line that scripts wait for, after which they may close the pipe.
-    if let Some(listener) = &http_listener {
-        println!("status page at {scheme}://{}/", listener.local_addr()?);
-    }
-    println!("listening on {address}");
+    let http_line = http_listener.as_ref().map_or(String::new(), |listener| {
+        format!("status page at {scheme}://{}/\n", listener.address)
+    });
+    // The node must not wait for a pipe that nobody reads.
+    std::thread::Builder::new().spawn(move || {
+        io::stdout().write_all(format!("{http_line}listening on {address}\n").as_bytes())
+    })?;
     tracing::info!(%address, version = env!("CARGO_PKG_VERSION"), "server started");
 
     let result = runtime.block_on(async {
@@ -157,6 +168,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             error = listener::accept_connections(listener, &context) => Err(error.into()),
             never = http::serve_http(http_listener, &context) => match never {},
             never = context.expire_snapshots() => match never {},
+            never = context.maintain_credentials(hangup, &connector) => match never {},
             never = govern_memory(&node, &database_options, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),

@@ -1,8 +1,10 @@
 //! Accepts connections and distributes them over the I/O threads.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -28,16 +30,65 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 6;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Listens on the first address that `name` resolves to, if `security` allows that address.
-pub async fn bind(name: &str, security: &Security) -> Result<TcpListener, ServerError> {
-    let describe = |cause| ServerError::Listen {
-        address: name.to_owned(),
-        cause,
-    };
-    let address = lookup_host(name).await.map_err(describe)?.next();
-    let address = address.ok_or_else(|| describe(io::ErrorKind::AddrNotAvailable.into()))?;
-    security.check_listen_address(address)?;
-    open_listener(address).map_err(describe)
+/// The sockets of all addresses of one name. They share a port.
+pub struct Listener {
+    sockets: Vec<TcpListener>,
+    /// The address of the first socket.
+    pub address: SocketAddr,
+}
+
+impl Listener {
+    /// Listens on the addresses of `name` that this machine has, if `security` allows all of them.
+    pub async fn bind(name: &str, security: &Security) -> Result<Self, ServerError> {
+        let describe = |cause| ServerError::Listen {
+            address: name.to_owned(),
+            cause,
+        };
+        let mut sockets = Vec::new();
+        let mut bound_addresses: Vec<SocketAddr> = Vec::new();
+        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+        for mut address in lookup_host(name).await.map_err(describe)? {
+            address.set_port(bound_addresses.first().unwrap_or(&address).port());
+            if bound_addresses.contains(&address) {
+                continue;
+            }
+            security.check_listen_address(address)?;
+            match open_listener(address) {
+                Ok(socket) => {
+                    bound_addresses.push(socket.local_addr()?);
+                    sockets.push(socket);
+                }
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                    return Err(describe(error));
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        let address = *bound_addresses
+            .first()
+            .ok_or_else(|| describe(last_error))?;
+        Ok(Self { sockets, address })
+    }
+
+    /// Waits for the next connection. Errors, such as a lack of descriptors, are temporary.
+    pub async fn accept_socket(&mut self) -> (TcpStream, SocketAddr) {
+        loop {
+            // A busy socket must not starve the others.
+            self.sockets.rotate_left(1);
+            let accept = poll_fn(|context| {
+                let mut polls = self
+                    .sockets
+                    .iter()
+                    .map(|socket| socket.poll_accept(context));
+                polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+            });
+            match accept.await {
+                Ok(connection) => return connection,
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            }
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
 }
 
 fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -58,7 +109,7 @@ fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Returns only if the I/O threads cannot be started.
-pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerContext>) -> io::Error {
+pub async fn accept_connections(mut listener: Listener, context: &Arc<ServerContext>) -> io::Error {
     let thread_count = context.options.get_io_thread_count();
     let threads = match (0..thread_count)
         .map(|_| start_io_thread())
@@ -68,8 +119,9 @@ pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerConte
         Err(error) => return error,
     };
     for thread in threads.iter().cycle() {
-        let socket = accept_socket(&listener).await.into_std();
-        let Some(slot) = context.clients.admit_connection().await else {
+        let (socket, address) = listener.accept_socket().await;
+        let socket = socket.into_std();
+        let Some(slot) = context.clients.admit_connection(address).await else {
             continue;
         };
         let client = slot.client.clone();
@@ -84,17 +136,6 @@ pub async fn accept_connections(listener: TcpListener, context: &Arc<ServerConte
         client.task.get_or_init(|| task.abort_handle());
     }
     unreachable!("there is at least one I/O thread")
-}
-
-/// Waits for the next connection. Errors, such as a lack of descriptors, are temporary.
-pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => return socket,
-            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-        }
-        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-    }
 }
 
 fn start_io_thread() -> io::Result<Handle> {

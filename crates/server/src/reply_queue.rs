@@ -8,9 +8,11 @@ use std::time::Instant;
 
 use tokio::task::JoinHandle;
 use waybill_engine::{Outcome, PendingOutcomes};
-use waybill_protocol::{ErrorCode, ProtocolVersion, ReplyWriter};
+use waybill_protocol::{Error, ErrorCode, ProtocolVersion, ReplyWriter};
 
-use crate::budget::{GRANULARITY_BYTES, MemoryBudget, Reservation};
+use crate::budget::{GRANULARITY_BYTES, Reservation};
+use crate::clients::Client;
+use crate::context::ServerContext;
 use crate::counters;
 use crate::output_buffer::OutputBuffer;
 
@@ -37,11 +39,12 @@ pub struct ReplyQueue {
     read_count: usize,
     /// Whether a write has got `UNKNOWN`, and no later one has succeeded.
     pub has_unconfirmed_write: bool,
-    abandoned_write_budget: Arc<MemoryBudget>,
+    context: Arc<ServerContext>,
+    client: Arc<Client>,
 }
 
 impl ReplyQueue {
-    pub fn new(abandoned_write_budget: Arc<MemoryBudget>) -> Self {
+    pub fn new(context: Arc<ServerContext>, client: Arc<Client>) -> Self {
         Self {
             version: ProtocolVersion::default(),
             output: OutputBuffer::default(),
@@ -51,7 +54,8 @@ impl ReplyQueue {
             write_bytes: 0,
             read_count: 0,
             has_unconfirmed_write: false,
-            abandoned_write_budget,
+            context,
+            client,
         }
     }
 
@@ -156,7 +160,13 @@ impl ReplyQueue {
                     };
                     let is_commit = |outcome: &&_| matches!(outcome, Ok(Outcome::Committed(_)));
                     let commit_count = outcomes.iter().filter(is_commit).count();
-                    counters::record_commits(commit_count as u64, start_time.elapsed());
+                    let latency = start_time.elapsed();
+                    counters::record_commits(commit_count as u64, latency);
+                    self.context
+                        .slow_log
+                        .record_request(&self.client, latency, || {
+                            describe_writes(&outcomes, *request_bytes)
+                        });
                     let mut writer = ReplyWriter::new(self.output.get_last_chunk(), self.version);
                     for outcome in outcomes {
                         self.has_unconfirmed_write = outcome.as_ref().is_err_and(|error| {
@@ -188,6 +198,19 @@ impl ReplyQueue {
     }
 }
 
+/// The requests are gone by now, but the LSN leads to a commit in the change feed.
+fn describe_writes(outcomes: &[Result<Outcome, Error>], request_bytes: usize) -> Vec<String> {
+    let mut words = vec![
+        "WRITE".to_owned(),
+        format!("count={}", outcomes.len()),
+        format!("bytes={request_bytes}"),
+    ];
+    if let Some(Ok(Outcome::Committed(lsn))) = outcomes.first() {
+        words.push(format!("lsn={lsn}"));
+    }
+    words
+}
+
 /// Cancels the pending reads. A submitted write cannot be cancelled, so its memory stays counted
 /// until it has an outcome.
 impl Drop for ReplyQueue {
@@ -203,7 +226,7 @@ impl Drop for ReplyQueue {
         if writes.is_empty() {
             return;
         }
-        let mut reservation = Reservation::new(self.abandoned_write_budget.clone());
+        let mut reservation = Reservation::new(self.context.abandoned_write_budget.clone());
         reservation.resize(self.write_bytes + GRANULARITY_BYTES);
         tokio::spawn(async move {
             for outcomes in writes {

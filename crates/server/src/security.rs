@@ -13,6 +13,7 @@ use waybill_net::{Connector, Password, Stream, TlsAcceptor};
 use waybill_protocol::{Command, Credentials};
 
 use crate::ServerError;
+use crate::certificate::Validity;
 
 /// The user name that stock clients send when they are given only a password.
 const DEFAULT_USER: &[u8] = b"default";
@@ -74,12 +75,14 @@ impl Role {
             Command::Read { .. }
             | Command::ReadFeed(_)
             | Command::ListTables
+            | Command::ListTableSizes
             | Command::OpenSnapshot(_)
             | Command::CloseSnapshot { .. }
             | Command::Info
             | Command::Ping(_)
             | Command::Echo(_)
             | Command::SetClientAttribute
+            | Command::SetClientName(_)
             | Command::BeginMulti
             | Command::ExecuteMulti
             | Command::DiscardMulti
@@ -95,6 +98,10 @@ impl Role {
             Command::DropTable { .. }
             | Command::Digest { .. }
             | Command::Checkpoint
+            | Command::ListClients
+            | Command::KillClient { .. }
+            | Command::ListSlowRequests { .. }
+            | Command::ReportBackup { .. }
             | Command::Replicate
             | Command::Promote { .. }
             | Command::AddMember { .. }
@@ -139,11 +146,12 @@ impl SecurityOptions {
     }
 }
 
-/// The loaded passwords and certificate, which all listeners share.
+/// The loaded passwords and certificate, which all listeners share. A reload replaces the whole.
 pub struct Security {
     /// Digests have one length, so that a comparison does not reveal that of a password.
     password_digests: Vec<(Role, Digest)>,
     tls: Option<TlsAcceptor>,
+    pub certificate_validity: Option<Validity>,
     allows_open_access: bool,
 }
 
@@ -172,10 +180,12 @@ impl Security {
             }
         }
         let tls_files = options.tls_cert.as_ref().zip(options.tls_key.as_ref());
+        let tls = tls_files.map(|(certificate, key)| TlsAcceptor::load(certificate, key));
+        let tls = tls.transpose()?;
         Ok(Self {
             password_digests,
-            tls: (tls_files.map(|(certificate, key)| TlsAcceptor::load(certificate, key)))
-                .transpose()?,
+            certificate_validity: tls.as_ref().and_then(Validity::read),
+            tls,
             allows_open_access: options.insecure_no_auth,
         })
     }
@@ -250,6 +260,7 @@ mod tests {
             let security = Security {
                 password_digests: password_digest.into_iter().collect(),
                 tls: None,
+                certificate_validity: None,
                 allows_open_access,
             };
             security

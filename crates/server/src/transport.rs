@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tokio::time::timeout;
 use waybill_replication::PeerStream;
 
 use crate::budget::{GRANULARITY_BYTES, Reservation};
+use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::input_buffer::{InputBuffer, estimate_input_memory, is_large_input};
 use crate::reply_queue::ReplyQueue;
@@ -47,13 +49,18 @@ pub struct Transport {
 
 impl Transport {
     /// Performs the TLS handshake, if TLS is on.
-    pub async fn accept(socket: TcpStream, context: &ServerContext) -> io::Result<Self> {
+    pub async fn accept(
+        socket: TcpStream,
+        context: &Arc<ServerContext>,
+        client: Arc<Client>,
+    ) -> io::Result<Self> {
         // SAFETY: `stream` owns the socket, and is neither replaced nor dropped before the watchdog.
         let watchdog = unsafe { Watchdog::new(socket.as_raw_fd()) };
-        let handshake = context.security.accept_stream(socket, PLAIN_TEXT_REPLY);
+        let security = context.get_security();
+        let handshake = security.accept_stream(socket, PLAIN_TEXT_REPLY);
         Ok(Self {
             stream: handshake.await?,
-            replies: ReplyQueue::new(context.abandoned_write_budget.clone()),
+            replies: ReplyQueue::new(context.clone(), client),
             watchdog,
             input_capacity: 0,
             input_reservation: Reservation::new(context.budget.clone()),

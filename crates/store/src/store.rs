@@ -55,6 +55,8 @@ pub struct TableStatistics {
     pub file_count: usize,
     /// The total length of those files.
     pub file_bytes: u64,
+    /// The keys of all layers. A key counts once in each layer that has it, also as a tombstone.
+    pub entry_count: u64,
 }
 
 /// Serializes the writers of the manifest.
@@ -259,11 +261,15 @@ impl<S> Store<S> {
             };
             for layer in table.layers.iter() {
                 match layer {
-                    Layer::Memory(..) => statistics.memtable_count += 1,
+                    Layer::Memory(memtable, _) => {
+                        statistics.memtable_count += 1;
+                        statistics.entry_count += memtable.get_key_count();
+                    }
                     Layer::Run(run) => {
                         statistics.run_count += 1;
                         statistics.file_count += run.iter_files().count();
                         statistics.file_bytes += run.totals.length;
+                        statistics.entry_count += run.totals.entry_count;
                     }
                 }
             }

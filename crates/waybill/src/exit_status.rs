@@ -1,4 +1,4 @@
-//! Exit statuses. Besides these, 0 is success and 2 is a usage error.
+//! Exit statuses. Besides these, 0 is success.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -8,9 +8,12 @@ use waybill_replication::{CopyError, NodeError};
 use waybill_server::ServerError;
 use waybill_vfs::StorageError;
 
+use crate::logging::{LogWriter, wait_for_queued_lines};
 use crate::supervisor::EarlyExit;
 
 pub const FAILURE: u8 = 1;
+/// An option is invalid. A restart does not help.
+const USAGE: u8 = 2;
 /// Stored data is damaged, or nodes hold different data. A restart does not help.
 pub const CORRUPTION: u8 = 3;
 /// A benchmark got only right answers but exceeded a latency or lag limit.
@@ -22,7 +25,11 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let io_kind = error.downcast_ref().map(io::Error::kind);
     if io_kind != Some(io::ErrorKind::BrokenPipe) {
         // There is nowhere left to report a failure of this write.
-        let _ = writeln!(io::stderr(), "error: {error:#}");
+        let _ = LogWriter.write_all(format!("error: {error:#}\n").as_bytes());
+    }
+    wait_for_queued_lines();
+    if (error.downcast_ref()).is_some_and(ServerError::is_invalid_setting) {
+        return ExitCode::from(USAGE);
     }
     let is_corruption = error.chain().any(is_corruption);
     ExitCode::from(if is_corruption { CORRUPTION } else { FAILURE })

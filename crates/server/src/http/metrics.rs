@@ -5,13 +5,15 @@ use std::fmt::Display;
 use waybill_replication::{FollowerStatus, State, StreamState, UNKNOWN_LAG};
 
 use super::observation::Observation;
-use crate::counters::{LATENCY_BOUNDS_MICROS, Totals};
+use crate::counters::{Histogram, LATENCY_BOUNDS_MICROS, Totals};
+use crate::table_sizes::TableSize;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The name, the `INFO` field and the description of each metric that repeats such a field.
+/// A metric has no sample while its field is absent.
 #[rustfmt::skip]
-const INFO_METRICS: [(&str, &str, &str); 25] = [
+const INFO_METRICS: &[(&str, &str, &str)] = &[
     ("term", "term", "The highest term that the node has seen."),
     ("applied_lsn", "applied_lsn", "The last frame that reads reflect."),
     ("durable_lsn", "durable_lsn", "The last frame that is synced and witnessed."),
@@ -36,15 +38,22 @@ const INFO_METRICS: [(&str, &str, &str); 25] = [
     ("store_flushed_bytes_total", "store_flushed_bytes", "Bytes written by checkpoints and spills."),
     ("store_compacted_bytes_total", "store_compacted_bytes", "Bytes written by compactions."),
     ("store_max_runs", "store_max_run_count", "Sorted runs of the table that has the most."),
+    ("backup_lsn", "backup_lsn", "The LSN that a backup from this node has last reported."),
+    ("backup_age_seconds", "backup_age_s", "Time since that report."),
+    ("certificate_expiry_timestamp_seconds", "certificate_expiry_time", "When the TLS certificate expires."),
     ("uptime_seconds", "uptime_s", "Time since the process started."),
 ];
 
 pub fn format_metrics(observation: &Observation<'_>) -> String {
     let mut writer = MetricWriter::default();
     write_node_metrics(&mut writer, observation);
-    for (name, field, help) in INFO_METRICS {
-        writer.write_metric(name, help, &observation.info[field]);
+    for &(name, field, help) in INFO_METRICS {
+        writer.begin_family(name, help);
+        if let Some(value) = observation.info.get(field) {
+            writer.write_sample("", &[], value);
+        }
     }
+    write_table_metrics(&mut writer, &observation.tables);
     write_request_metrics(&mut writer, &observation.totals);
     write_follower_metrics(&mut writer, &observation.status.followers);
     writer.text
@@ -55,6 +64,9 @@ fn write_node_metrics(writer: &mut MetricWriter, observation: &Observation<'_>) 
     let labels = ["version", "role", "state", "node_id", "database_id"];
     writer.begin_family("node_info", "Describes the node in its labels.");
     writer.write_sample("", &labels.map(|name| (name, &*observation.info[name])), 1);
+
+    let help = "0 if ok, 1 if degraded, 2 if failing. `waybill status` gives the reasons.";
+    writer.write_metric("health", help, observation.health.get_severity() as u8);
 
     let is_ready = observation.check_readiness().is_ok();
     let is_writable = observation.check_write_readiness().is_ok();
@@ -85,26 +97,32 @@ fn write_node_metrics(writer: &mut MetricWriter, observation: &Observation<'_>) 
 }
 
 fn write_request_metrics(writer: &mut MetricWriter, totals: &Totals) {
-    let (commit_count, read_count) = (totals.get_commit_count(), totals.read_count);
     let help = "Commits acknowledged, including resent ones.";
-    writer.write_metric("commits_total", help, commit_count);
-    writer.write_metric("reads_total", "READ commands received.", read_count);
+    writer.write_metric("commits_total", help, totals.commit_latency.get_count());
+    writer.write_metric("reads_total", "READ commands received.", totals.read_count);
     writer.begin_family("errors_total", "Error replies, by their first word.");
     for (code, count) in totals.error_counts {
         writer.write_sample("", &[("code", code.as_str())], count);
     }
 
     let help = "Time from parsing a commit until its reply is ready.";
-    writer.begin_typed_family("commit_duration_seconds", "histogram", help);
-    let bounds = LATENCY_BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6).to_string());
-    let bounds = bounds.iter().map(String::as_str).chain(["+Inf"]);
-    let mut cumulative_count = 0;
-    for (bound, count) in bounds.zip(totals.latency_buckets) {
-        cumulative_count += count;
-        writer.write_sample("_bucket", &[("le", bound)], cumulative_count);
-    }
-    writer.write_sample("_sum", &[], totals.latency_sum.as_secs_f64());
-    writer.write_sample("_count", &[], commit_count);
+    writer.write_histogram("commit_duration_seconds", help, &totals.commit_latency);
+    let help = "Time from the start of a read until its reply is ready, without a MINLSN wait.";
+    writer.write_histogram("read_duration_seconds", help, &totals.read_latency);
+}
+
+fn write_table_metrics(writer: &mut MetricWriter, tables: &[TableSize]) {
+    let mut write_family = |name, help, get_value: fn(&TableSize) -> u64| {
+        writer.begin_family(name, help);
+        for table in tables {
+            writer.write_sample("", &[("table", &table.name)], get_value(table));
+        }
+    };
+    let help = "Rows of the table, including replaced and deleted ones that are not compacted yet.";
+    write_family("table_rows", help, |table| table.approximate_row_count);
+    write_family("table_file_bytes", "Size of the table's files.", |table| {
+        table.file_bytes
+    });
 }
 
 fn write_follower_metrics(writer: &mut MetricWriter, followers: &[FollowerStatus]) {
@@ -138,6 +156,19 @@ impl MetricWriter {
     fn write_metric(&mut self, name: &'static str, help: &str, value: impl Display) {
         self.begin_family(name, help);
         self.write_sample("", &[], value);
+    }
+
+    fn write_histogram(&mut self, name: &'static str, help: &str, histogram: &Histogram) {
+        self.begin_typed_family(name, "histogram", help);
+        let bounds = LATENCY_BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6).to_string());
+        let bounds = bounds.iter().map(String::as_str).chain(["+Inf"]);
+        let mut cumulative_count = 0;
+        for (bound, count) in bounds.zip(histogram.buckets) {
+            cumulative_count += count;
+            self.write_sample("_bucket", &[("le", bound)], cumulative_count);
+        }
+        self.write_sample("_sum", &[], histogram.sum.as_secs_f64());
+        self.write_sample("_count", &[], cumulative_count);
     }
 
     /// By convention, the names of counters and no others end with `_total`.

@@ -18,13 +18,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use waybill_net::parse_address;
 
 use crate::context::ServerContext;
-use crate::listener::accept_socket;
+use crate::listener::Listener;
 use observation::Observation;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -40,7 +40,7 @@ const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 
 type Response = hyper::Response<String>;
 
-/// The settings of the HTTP listener.
+/// The settings of the HTTP listener and of the slow log.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Monitoring")]
 pub struct HttpOptions {
@@ -53,18 +53,22 @@ pub struct HttpOptions {
     /// /ready fails on a follower that lags more than this
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     pub ready_max_lag: Duration,
+    /// SLOWLOG GET lists the recent requests that took longer than this
+    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = humantime::parse_duration)]
+    pub slow_log_threshold: Duration,
 }
 
 /// Answers the requests that arrive on `listener`, if there is one.
-pub async fn serve_http(listener: Option<TcpListener>, context: &Arc<ServerContext>) -> Infallible {
-    let Some(listener) = listener else {
+pub async fn serve_http(listener: Option<Listener>, context: &Arc<ServerContext>) -> Infallible {
+    let Some(mut listener) = listener else {
         return std::future::pending().await;
     };
     // Further connections wait in the kernel's backlog.
     let permits = Arc::new(Semaphore::new(context.limits.descriptors.http_count));
     loop {
         let permit = permits.clone().acquire_owned().await;
-        let (socket, context) = (accept_socket(&listener).await, context.clone());
+        let (socket, _) = listener.accept_socket().await;
+        let context = context.clone();
         tokio::spawn(async move {
             let result = timeout(CONNECTION_TIMEOUT, serve_connection(socket, &context)).await;
             if let Err(error) = result.map_err(io::Error::from).flatten() {
@@ -76,7 +80,8 @@ pub async fn serve_http(listener: Option<TcpListener>, context: &Arc<ServerConte
 }
 
 async fn serve_connection(socket: TcpStream, context: &ServerContext) -> io::Result<()> {
-    let stream = (context.security.accept_stream(socket, PLAIN_TEXT_REPLY)).await?;
+    let security = context.get_security();
+    let stream = security.accept_stream(socket, PLAIN_TEXT_REPLY).await?;
     let service = service_fn(|request| {
         std::future::ready(Ok::<_, Infallible>(answer_request(&request, context)))
     });
@@ -102,7 +107,7 @@ fn answer_request(request: &Request<Incoming>, context: &ServerContext) -> Respo
         "/health" => build_probe_response(observe().check_health()),
         "/ready" => build_probe_response(observe().check_readiness()),
         "/ready/primary" => build_probe_response(observe().check_write_readiness()),
-        _ if !access::is_authenticated(request.headers(), &context.security) => {
+        _ if !access::is_authenticated(request.headers(), &context.get_security()) => {
             let response = build_message(StatusCode::UNAUTHORIZED, "a password is required");
             let challenge = r#"Basic realm="Waybill", charset="UTF-8""#;
             add_header(response, header::WWW_AUTHENTICATE, challenge)

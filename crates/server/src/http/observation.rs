@@ -9,13 +9,17 @@ use waybill_vfs::{FileSystem, OsFileSystem};
 use crate::ServeOptions;
 use crate::context::ServerContext;
 use crate::counters::{LATENCY_BOUNDS_MICROS, Totals};
+use crate::health::Health;
 use crate::info::list_info_fields;
+use crate::table_sizes::{TableSize, list_table_sizes};
 
 pub struct Observation<'a> {
     pub options: &'a ServeOptions,
     pub status: NodeStatus,
     /// The fields of `INFO`.
     pub info: BTreeMap<String, String>,
+    pub health: Health,
+    pub tables: Vec<TableSize>,
     pub totals: Totals,
     pub has_corruption: bool,
     pub disk_available_bytes: Option<u64>,
@@ -28,9 +32,17 @@ impl<'a> Observation<'a> {
         let (node, options) = (&context.node, &context.options);
         let status = node.get_status();
         let database = node.get_database();
+        let health = Health::assess(context, &status);
         Self {
             options,
-            info: list_info_fields(context, &status).into_iter().collect(),
+            info: list_info_fields(context, &status, &health)
+                .into_iter()
+                .collect(),
+            health,
+            tables: database
+                .as_deref()
+                .map(list_table_sizes)
+                .unwrap_or_default(),
             status,
             totals: Totals::collect(),
             has_corruption: database.is_some_and(|database| database.get_corruption().is_some()),
@@ -82,19 +94,22 @@ impl<'a> Observation<'a> {
     pub fn format_json(&self) -> String {
         let error_counts = self.totals.error_counts.iter();
         let error_counts = error_counts.map(|(code, count)| (code.as_str(), count));
+        let describe_table =
+            |table: &TableSize| json!([table.name, table.approximate_row_count, table.file_bytes]);
         let document = json!({
             "address": self.options.advertise,
             "uptime_seconds": self.uptime_seconds,
             "info": self.info,
             "is_lag_known": self.status.lag < UNKNOWN_LAG,
-            "health_problem": self.check_health().err(),
-            "readiness_problem": self.check_readiness().err(),
+            "problems": self.health.problems.iter().map(|(_, reason)| reason).collect::<Vec<_>>(),
+            "tables": self.tables.iter().map(describe_table).collect::<Vec<_>>(),
             "disk_available_bytes": self.disk_available_bytes,
-            "commit_count": self.totals.get_commit_count(),
+            "commit_count": self.totals.commit_latency.get_count(),
             "read_count": self.totals.read_count,
             "error_counts": error_counts.collect::<BTreeMap<_, _>>(),
             "latency_bounds_micros": LATENCY_BOUNDS_MICROS,
-            "latency_buckets": self.totals.latency_buckets,
+            "commit_latency_buckets": self.totals.commit_latency.buckets,
+            "read_latency_buckets": self.totals.read_latency.buckets,
         });
         document.to_string()
     }

@@ -4,6 +4,7 @@
 //! interleaved so that their CPU cache misses overlap. The replies are then written in order.
 
 mod cache_bypass;
+mod deferred;
 mod group;
 mod query;
 mod rows;
@@ -16,6 +17,7 @@ use waybill_protocol::{Arguments, Error, OwnedArguments, ProtocolVersion, ReplyW
 use waybill_store::{IoMode, ReadError};
 use waybill_vfs::CacheMisses;
 
+pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
 pub use self::rows::write_columns;
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
@@ -94,11 +96,7 @@ impl<'a> FirstAttempts<'a> {
 
 /// Writes a small reply without waiting for the disk. Returns `false`, with nothing written, if the
 /// read must be repeated with [`write_read_reply`].
-pub fn try_write_read_reply(
-    view: &View,
-    queries: Arguments<'_>,
-    writer: &mut ReplyWriter<'_>,
-) -> bool {
+fn try_write_read_reply(view: &View, queries: Arguments<'_>, writer: &mut ReplyWriter<'_>) -> bool {
     let mut group = Group::new(view, IoMode::CacheOnly, writer.get_version(), 0);
     let read = group.add_read(queries);
     group.look_up(|_| {});
@@ -106,7 +104,7 @@ pub fn try_write_read_reply(
 }
 
 /// Returns the encoded reply, whose memory `reservation` accounts for. Blocks on the disk.
-pub fn write_read_reply(
+fn write_read_reply(
     view: &View,
     queries: Arguments<'_>,
     version: ProtocolVersion,

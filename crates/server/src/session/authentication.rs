@@ -28,16 +28,20 @@ impl Session<'_> {
         }
         match (Role::get_required(command), command) {
             (Role::Unauthenticated | Role::Admin, _)
-            | (_, Command::Info | Command::SetClientAttribute | Command::DescribeCommands) => {
-                Ok(())
-            }
+            | (
+                _,
+                Command::Info
+                | Command::SetClientAttribute
+                | Command::SetClientName(_)
+                | Command::DescribeCommands,
+            ) => Ok(()),
             _ => self.slot.become_client(),
         }
     }
 
     /// Switches to the role of `credentials`. After a failure, the connection keeps its role.
     pub(super) fn authenticate(&mut self, credentials: &Credentials<'_>) -> Result<(), Error> {
-        let security = &self.context.security;
+        let security = self.context.get_security();
         if !security.has_passwords() {
             let message = "AUTH was sent, but this node has no password configured";
             return Err(Error::invalid(message));

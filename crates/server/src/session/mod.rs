@@ -13,9 +13,10 @@ mod writes;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use waybill_engine::{CommitBatch, Database, WriteRequest};
-use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, ReplyWriter};
+use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, Quoted, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
 use self::compatibility::UnsupportedModes;
@@ -75,7 +76,7 @@ impl<'a> Session<'a> {
             context,
             transport,
             slot,
-            role: context.security.get_initial_role(),
+            role: context.get_security().get_initial_role(),
             modes: UnsupportedModes::default(),
             commits: None,
             reads: Vec::new(),
@@ -89,6 +90,7 @@ impl<'a> Session<'a> {
             self.end_turn().await?;
             self.transport.wait_until(Transport::has_capacity).await?;
         }
+        self.slot.client.count_request();
         let command = Command::parse(request);
         if !matches!(command, Ok(Command::Read { .. })) {
             self.answer_reads().await?;
@@ -162,6 +164,8 @@ impl<'a> Session<'a> {
                     .await?
             }
             Command::DropTable { id, table } => {
+                let client = &self.slot.client;
+                tracing::info!(table = %Quoted(table), %client, "TABLE.DROP requested");
                 self.commit_alone(|_, batch| batch.add_drop_table(id, table))
                     .await?
             }
@@ -178,6 +182,27 @@ impl<'a> Session<'a> {
                 self.submit(WriteRequest::AbortImport(import_id))?
             }
             Command::ListTables => self.list_tables().await?,
+            Command::ListTableSizes => self.list_table_sizes().await?,
+            Command::SetClientName(name) => {
+                self.slot.client.set_name(name);
+                self.get_writer().write_status("OK");
+            }
+            Command::ListClients => {
+                let list = self.context.clients.format_list();
+                self.get_writer().write_bytes(list.as_bytes());
+            }
+            Command::KillClient { id } => {
+                let has_existed = self.context.clients.close_connection(id);
+                self.get_writer().write_integer(has_existed.into());
+            }
+            Command::ListSlowRequests { count } => {
+                let slow_log = &self.context.slow_log;
+                slow_log.write_entries(&mut self.get_writer(), count);
+            }
+            Command::ReportBackup { lsn } => {
+                *self.context.last_backup.lock() = Some((lsn, Instant::now()));
+                self.get_writer().write_status("OK");
+            }
             Command::ReadFeed(request) => self.read_feed(request).await?,
             Command::OpenSnapshot(options) => self.open_snapshot(options).await?,
             Command::CloseSnapshot { snapshot_id } => {
@@ -256,6 +281,9 @@ impl<'a> Session<'a> {
             return Err(self.reject_role(Role::Read).into());
         }
         self.wait_for_writes().await?;
+        if let Some(name) = hello.client_name {
+            self.slot.client.set_name(name);
+        }
         let version = hello.version.unwrap_or(self.transport.replies.version);
         self.transport.replies.version = version;
         // Stock clients know only these two roles.

@@ -1,29 +1,25 @@
 //! Commands that read the state.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_digest, convert_storage_error};
-use waybill_protocol::{
-    Arguments, Error, ErrorCode, OwnedArguments, ProtocolVersion, ReadOptions, ReplyWriter,
-};
-use waybill_vfs::CacheMisses;
+use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter};
 
 use super::feed::write_column_definition;
 use super::{Failure, Session};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
-use crate::context::ServerContext;
 use crate::counters;
-use crate::read::{FirstAttempts, MAX_INLINE_REPLY_BYTES, try_write_read_reply, write_read_reply};
-use crate::reply_queue::DeferredReply;
+use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES};
+use crate::slow_log::describe_request;
+use crate::table_sizes::list_table_sizes;
 use crate::transport::Transport;
 
 /// How long `DB.DIGEST AT` waits for its LSN.
 const DIGEST_LSN_TIMEOUT: Duration = Duration::from_secs(60);
-const TYPICAL_REPLY_BYTES: usize = 2048;
 /// Pipelined reads are collected until they reach either of these, and then run interleaved.
 const MAX_BATCH_READ_COUNT: usize = 16;
 const MAX_BATCH_ARGUMENT_COUNT: usize = 256;
@@ -95,22 +91,38 @@ impl Session<'_> {
         } else {
             MAX_INLINE_REPLY_BYTES
         };
+        let start_time = Instant::now();
+        let mut answered_count = 0;
+        let mut inline_count = 0;
         let mut attempts = FirstAttempts::start(view, reads, version);
-        for (index, read) in reads.iter().enumerate() {
-            if let Err(misses) = attempts.write_next_reply(&mut self.get_writer(), max_reply_bytes)
-            {
-                let queries = OwnedArguments::from(&read.get_arguments());
-                let read =
-                    complete_read(self.context.clone(), view.clone(), queries, version, misses);
-                self.transport.replies.push_read(tokio::spawn(read));
+        for read in reads {
+            match attempts.write_next_reply(&mut self.get_writer(), max_reply_bytes) {
+                Ok(()) => inline_count += 1,
+                Err(misses) => {
+                    let read = DeferredRead {
+                        view: view.clone(),
+                        queries: OwnedArguments::from(&read.get_arguments()),
+                        version,
+                        start_time,
+                    };
+                    let task = read.spawn_task(self.context, &self.slot.client, misses);
+                    self.transport.replies.push_read(task);
+                }
             }
+            answered_count += 1;
             if !self.transport.has_capacity()
                 || self.transport.replies.get_backlog_bytes() > max_backlog_bytes
             {
-                return index + 1;
+                break;
             }
         }
-        reads.len()
+        let latency = start_time.elapsed();
+        counters::record_read_latency(inline_count, latency);
+        let describe = || describe_request("READ", reads[0].get_arguments());
+        self.context
+            .slow_log
+            .record_request(&self.slot.client, latency, describe);
+        answered_count
     }
 
     /// Waits for the connection's earlier writes, and returns the database if it serves reads.
@@ -222,6 +234,19 @@ impl Session<'_> {
         Ok(())
     }
 
+    pub(super) async fn list_table_sizes(&mut self) -> Result<(), Failure> {
+        let tables = list_table_sizes(&*self.get_database().await?);
+        let mut writer = self.get_writer();
+        writer.begin_array(tables.len());
+        for table in tables {
+            writer.begin_array(3);
+            writer.write_bytes(table.name.as_bytes());
+            writer.write_integer(table.approximate_row_count);
+            writer.write_integer(table.file_bytes);
+        }
+        Ok(())
+    }
+
     pub(super) async fn compute_digest(&mut self, at_lsn: Option<u64>) -> Result<(), Failure> {
         let database = self.get_database().await?;
         let view = match at_lsn {
@@ -263,42 +288,6 @@ impl Session<'_> {
         let lsn = lsn.map_err(|error| convert_storage_error(&error))?;
         self.get_writer().write_integer(lsn);
         Ok(())
-    }
-}
-
-/// Reserves memory for a read whose first attempt has ended with `misses`. The future returns its
-/// reply.
-fn complete_read(
-    context: Arc<ServerContext>,
-    view: Arc<View>,
-    queries: OwnedArguments,
-    version: ProtocolVersion,
-    misses: CacheMisses,
-) -> impl Future<Output = DeferredReply> {
-    let mut reservation = Reservation::new(context.budget.clone());
-    reservation.resize(SMALL_BUFFER_BYTES + queries.get_size_bytes());
-    async move {
-        let output = Vec::with_capacity(TYPICAL_REPLY_BYTES);
-        let repetition = context.cold_reader.repeat_attempt(
-            misses,
-            (view, queries, version, output),
-            |(view, queries, version, output)| {
-                let mut writer = ReplyWriter::new(output, *version);
-                try_write_read_reply(view, queries.get_arguments(), &mut writer)
-            },
-        );
-        let (view, queries) = match repetition.await {
-            Ok((.., output)) => return (output, reservation),
-            Err((view, queries, ..)) => (view, queries),
-        };
-        let permit = context.blocking_read_permits.clone().acquire_owned().await;
-        let task = spawn_blocking(move || {
-            let _permit = permit;
-            let queries = queries.get_arguments();
-            let output = write_read_reply(&view, queries, version, &mut reservation);
-            (output, reservation)
-        });
-        task.await.expect("a read has panicked")
     }
 }
 

@@ -32,6 +32,8 @@ impl Session<'_> {
         id: Option<&[u8]>,
         operations: Arguments<'_>,
     ) -> Result<(), Failure> {
+        let client = &self.slot.client;
+        self.context.deletion_log.record_commit(client, &operations);
         if matches!(operations.clone().take_import(), Ok(Some(_))) {
             return Box::pin(
                 self.commit_alone(|catalog, batch| batch.add_commit(catalog, id, operations)),

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 pub use waybill_server::ServeOptions as Options;
 
+use crate::logging;
+
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// Far longer than the interval at which the server calls [`release_free_heap`]. Otherwise the
@@ -15,7 +17,9 @@ const PURGE_DELAY_MS: std::ffi::c_long = 3_600_000;
 pub fn run(options: Options) -> Result<ExitCode> {
     // SAFETY: options are not synchronized, and no other thread has been started yet.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+    logging::start_writer_thread()?;
     waybill_server::run_server(options, release_free_heap)?;
+    logging::wait_for_queued_lines();
     Ok(ExitCode::SUCCESS)
 }
 

@@ -207,7 +207,7 @@ fn refuses_unsafe_settings_before_it_listens() {
         ),
     ] {
         let output = run_in_directory(&format!("serve {arguments}"), directory.path());
-        assert_contains(&output.expect_status(1).stderr, expected);
+        assert_contains(&output.expect_status(2).stderr, expected);
     }
     let mut command = build_command(&format!("serve {loopback} --data-dir"));
     let output = run_command(
@@ -216,7 +216,7 @@ fn refuses_unsafe_settings_before_it_listens() {
             .env("WAYBILL_ADMIN_PASSWORD", ""),
     );
     assert_contains(
-        &output.expect_status(1).stderr,
+        &output.expect_status(2).stderr,
         "WAYBILL_ADMIN_PASSWORD: it holds no password",
     );
 }

@@ -1,10 +1,14 @@
 //! The HTTP listener: metrics, probes, access control, and the status page in a browser.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use waybill_client::Connector;
 
 use crate::harness::{
-    Browser, Disk, Node, Proxy, Secrets, assert_contains, flip_bit, send_http_request, wait_until,
+    Browser, Disk, Node, Proxy, Secrets, assert_contains, build_command, flip_bit,
+    send_http_request, send_signal, wait_until,
 };
 
 const HTTP_OPTION: &str = "--http-listen 127.0.0.1:0";
@@ -51,6 +55,9 @@ fn metrics_count_every_request_of_every_thread() {
             initial_count + 100.0,
         ),
         ("reads_total", 8.0),
+        ("read_duration_seconds_count", 8.0),
+        (r#"table_rows{table="t"}"#, 1.0),
+        ("health", 0.0),
         (r#"errors_total{code="CONFLICT"}"#, 4.0),
         (r#"errors_total{code="ERR"}"#, 8.0),
         (r#"errors_total{code="TRUNCATED"}"#, 0.0),
@@ -88,7 +95,8 @@ fn example_alerts_use_only_existing_metrics() {
     let names: Vec<_> = words.filter(|word| word.starts_with("waybill_")).collect();
     assert!(names.len() > 10);
     for name in names {
-        let is_defined = |line: &str| line.split([' ', '{']).next() == Some(name);
+        let is_defined =
+            |line: &str| line.trim_start_matches("# TYPE ").split([' ', '{']).next() == Some(name);
         assert!(metrics.lines().any(is_defined), "{name}");
     }
 }
@@ -265,13 +273,43 @@ fn status_page_follows_the_cluster_and_shows_markup_as_text() {
         "#topology",
         &format!("{} primary disconnected", primary.address),
     );
-    browser.wait_for_text("#notice", "Not ready: the lag is");
+    browser.wait_for_text("#notice", "The lag is");
     assert_contains(&browser.get_text("#charts"), "Lag");
     assert!(
         browser
             .evaluate("document.querySelector('injected')")
             .is_null()
     );
+}
+
+#[test]
+fn status_page_shows_absent_voters_and_blocked_commits_at_the_width_of_a_phone() {
+    let Some(browser) = Browser::start() else {
+        return;
+    };
+    let primary = Node::create_primary(HTTP_OPTION);
+    let mut followers = [(); 2].map(|()| Node::create_follower(&primary.address));
+    let mut client = primary.connect();
+    client.execute_for_number("CLUSTER.SYNC 1");
+    client.put_rows("a", 1200);
+    browser.emulate_screen(390, 844);
+    browser.open_url(&primary.http_url);
+    browser.wait_for_text("#tables", "t 1,200");
+    browser.wait_for_text("#health", "ok");
+    browser.wait_for_text("#quorum", "voters: 3 · synchronous followers: 1");
+
+    followers[0].kill();
+    browser.wait_for_text("#health", "degraded");
+    browser.wait_for_text("#topology", &format!("{} absent", followers[0].address));
+
+    followers[1].send_signal(rustix::process::Signal::STOP);
+    browser.wait_for_text("#health", "failing");
+    browser.wait_for_text("#notice", "Commits are blocked");
+    assert_contains(&browser.get_text("#notice"), &followers[1].address);
+    let is_in_view = "document.documentElement.scrollWidth <= 390 \
+        && document.querySelector('#topology').getBoundingClientRect().bottom <= 844";
+    assert_eq!(browser.evaluate(is_in_view), true);
+    assert_eq!(primary.fetch_metric("health"), 2.0);
 }
 
 #[test]
@@ -287,4 +325,78 @@ fn status_page_loads_with_a_password() {
     browser.open_url(&primary.http_url.replace("//", "//read:read-s3cret@"));
 
     browser.wait_for_text("header", "primary serving");
+}
+
+#[test]
+fn operator_finds_clients_their_slow_requests_and_their_deletions() {
+    let primary = Node::create_primary(&format!("{HTTP_OPTION} --slow-log-threshold 0s"));
+    let mut client = primary.connect();
+    let mut operator = primary.connect();
+    client.execute("CLIENT SETNAME depot\n7");
+    client.put_rows("a", 300);
+    client.execute("DB.CHECKPOINT");
+    assert!(operator.execute("TABLE.STATS").starts_with("[[t 300 3"));
+    let lsn = client.execute("COMMIT - PUT t DELETERANGE 0 deleterange t a b");
+    client.execute("READ GET t a\x01");
+    client.execute("TABLE.DROP - absent");
+
+    let list = operator.execute("CLIENT LIST");
+    let line = list
+        .lines()
+        .find(|line| line.contains(" name=depot_7 "))
+        .unwrap();
+    assert!(line.ends_with(" tot-cmds=6"), "{line}");
+    let identity = line.split(" age=").next().unwrap();
+    let slow_log = operator.execute("SLOWLOG GET 3");
+    assert_eq!(slow_log.matches("depot_7").count(), 3);
+    assert_contains(&slow_log, r"[READ GET t a\x01]");
+    assert_contains(&slow_log, &format!("lsn={lsn}]"));
+    for expected in [
+        format!(r#"DELETERANGE requested table="t" from="a" before="b" client={identity}"#),
+        format!(r#"TABLE.DROP requested table="absent" client={identity}"#),
+    ] {
+        wait_until(&expected, || primary.read_stderr().contains(&expected));
+    }
+
+    let kill = format!(
+        "CLIENT KILL ID {}",
+        &identity[3..identity.find(' ').unwrap()]
+    );
+    assert_eq!(operator.execute(&kill), "1");
+    client.assert_closed();
+    wait_until("the client is gone", || operator.execute(&kill) == "0");
+    assert_eq!(operator.execute("BACKUP.REPORT 7"), "OK");
+    assert_eq!(primary.fetch_metric("backup_lsn"), 7.0);
+    assert!(primary.fetch_metric("backup_age_seconds") < 120.0);
+}
+
+#[test]
+fn node_serves_and_exits_while_nobody_reads_its_output() {
+    let mut node = Node::create_primary("");
+    node.kill();
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    writer.write_all(&vec![b'\n'; capacity]).unwrap();
+    let mut process = build_command(&format!("serve --listen {} --data-dir", node.address))
+        .arg(node.disk.get_data_directory())
+        .stdout(writer.try_clone().unwrap())
+        .stderr(writer)
+        .spawn()
+        .unwrap();
+    wait_until("the node listens", || {
+        TcpStream::connect(&node.address).is_ok()
+    });
+    node.wait_for_info("state", "serving");
+
+    // Each of these logs 4 kB, which overfills the queue.
+    let mut client = node.connect();
+    for _ in 0..400 {
+        let reply = client.execute(&format!("TABLE.DROP - {}", "x".repeat(4000)));
+        assert!(reply.starts_with("ERR"), "{reply}");
+    }
+    client.put_rows("a", 1);
+
+    send_signal(process.id() as i32, rustix::process::Signal::TERM);
+    wait_until("the node exits", || process.try_wait().unwrap().is_some());
+    assert_eq!(process.wait().unwrap().code(), Some(0));
 }

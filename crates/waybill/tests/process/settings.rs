@@ -107,7 +107,7 @@ fn example_file_is_valid_with_its_commented_settings() {
 
     // The missing file stops the node after all settings are parsed, and before it uses any.
     let mut command = build_command("serve --config all.toml --admin-password-file missing");
-    let output = run_command(command.current_dir(&directory)).expect_status(1);
+    let output = run_command(command.current_dir(&directory)).expect_status(2);
 
     assert_contains(&output.stderr, "cannot load missing");
 }

@@ -217,7 +217,7 @@ fn refuses_key_of_another_certificate() {
         .replace("a.test.key", "b.test.key");
     let disk = Disk::create_plain();
     let arguments = format!("serve --listen 127.0.0.1:0 {options}");
-    let output = run_in_directory(&arguments, &disk.get_data_directory()).expect_status(1);
+    let output = run_in_directory(&arguments, &disk.get_data_directory()).expect_status(2);
     assert_contains(&output.stderr, "b.test.key: it is no key for");
 }
 
@@ -282,4 +282,51 @@ fn bench_authenticates_again_after_the_primary_restarts() {
     assert!(matches!(output.status, Some(0 | 4)), "{}", output.stderr);
     let summary = output.parse_json_lines().pop().unwrap();
     assert_eq!(summary["wrong_answers"]["count"], 0, "{summary}");
+}
+
+#[test]
+fn hangup_reloads_certificates_and_passwords_and_reports_an_expiry() {
+    let secrets = Secrets::generate();
+    let primary = secrets.start_node("");
+    let mut follower = secrets.start_node(&format!("--follow {}", primary.address));
+    let host = primary.address.split_once(':').unwrap().0;
+    let reload = |node: &Node, expected: &str| {
+        let count = node.read_stderr().matches(expected).count();
+        node.send_signal(rustix::process::Signal::HUP);
+        wait_until(expected, || {
+            node.read_stderr().matches(expected).count() > count
+        });
+    };
+    let run_status = || {
+        let options = secrets.get_client_options("read");
+        let address = &primary.address;
+        run_command(&mut build_command(&format!(
+            "status --json --no-discovery --address {address} {options}"
+        )))
+    };
+
+    secrets.issue_expiring_tls_options(host, 2001);
+    reload(&primary, "the TLS certificate has expired at 2001-01-01");
+    assert_contains(&run_status().expect_status(1).stdout, "expired");
+
+    secrets.issue_expiring_tls_options(host, 3000);
+    secrets.write_file("admin", "");
+    reload(&primary, "keeping the old passwords");
+    secrets.write_file("admin", "new-admin");
+    reload(&primary, "certificates reloaded");
+    let info = run_status().expect_status(0).parse_json_lines().remove(0);
+    assert_eq!(info["certificate_expiry_time"], 32_503_680_000_u64);
+
+    // The follower reconnects with its reloaded password.
+    reload(&follower, "certificates reloaded");
+    let mut primary = primary;
+    primary.kill();
+    primary.spawn();
+    secrets.wait_until_serving(&primary);
+    let options = secrets.get_client_options("admin");
+    let arguments = format!("verify --address {} {options}", follower.address);
+    wait_until("the follower streams", || {
+        run_command(&mut build_command(&arguments)).status == Some(0)
+    });
+    assert!(!follower.has_exited());
 }

@@ -4,6 +4,9 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const HISTORY_LENGTH = 60;
+// Replies that are further apart leave a gap in the charts.
+const MAX_SAMPLE_INTERVAL_S = 4;
+const MAX_TABLE_COUNT = 20;
 
 const formatCount = (value) => Math.round(value).toLocaleString("en-US");
 const formatMillis = (value) => (value < 100 ? value.toFixed(1) : formatCount(value));
@@ -22,7 +25,7 @@ const REPLAY_RATE = {
   measure: measureRate((status) => status.info.applied_lsn),
 };
 const READ_RATE = {
-  title: "Reads",
+  title: "Reads on this node",
   unit: "per second",
   format: formatCount,
   measure: measureRate((status) => status.read_count),
@@ -31,9 +34,10 @@ const MEDIAN_LATENCY = {
   title: "Commit latency, median",
   unit: "ms",
   format: formatMillis,
-  measure: measureLatency(0.5),
+  measure: measureLatency("commit_latency_buckets", 0.5),
 };
-const TAIL_LATENCY = { ...MEDIAN_LATENCY, title: "Commit latency, p99", measure: measureLatency(0.99) };
+const TAIL_LATENCY = { ...MEDIAN_LATENCY, title: "Commit latency, p99", measure: measureLatency("commit_latency_buckets", 0.99) };
+const READ_LATENCY = { ...MEDIAN_LATENCY, title: "Read latency, p99", measure: measureLatency("read_latency_buckets", 0.99) };
 const LAG = {
   title: "Lag",
   unit: "ms",
@@ -41,10 +45,11 @@ const LAG = {
   measure: (status) => (status.is_lag_known ? Number(status.info.lag_ms) : null),
 };
 const CHARTS_BY_ROLE = {
-  primary: [COMMIT_RATE, MEDIAN_LATENCY, TAIL_LATENCY, READ_RATE],
-  follower: [LAG, REPLAY_RATE, READ_RATE],
+  primary: [COMMIT_RATE, MEDIAN_LATENCY, TAIL_LATENCY, READ_RATE, READ_LATENCY],
+  follower: [LAG, REPLAY_RATE, READ_RATE, READ_LATENCY],
 };
-const STATE_CLASSES = { serving: "good", streaming: "good", connected: "good", halted: "bad", stalled: "bad", disconnected: "bad" };
+const STATE_CLASSES = { serving: "good", streaming: "good", connected: "good", halted: "bad", stalled: "bad", disconnected: "bad", absent: "bad" };
+const HEALTH_CLASSES = { ok: "good", degraded: "warning", failing: "bad" };
 
 function measureRate(getCount) {
   return (status, previous) =>
@@ -52,12 +57,12 @@ function measureRate(getCount) {
 }
 
 // Interpolates inside a bucket, as `histogram_quantile` of Prometheus does.
-function measureLatency(quantile) {
+function measureLatency(field, quantile) {
   return (status, previous) => {
     const bounds = status.latency_bounds_micros;
-    let rank = quantile * (status.commit_count - previous.commit_count);
-    for (const [index, total] of status.latency_buckets.entries()) {
-      const count = total - previous.latency_buckets[index];
+    const counts = status[field].map((total, index) => total - previous[field][index]);
+    let rank = quantile * counts.reduce((sum, count) => sum + count);
+    for (const [index, count] of counts.entries()) {
       if (count > 0 && rank <= count) {
         const lower = bounds[index - 1] ?? 0;
         return (lower + ((bounds[index] ?? lower) - lower) * (rank / count)) / 1000;
@@ -108,18 +113,15 @@ function drawNotice(lines, severity) {
 
 function drawHeader(status) {
   const { info } = status;
-  const severity = status.health_problem ? "bad" : status.readiness_problem ? "warning" : "good";
+  const severity = HEALTH_CLASSES[info.health];
   document.title = `${info.role} ${status.address} · Waybill`;
   setText("address", status.address);
   setText("role", info.role, "badge");
-  setText("state", info.state.replaceAll("_", " "), `badge ${severity}`);
-  const lines = [
-    status.health_problem && `Unhealthy: ${status.health_problem}`,
-    status.readiness_problem && `Not ready: ${status.readiness_problem}`,
-    info.progress && `Progress: ${info.progress}`,
-    info.last_error && `Last error: ${info.last_error}`,
-  ];
-  drawNotice(lines.filter(Boolean), status.health_problem ? "bad" : "warning");
+  setText("state", info.state.replaceAll("_", " "), "badge");
+  setText("health", info.health, `badge ${severity}`);
+  const lines = [...status.problems];
+  if (info.last_error && !lines.some((line) => line.includes(info.last_error))) lines.push(`last error: ${info.last_error}`);
+  drawNotice(lines.map((line) => line[0].toUpperCase() + line.slice(1)), severity === "bad" ? "bad" : "warning");
   const identity = [
     `Version ${info.version}`,
     `up ${formatDuration(status.uptime_seconds)}`,
@@ -132,7 +134,9 @@ function drawHeader(status) {
 
 function createChart({ title, unit, format, measure }, history) {
   const chart = document.getElementById("chart").content.cloneNode(true);
-  const values = history.slice(1).map((status, index) => measure(status, history[index]));
+  const isGap = (status, previous) => status.uptime_seconds - previous.uptime_seconds > MAX_SAMPLE_INTERVAL_S;
+  const samples = history.slice(1);
+  const values = samples.map((status, index) => (isGap(status, history[index]) ? null : measure(status, history[index])));
   const peak = Math.max(0, ...values);
   const latest = values.at(-1) ?? null;
   chart.querySelector("h2").textContent = title;
@@ -142,19 +146,23 @@ function createChart({ title, unit, format, measure }, history) {
   const duration = Math.round(history.at(-1).uptime_seconds - history[0].uptime_seconds);
   chart.querySelector("small").textContent = hasValues ? `Peak ${format(peak)} in the last ${duration} s` : "No samples yet";
   if (hasValues && values.length > 1) {
-    const formatPoint = (value, index) => `${(100 * index) / (values.length - 1)},${100 - (85 * value) / (peak || 1)}`;
-    const line = `M${values.map(formatPoint).join("L")}`;
-    chart.querySelector(".line").setAttribute("d", line);
-    chart.querySelector(".area").setAttribute("d", `${line}V100H0Z`);
+    const startTime = samples[0].uptime_seconds;
+    const getX = (index) => (100 * (samples[index].uptime_seconds - startTime)) / (samples.at(-1).uptime_seconds - startTime);
+    const formatPoint = (index) => `${getX(index)},${100 - (85 * values[index]) / (peak || 1)}`;
+    const endIndexes = [...values.keys()].filter((index) => index > 0 && values[index] !== null && values[index - 1] !== null);
+    const formatLine = (index) => `M${formatPoint(index - 1)}L${formatPoint(index)}`;
+    chart.querySelector(".line").setAttribute("d", endIndexes.map(formatLine).join(""));
+    chart.querySelector(".area").setAttribute("d", endIndexes.map((index) => `${formatLine(index)}V100H${getX(index - 1)}Z`).join(""));
   }
   return chart;
 }
 
-function parseFollowers(info) {
+// `kind` is "follower" or "voter".
+function parsePeers(info, kind) {
   const parsePair = (pair) => pair.split(/=(.*)/, 2);
-  const parseFollower = (_, index) => Object.fromEntries(info[`follower${index}`].split(/,(?=\w+=)/).map(parsePair));
-  const followers = Array.from({ length: Number(info.follower_count) }, parseFollower);
-  return followers.sort((left, right) => left.address.localeCompare(right.address));
+  const parsePeer = (_, index) => Object.fromEntries(info[`${kind}${index}`].split(/,(?=\w+=)/).map(parsePair));
+  const peers = Array.from({ length: Number(info[`${kind}_count`]) }, parsePeer);
+  return peers.sort((left, right) => left.address.localeCompare(right.address));
 }
 
 function drawTopology({ address, info }) {
@@ -173,11 +181,18 @@ function drawTopology({ address, info }) {
     rows.push(createRow("", upstream, relation, info.upstream_address ? "connected" : "disconnected"));
   }
   rows.push(createRow("self", address, "this node", info.state, [info.applied_lsn, info.durable_lsn]));
-  for (const follower of parseFollowers(info)) {
+  const followers = parsePeers(info, "follower");
+  for (const follower of followers) {
     const numbers = [follower.applied_lsn, follower.durable_lsn, Math.max(0, info.applied_lsn - follower.applied_lsn)];
     rows.push(createRow("downstream", follower.address, "follower", follower.state, numbers));
   }
+  for (const voter of parsePeers(info, "voter")) {
+    const isListed = [info, ...followers].some((node) => node.node_id === voter.node_id) || voter.address === info.primary_address;
+    // Only the primary knows whether a voter is connected.
+    if (!isListed) rows.push(createRow("", voter.address, "voter", info.role === "primary" ? "absent" : ""));
+  }
   setChildren("topology", rows);
+  setText("quorum", `· voters: ${info.voter_count} · synchronous followers: ${info.sync_followers}`);
 }
 
 function drawDetails(status) {
@@ -189,15 +204,23 @@ function drawDetails(status) {
     ["Commits", formatCount(status.commit_count)],
     ["Reads", formatCount(status.read_count)],
     ["Re-seeds", formatCount(info.reseed_count)],
+    ["Backup from this node", info.backup_age_s ? `${formatDuration(info.backup_age_s)} ago` : "none"],
   ]);
   drawList("storage", [
     ["Free disk space", status.disk_available_bytes === null ? "unknown" : formatBytes(status.disk_available_bytes)],
     ["Table files", formatBytes(info.store_file_bytes)],
-    ["Rows in memory", formatBytes(info.store_memtable_bytes)],
+    ["Memtables", formatBytes(info.store_memtable_bytes)],
     ["Retained log", formatBytes(info.log_retained_bytes)],
     ["First retained LSN", formatCount(info.first_retained_lsn)],
     ["Checkpoint LSN", formatCount(info.checkpoint_lsn)],
   ]);
+  const createTableRow = ([name, rowCount, fileBytes]) => {
+    const row = createElement("tr", "");
+    row.append(createElement("td", name), createElement("td", formatCount(rowCount), "number"), createElement("td", formatBytes(fileBytes), "number"));
+    return row;
+  };
+  const tables = status.tables.toSorted((left, right) => right[2] - left[2] || right[1] - left[1]);
+  setChildren("tables", tables.slice(0, MAX_TABLE_COUNT).map(createTableRow));
   const errors = Object.entries(status.error_counts).filter(([, count]) => count > 0);
   errors.sort(([, left], [, right]) => right - left);
   drawList("errors", errors.length > 0 ? errors.map(([code, count]) => [code, formatCount(count)]) : [["None", ""]]);
@@ -206,15 +229,19 @@ function drawDetails(status) {
 async function fetchStatus() {
   // `fetch` rejects a relative URL if the address of the page holds a password.
   const url = new URL("status.json", location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  if (!response) throw new Error("The node does not answer");
+  if (response.status === 401) throw new Error("The node refuses the password; reload the page to enter another");
+  if (!response.ok) throw new Error(`The node answers with HTTP status ${response.status}`);
   return response.json();
 }
 
 let history = [];
+let replyTimeMs = null;
 for (;;) {
   try {
     const status = await fetchStatus();
+    replyTimeMs = Date.now();
     // Counters restart with the process, and LSNs can jump with the term.
     const isComparable = ({ info }) => info.run_id === status.info.run_id && info.term === status.info.term;
     history = [...history.filter(isComparable).slice(-HISTORY_LENGTH), status];
@@ -224,8 +251,10 @@ for (;;) {
     drawDetails(status);
     document.body.className = "";
   } catch (error) {
-    setText("state", "unreachable", "badge bad");
-    drawNotice([`The node does not answer (${error.message}). The figures below are outdated.`], "bad");
+    setText("state", "", "badge");
+    setText("health", "unknown", "badge bad");
+    const age = replyTimeMs === null ? "" : ` The figures below are ${formatDuration((Date.now() - replyTimeMs) / 1000)} old.`;
+    drawNotice([`${error.message}.${age}`], "bad");
     document.body.className = "stale";
   }
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

@@ -67,6 +67,13 @@ impl Browser {
         self.post("/url", json!({ "url": url }));
     }
 
+    pub fn emulate_screen(&self, width: u32, height: u32) {
+        let metrics =
+            json!({ "width": width, "height": height, "deviceScaleFactor": 1, "mobile": true });
+        let command = json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": metrics });
+        self.post("/goog/cdp/execute", command);
+    }
+
     /// Returns the value of a JavaScript expression.
     pub fn evaluate(&self, expression: &str) -> Value {
         let script = format!("return {expression}");

@@ -55,8 +55,14 @@ impl Secrets {
 
     /// Returns the options of `serve` that turn on TLS, with a new certificate for `host`.
     pub fn issue_tls_options(&self, host: &str) -> String {
+        self.issue_expiring_tls_options(host, 4000)
+    }
+
+    /// As [`Self::issue_tls_options`], with a certificate that expires when `end_year` begins.
+    pub fn issue_expiring_tls_options(&self, host: &str, end_year: i32) -> String {
         let key = KeyPair::generate().unwrap();
-        let parameters = CertificateParams::new([host.to_owned()]).unwrap();
+        let mut parameters = CertificateParams::new([host.to_owned()]).unwrap();
+        parameters.not_after = rcgen::date_time_ymd(end_year, 1, 1);
         let certificate = parameters.signed_by(&key, &self.authority).unwrap();
         format!(
             "--tls-cert {} --tls-key {} --tls-ca {}",

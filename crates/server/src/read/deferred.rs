@@ -1,0 +1,76 @@
+//! Completes a read that needs the disk, or that is too long for an I/O thread.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::task::{JoinHandle, spawn_blocking};
+use waybill_engine::View;
+use waybill_protocol::{OwnedArguments, ProtocolVersion, ReplyWriter};
+use waybill_vfs::CacheMisses;
+
+use super::{try_write_read_reply, write_read_reply};
+use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::clients::Client;
+use crate::context::ServerContext;
+use crate::counters;
+use crate::reply_queue::DeferredReply;
+use crate::slow_log::describe_request;
+
+const TYPICAL_REPLY_BYTES: usize = 2048;
+
+pub struct DeferredRead {
+    pub view: Arc<View>,
+    pub queries: OwnedArguments,
+    pub version: ProtocolVersion,
+    pub start_time: Instant,
+}
+
+impl DeferredRead {
+    /// Reserves memory for the read, whose first attempt has ended with `misses`, and starts it.
+    pub fn spawn_task(
+        self,
+        context: &Arc<ServerContext>,
+        client: &Arc<Client>,
+        misses: CacheMisses,
+    ) -> JoinHandle<DeferredReply> {
+        let mut reservation = Reservation::new(context.budget.clone());
+        reservation.resize(SMALL_BUFFER_BYTES + self.queries.get_size_bytes());
+        let context = context.clone();
+        let client = client.clone();
+        tokio::spawn(async move {
+            let (read, reply) = self.encode_reply(&context, misses, reservation).await;
+            let latency = read.start_time.elapsed();
+            counters::record_read_latency(1, latency);
+            let describe = || describe_request("READ", read.queries.get_arguments());
+            context.slow_log.record_request(&client, latency, describe);
+            reply
+        })
+    }
+
+    async fn encode_reply(
+        self,
+        context: &ServerContext,
+        misses: CacheMisses,
+        mut reservation: Reservation,
+    ) -> (Self, DeferredReply) {
+        let state = (self, Vec::with_capacity(TYPICAL_REPLY_BYTES));
+        let repetition = context
+            .cold_reader
+            .repeat_attempt(misses, state, |(read, output)| {
+                let mut writer = ReplyWriter::new(output, read.version);
+                try_write_read_reply(&read.view, read.queries.get_arguments(), &mut writer)
+            });
+        let read = match repetition.await {
+            Ok((read, output)) => return (read, (output, reservation)),
+            Err((read, _)) => read,
+        };
+        let permit = context.blocking_read_permits.clone().acquire_owned().await;
+        let task = spawn_blocking(move || {
+            let _permit = permit;
+            let queries = read.queries.get_arguments();
+            let output = write_read_reply(&read.view, queries, read.version, &mut reservation);
+            (read, (output, reservation))
+        });
+        task.await.expect("a read has panicked")
+    }
+}

@@ -1,0 +1,93 @@
+//! The most recent requests that took longer than `--slow-log-threshold`.
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use waybill_protocol::{Arguments, ReplyWriter};
+
+use crate::clients::Client;
+
+const MAX_ENTRY_COUNT: usize = 128;
+const MAX_WORD_COUNT: usize = 16;
+const MAX_WORD_BYTES: usize = 64;
+
+struct Entry {
+    id: u64,
+    unix_time: Duration,
+    duration: Duration,
+    words: Vec<String>,
+    client_address: String,
+    client_name: String,
+}
+
+pub struct SlowLog {
+    threshold: Duration,
+    /// The newest first.
+    entries: Mutex<VecDeque<Entry>>,
+}
+
+impl SlowLog {
+    pub fn new(threshold: Duration) -> Self {
+        Self {
+            threshold,
+            entries: Mutex::default(),
+        }
+    }
+
+    /// Adds the request that `describe` names, if `duration` is above the threshold.
+    #[inline]
+    pub fn record_request(
+        &self,
+        client: &Client,
+        duration: Duration,
+        describe: impl FnOnce() -> Vec<String>,
+    ) {
+        if duration <= self.threshold {
+            return;
+        }
+        let mut entry = Entry {
+            id: 0,
+            unix_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            duration,
+            words: describe(),
+            client_address: client.address.to_string(),
+            client_name: client.get_name(),
+        };
+        let mut entries = self.entries.lock();
+        entry.id = entries.front().map_or(0, |newest| newest.id + 1);
+        entries.push_front(entry);
+        entries.truncate(MAX_ENTRY_COUNT);
+    }
+
+    /// Writes the newest `count` entries, in the format that stock clients parse.
+    pub fn write_entries(&self, writer: &mut ReplyWriter<'_>, count: usize) {
+        let entries = self.entries.lock();
+        writer.begin_array(entries.len().min(count));
+        for entry in entries.iter().take(count) {
+            writer.begin_array(6);
+            writer.write_integer(entry.id);
+            writer.write_integer(entry.unix_time.as_secs());
+            writer.write_integer(entry.duration.as_micros() as u64);
+            writer.begin_array(entry.words.len());
+            for text in entry
+                .words
+                .iter()
+                .chain([&entry.client_address, &entry.client_name])
+            {
+                writer.write_bytes(text.as_bytes());
+            }
+        }
+    }
+}
+
+/// Returns `command` and the start of its `arguments`, as printable text.
+pub fn describe_request(command: &str, arguments: Arguments<'_>) -> Vec<String> {
+    let shorten = |bytes: &[u8]| {
+        bytes[..bytes.len().min(MAX_WORD_BYTES)]
+            .escape_ascii()
+            .to_string()
+    };
+    let words = std::iter::once(command.to_owned()).chain(arguments.map(shorten));
+    words.take(MAX_WORD_COUNT).collect()
+}
