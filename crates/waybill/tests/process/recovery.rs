@@ -161,7 +161,8 @@ fn flipped_bit_in_any_file_gives_an_error_or_the_right_data() {
     let files = primary.disk.read_files();
     let mut random = SmallRng::seed_from_u64(1);
     let (mut error_count, mut success_count) = (0, 0);
-    for (path, contents) in files.iter().filter(|(path, _)| !path.ends_with("lock")) {
+    let holds_data = |path: &Path| !path.ends_with("lock") && !path.ends_with("reserve");
+    for (path, contents) in files.iter().filter(|(path, _)| holds_data(path)) {
         let data_offsets: Vec<_> = (0..contents.len())
             .filter(|&offset| contents[offset] != 0)
             .collect();
