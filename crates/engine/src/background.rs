@@ -18,6 +18,7 @@ use crate::{Clock, Database, DiskLevel, Stage};
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
+const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Each follower lowers its checkpoint scale by up to this fraction.
 const CHECKPOINT_SCALE_SPREAD: f64 = 0.25;
 
@@ -52,6 +53,7 @@ pub(crate) struct Background {
     checkpoint_scale_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
     scrub: Mutex<Scrub>,
+    next_file_check_time: Mutex<Duration>,
 }
 
 impl Background {
@@ -73,6 +75,7 @@ impl Background {
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
             scrub: Mutex::new(scrub),
+            next_file_check_time: Mutex::new(now),
         }
     }
 }
@@ -143,6 +146,27 @@ impl Database {
         };
         // A merge can fill a low disk for a moment, which the log survives with its spare segments.
         Ok(self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?)
+    }
+
+    /// Stops the database if a restart would not find its log. Other missing files are damage that
+    /// loses no commit, and the node goes on reading those that it has open.
+    pub(crate) fn verify_files_exist_if_due(&self) -> Result<(), StorageError> {
+        let now = self.clock.get_monotonic_time();
+        let mut next_check_time = self.background.next_file_check_time.lock();
+        if now < *next_check_time {
+            return Ok(());
+        }
+        *next_check_time = now + FILE_CHECK_INTERVAL;
+        let required_after = self.background.checkpoint.borrow().replay_after_lsn;
+        self.log
+            .verify_files_exist(required_after)
+            .inspect_err(|error| {
+                if error.is_corruption() {
+                    self.fail(error);
+                }
+            })?;
+        self.log.verify_files_exist(0)?;
+        self.store.verify_files_exist()
     }
 
     /// Returns the log after which a checkpoint is due.

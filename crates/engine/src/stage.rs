@@ -21,8 +21,8 @@ pub enum Stage {
     Flush,
     /// Merges checkpoint files.
     Compact,
-    /// Measures the free disk space.
-    CheckSpace,
+    /// Measures the free disk space, and checks that the files exist.
+    CheckDisk,
     /// Prepares and truncates log segments.
     Maintain,
     /// Verifies stored files.
@@ -39,7 +39,7 @@ impl Stage {
         Self::Apply,
         Self::Flush,
         Self::Compact,
-        Self::CheckSpace,
+        Self::CheckDisk,
         Self::Maintain,
         Self::Scrub,
     ];
@@ -64,7 +64,10 @@ impl Database {
             Stage::Apply => self.run_apply().inspect_err(fail),
             Stage::Flush => report(self.run_flush()),
             Stage::Compact => report(self.run_compaction()),
-            Stage::CheckSpace => report(self.run_space_check()),
+            Stage::CheckDisk => {
+                let space_result = self.run_space_check();
+                report(self.verify_files_exist_if_due().and(space_result))
+            }
             Stage::Maintain => report(self.run_maintenance()),
             Stage::Scrub => report(self.run_scrub()),
         }

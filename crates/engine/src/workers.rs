@@ -81,7 +81,7 @@ impl Database {
             ("witness", 1, Pipeline, |all| &all.witness, run_witness_step),
             ("apply", 1, Pipeline, |all| &all.apply, |database| run_step(database, Stage::Apply)),
             ("maintain", 1, Foreground, |all| &all.maintain, run_maintenance_step),
-            ("check-space", 1, Foreground, |all| &all.maintain, run_space_check_step),
+            ("check-disk", 1, Foreground, |all| &all.maintain, run_disk_check_step),
             ("pace", 1, Foreground, |all| &all.maintain, run_pacing_step),
             ("flush", flush_count, urgent, |all| &all.flush, run_flush_step),
             ("compact", compact_count, deferrable, |all| &all.compact, |database| run_step(database, Stage::Compact)),
@@ -224,8 +224,9 @@ fn run_maintenance_step(database: &Database) -> Result<Duration, StorageError> {
     Ok(get_wait_time(observe_log_activity(database)))
 }
 
-fn run_space_check_step(database: &Database) -> Result<Duration, StorageError> {
-    database.run_stage(Stage::CheckSpace)?;
+fn run_disk_check_step(database: &Database) -> Result<Duration, StorageError> {
+    // A missing file is reported, and must not delay the next measurement.
+    let _ = database.run_stage(Stage::CheckDisk);
     Ok(get_wait_time(observe_log_activity(database)))
 }
 

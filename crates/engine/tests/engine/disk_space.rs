@@ -72,7 +72,7 @@ fn import_abort_ends_low_disk() {
 fn burst_between_two_measurements_stops_at_the_reserve() {
     let primary = create_primary();
     leave_free_bytes(&primary.disk, RESERVE_BYTES + (4 << 20));
-    primary.run_stages(&[Stage::CheckSpace]);
+    primary.run_stages(&[Stage::CheckDisk]);
     let commit = generate_puts("k", 1000);
     let mut burst = primary.submit_batch(0, &[&*commit; 30]);
     use Stage::{Apply, Load, Sequence, Witness, Write};
@@ -118,7 +118,7 @@ fn follower_uses_its_reserve_to_reach_a_remedy() {
     let drop_lsn = primary.commit("TABLE.DROP - t");
     let disk = create_disk();
     let follower = primary.open_follower(&disk);
-    follower.run_stage(Stage::CheckSpace).unwrap();
+    follower.run_stage(Stage::CheckDisk).unwrap();
     leave_free_bytes(&disk, RESERVE_BYTES + (3 << 20));
     let mut cursor = primary.database.get_log().open_cursor(0).unwrap().unwrap();
     let mut errors = Vec::new();

@@ -316,8 +316,9 @@ impl Follower {
                 return Ok(None);
             }
         } else if seed.drain_spool()? {
-            let is_reseed =
-                self.adopted_epoch_id.take().is_some() || seed.get_offer().is_log_truncated;
+            let is_reseed = self.adopted_epoch_id.take().is_some()
+                || seed.get_offer().is_log_truncated
+                || seed.replaces_frames;
             self.node.shared.lock().reseed_count += u64::from(is_reseed);
             tracing::info!("switched to the seed");
         } else {

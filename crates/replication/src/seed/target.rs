@@ -56,6 +56,8 @@ pub(crate) struct Seed {
     queued_tasks: VecDeque<Task>,
     running_job_count: usize,
     has_failed: bool,
+    /// Whether the follower had frames of its own when the seed started.
+    pub replaces_frames: bool,
 }
 
 struct SeedFile {
@@ -140,7 +142,9 @@ impl Seed {
             copied_bytes: files.iter().map(|file| file.received_bytes).sum(),
             total_bytes: files.iter().map(|file| file.listing.length).sum(),
         };
+        let database = node.get_database();
         Ok(Self {
+            replaces_frames: database.is_some_and(|database| database.get_applied_lsn() > 0),
             node,
             offer,
             checkpoint: Arc::new(checkpoint),

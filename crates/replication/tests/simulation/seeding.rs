@@ -260,7 +260,7 @@ fn replaced_database_cannot_touch_files_of_new_one() {
     let files = cluster.machines[follower].disk.list_files();
     assert!(
         old_database
-            .run_stage(waybill_engine::Stage::CheckSpace)
+            .run_stage(waybill_engine::Stage::CheckDisk)
             .is_err()
     );
     drop((old_view, old_database));

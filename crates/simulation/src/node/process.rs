@@ -39,7 +39,7 @@ const TASKS: [(Task, u64); 14] = [
     (Task::Stage(Stage::Apply), 64),
     (Task::Stage(Stage::Flush), 16),
     (Task::Stage(Stage::Compact), 16),
-    (Task::Stage(Stage::CheckSpace), 8),
+    (Task::Stage(Stage::CheckDisk), 8),
     (Task::Stage(Stage::Maintain), 8),
     (Task::Stage(Stage::Scrub), 2),
     (Task::Supervisor, 64),
