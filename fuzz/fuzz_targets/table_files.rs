@@ -41,7 +41,10 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
     for (is_reverse, expected) in [(false, forward), (true, backward)] {
         let mut cursor = table.scan(Bound::Included(start), is_reverse, IoMode::Blocking)?;
         for (key, &(version, length)) in expected {
-            assert_eq!(cursor.get_entry(), Some((*key, version, get_value(length))));
+            assert_eq!(
+                cursor.get_entry(),
+                Some((*key, version, get_value(length).into()))
+            );
             cursor.advance()?;
         }
         assert_eq!(cursor.get_entry(), None);
@@ -56,7 +59,7 @@ fuzz_target!(|input: (Vec<Damage>, &[u8], Entries)| {
     let mut builder =
         SstableBuilder::create(&disk.to_shared(), path, KeyPrefix::Delimiter).unwrap();
     for (key, &(version, length)) in &entries {
-        builder.add(key, version, get_value(length)).unwrap();
+        builder.add(key, version, get_value(length).into()).unwrap();
     }
     let info = builder.finish().unwrap();
     let original_bytes = disk.read_file(path).unwrap();

@@ -11,10 +11,11 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Column, Error, ErrorCode, FeedCursor, TableDefinition};
-use waybill_store::TableId;
+use waybill_store::{EntryValue, TableId};
 use waybill_wal::{CursorError, Frame, Lsn};
 
 use crate::format::Decoder;
+use crate::format::operand::Operand;
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload};
 use crate::format::reader::RecordReader;
 use crate::format::record::Record;
@@ -35,6 +36,20 @@ const MAX_RECORD_BYTES: usize = 2 * MAX_ROW_BYTES;
 pub enum Change<'a> {
     /// `row` is the whole new row, for [`decode_row`](crate::decode_row).
     Put {
+        table: &'a TableDefinition,
+        key: &'a [u8],
+        version: Lsn,
+        row: &'a [u8],
+    },
+    /// Sets the columns of `patch`, for [`decode_patch`](crate::decode_patch), and creates an absent row.
+    Merge {
+        table: &'a TableDefinition,
+        key: &'a [u8],
+        version: Lsn,
+        patch: &'a [u8],
+    },
+    /// As `Put`, but without effect on an existing row.
+    PutIfAbsent {
         table: &'a TableDefinition,
         key: &'a [u8],
         version: Lsn,
@@ -254,16 +269,10 @@ impl<'a> PageReader<'a> {
     /// Adds a record that ends in the frame at `frame_lsn`, which is the version of its row.
     fn add_record(&mut self, record: &Record, frame_lsn: Lsn) -> Result<(), Error> {
         let change = match *record {
-            Record::Row { table, key, value } => match (self.find_table(table)?, value) {
-                (table, None) => Change::Delete { table, key },
-                (table, Some(row)) if is_valid_row(row, table.columns.len()) => Change::Put {
-                    table,
-                    key,
-                    version: frame_lsn,
-                    row,
-                },
-                _ => return Err(self.reject_cursor()),
-            },
+            Record::Row { table, key, value } => {
+                decode_row_change(self.find_table(table)?, key, frame_lsn, value)
+                    .ok_or_else(|| self.reject_cursor())?
+            }
             Record::DeleteRange {
                 table,
                 from,
@@ -319,6 +328,45 @@ impl<'a> PageReader<'a> {
                     self.database.report_corruption(error.clone());
                 }
                 convert_storage_error(&error)
+            }
+        }
+    }
+}
+
+/// Returns `None` if `value` is malformed.
+fn decode_row_change<'a>(
+    table: &'a TableDefinition,
+    key: &'a [u8],
+    version: Lsn,
+    value: EntryValue<&'a [u8]>,
+) -> Option<Change<'a>> {
+    let column_count = table.columns.len();
+    match value {
+        EntryValue::Delete => Some(Change::Delete { table, key }),
+        EntryValue::Put(row) => is_valid_row(row, column_count).then_some(Change::Put {
+            table,
+            key,
+            version,
+            row,
+        }),
+        EntryValue::Merge(operand) => {
+            let operand = Operand::decode(operand)
+                .ok()
+                .filter(|operand| operand.is_valid(column_count))?;
+            match operand.get_parts() {
+                (None, Some(patch)) => Some(Change::Merge {
+                    table,
+                    key,
+                    version,
+                    patch,
+                }),
+                (Some(row), None) => Some(Change::PutIfAbsent {
+                    table,
+                    key,
+                    version,
+                    row,
+                }),
+                _ => None,
             }
         }
     }

@@ -13,6 +13,7 @@ use waybill_wal::{
     open_log,
 };
 
+use crate::format::operand::RowMerger;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
 use crate::{Catalog, DatabaseOptions, release_reserve_file};
@@ -75,6 +76,7 @@ pub(crate) fn recover(
         &store_directory,
         checkpoint,
         catalog,
+        &RowMerger,
         options.get_store_options(),
     )?;
     let log = open_log(

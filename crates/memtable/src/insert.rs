@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
+use waybill_entry::{FoldedEntry, MergeOperator};
 
-use crate::Entry;
 use crate::arena::Allocator;
 use crate::key::get_common_prefix_length;
 use crate::node::{Item, MAX_LEVEL_COUNT, Node, NodeView, Prefix, Tree};
 use crate::permutation::SLOT_COUNT;
 use crate::record::Record;
+use crate::{Entry, SequenceNumber};
 
 /// A rebuilt node with more items is split. A branch uses two slots per split of a child, so it
 /// can run out of slots while it has few items.
@@ -48,13 +49,23 @@ impl<'a> Fences<'a> {
 pub(crate) struct Inserter<'a> {
     tree: &'a Tree,
     allocator: Allocator<'a>,
+    operator: &'a dyn MergeOperator,
+    is_deleted: &'a dyn Fn(&Entry<'_>) -> bool,
+    folded: FoldedEntry,
 }
 
 impl<'a> Inserter<'a> {
-    pub(crate) fn new(tree: &'a Tree) -> Self {
+    pub(crate) fn new(
+        tree: &'a Tree,
+        operator: &'a dyn MergeOperator,
+        is_deleted: &'a dyn Fn(&Entry<'_>) -> bool,
+    ) -> Self {
         Self {
             tree,
             allocator: tree.arena.lock(),
+            operator,
+            is_deleted,
+            folded: FoldedEntry::default(),
         }
     }
 
@@ -74,8 +85,8 @@ impl<'a> Inserter<'a> {
         let leaf = leaf.load();
         match leaf.search(entry.key) {
             Ok(rank) => {
-                let previous = Some(leaf.get_record(rank));
-                leaf.replace_record(rank, Record::create(&mut self.allocator, entry, previous));
+                let record = self.create_successor(leaf.get_record(rank), entry);
+                leaf.replace_record(rank, record);
                 false
             }
             Err(rank) => {
@@ -87,6 +98,27 @@ impl<'a> Inserter<'a> {
                 true
             }
         }
+    }
+
+    /// Creates the record that follows `previous`. An operand is folded into it, so that a reader
+    /// needs only one record.
+    fn create_successor(&mut self, previous: Record<'a>, entry: &Entry) -> Record<'a> {
+        if !entry.value.is_operand() {
+            return Record::create(&mut self.allocator, entry, Some(previous));
+        }
+        self.folded.reset(entry.version, entry.value);
+        match (previous.find_entry(SequenceNumber::MAX)).filter(|older| !(self.is_deleted)(older)) {
+            Some(older) => self
+                .folded
+                .add_older(self.operator, older.version, older.value),
+            None => self.folded.finish(self.operator),
+        }
+        let folded = Entry {
+            version: self.folded.get_version(),
+            value: self.folded.get_value(),
+            ..*entry
+        };
+        Record::create(&mut self.allocator, &folded, Some(previous))
     }
 
     /// Rebuilds the leaf for `item`, then each ancestor that cannot take its child's replacements.

@@ -8,11 +8,12 @@
 //! a snapshot, it passes a `max_sequence_number` whose inserts were all complete before the call.
 //!
 //! ```
+//! use waybill_entry::{Concatenation, EntryValue};
 //! use waybill_memtable::{Entry, MemtableWriter, SequenceNumber};
 //!
-//! let mut writer = MemtableWriter::new();
-//! let written = Entry { key: b"parcel", version: 7, value: Some(b"loaded"), sequence_number: SequenceNumber(7) };
-//! let deleted = Entry { version: 9, value: None, sequence_number: SequenceNumber(9), ..written };
+//! let mut writer = MemtableWriter::new(&Concatenation);
+//! let written = Entry { key: b"parcel", version: 7, value: EntryValue::Put(b"loaded"), sequence_number: SequenceNumber(7) };
+//! let deleted = Entry { version: 9, value: EntryValue::Delete, sequence_number: SequenceNumber(9), ..written };
 //! writer.insert_batch(&[written, deleted]);
 //!
 //! let memtable = writer.get_memtable();
@@ -35,7 +36,9 @@ mod writer;
 
 use std::fmt;
 use std::ops::Bound;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use waybill_entry::EntryValue;
 
 pub use crate::chunk::{prepare_spare_page, release_spare_pages};
 use crate::filter::Filter;
@@ -69,8 +72,8 @@ pub struct Entry<'a> {
     pub key: &'a [u8],
     /// The row version, which the memtable stores without interpreting it.
     pub version: u64,
-    /// `None` is a tombstone.
-    pub value: Option<&'a [u8]>,
+    /// A row, an operand or a tombstone.
+    pub value: EntryValue<&'a [u8]>,
     /// The lowest `max_sequence_number` at which the entry is visible.
     pub sequence_number: SequenceNumber,
 }
@@ -90,6 +93,7 @@ struct Statistics {
     key_count: AtomicUsize,
     memory_bytes: AtomicUsize,
     distinct_bytes: AtomicUsize,
+    min_version: AtomicU64,
 }
 
 impl Memtable {
@@ -154,6 +158,11 @@ impl Memtable {
     /// what a scan yields.
     pub fn get_distinct_bytes(&self) -> u64 {
         self.statistics.distinct_bytes.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns the lowest version that was ever inserted, or `u64::MAX`.
+    pub fn get_min_version(&self) -> u64 {
+        self.statistics.min_version.load(Ordering::Relaxed)
     }
 
     /// Returns the number of distinct keys, including deleted ones.

@@ -13,6 +13,7 @@ use std::marker::PhantomData;
 use std::ptr::NonNull;
 use std::slice;
 
+use waybill_entry::EntryValue;
 use waybill_prefetch::{defer_prefetch_lines, prefetch_lines};
 
 use crate::arena::{Allocator, Region};
@@ -26,7 +27,7 @@ struct Header {
     version: u64,
     value_length: u32,
     key_length: u16,
-    is_tombstone: bool,
+    kind: EntryValue<()>,
     has_links: bool,
 }
 
@@ -53,14 +54,14 @@ impl<'a> Record<'a> {
         entry: &Entry,
         previous: Option<Self>,
     ) -> Self {
-        let (key, value) = (entry.key, entry.value.unwrap_or_default());
+        let (key, value) = (entry.key, entry.value.into_bytes().unwrap_or_default());
         let links = previous.map(Self::create_successor_links);
         let header = Header {
             sequence_number: entry.sequence_number,
             version: entry.version,
             value_length: value.len().try_into().expect("value length fits in u32"),
             key_length: key.len().try_into().expect("key length fits in u16"),
-            is_tombstone: entry.value.is_none(),
+            kind: entry.value.map(|_| ()),
             has_links: links.is_some(),
         };
         let links_bytes = links.map_or(0, |_| size_of::<Links>());
@@ -158,7 +159,7 @@ impl<'a> Record<'a> {
         Some(Entry {
             key,
             version: header.version,
-            value: (!header.is_tombstone).then_some(value),
+            value: header.kind.map(|()| value),
             sequence_number: header.sequence_number,
         })
     }

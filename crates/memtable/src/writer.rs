@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrayvec::ArrayVec;
+use waybill_entry::MergeOperator;
 
 use crate::filter::{FilterWriter, KeyHash};
 use crate::insert::Inserter;
@@ -14,18 +15,29 @@ use crate::{Entry, Memtable, SequenceNumber};
 const GROUP_SIZE: usize = 32;
 
 /// The only writer of a [`Memtable`]. The memtable stays readable after the writer is dropped.
-#[derive(Default)]
 pub struct MemtableWriter {
     memtable: Arc<Memtable>,
     filter_writer: FilterWriter,
     last_sequence_number: SequenceNumber,
     distinct_bytes: usize,
+    operator: &'static dyn MergeOperator,
 }
 
 impl MemtableWriter {
     /// Creates an empty memtable, which allocates its arena on first use.
-    pub fn new() -> Self {
-        Self::default()
+    pub fn new(operator: &'static dyn MergeOperator) -> Self {
+        let memtable = Memtable::default();
+        memtable
+            .statistics
+            .min_version
+            .store(u64::MAX, Ordering::Relaxed);
+        Self {
+            memtable: Arc::new(memtable),
+            filter_writer: FilterWriter::default(),
+            last_sequence_number: SequenceNumber::ZERO,
+            distinct_bytes: 0,
+            operator,
+        }
     }
 
     /// Returns the read side.
@@ -34,6 +46,7 @@ impl MemtableWriter {
     }
 
     /// Copies `entry` into the memtable. Of entries with equal key and `sequence_number`, the last wins.
+    /// An operand is folded into the previous entry of its key.
     ///
     /// # Panics
     ///
@@ -44,12 +57,25 @@ impl MemtableWriter {
 
     /// Equivalent to [`MemtableWriter::insert`] for each entry in order, but faster.
     pub fn insert_batch(&mut self, entries: &[Entry<'_>]) {
+        self.insert_batch_over_deletions(entries, &|_| false);
+    }
+
+    /// As [`Self::insert_batch`], but an operand takes a previous entry for a tombstone if `is_deleted`.
+    pub fn insert_batch_over_deletions(
+        &mut self,
+        entries: &[Entry<'_>],
+        is_deleted: &dyn Fn(&Entry<'_>) -> bool,
+    ) {
         let Memtable {
             tree,
             filter,
             statistics,
         } = &*self.memtable;
-        let mut inserter = Inserter::new(tree);
+        let min_version = entries.iter().map(|entry| entry.version).min();
+        statistics
+            .min_version
+            .fetch_min(min_version.unwrap_or(u64::MAX), Ordering::Relaxed);
+        let mut inserter = Inserter::new(tree, self.operator, is_deleted);
         for group in entries.chunks(GROUP_SIZE) {
             let hashes: ArrayVec<_, GROUP_SIZE> =
                 group.iter().map(|entry| KeyHash::new(entry.key)).collect();
@@ -75,7 +101,8 @@ impl MemtableWriter {
                 };
                 if inserter.insert(entry, leaf_hint) {
                     self.filter_writer.add_key(filter, hashes[index]);
-                    self.distinct_bytes += entry.key.len() + entry.value.map_or(0, <[u8]>::len);
+                    self.distinct_bytes +=
+                        entry.key.len() + entry.value.into_bytes().map_or(0, <[u8]>::len);
                 }
             }
         }

@@ -7,6 +7,7 @@ use std::thread;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_entry::Concatenation;
 use waybill_memtable::{Entry, Memtable, MemtableWriter, SequenceNumber};
 
 const LAST_SEQUENCE: u64 = if cfg!(miri) { 120 } else { 300_000 };
@@ -19,14 +20,14 @@ fn check_concurrent_reads(generate_key: impl Fn(u64) -> Vec<u8>) {
     let entries = Vec::from_iter(keys.iter().zip(1..).map(|(key, sequence)| Entry {
         key,
         version: sequence,
-        value: (sequence % 7 != 0).then_some(key),
+        value: (sequence % 7 != 0).then_some(&key[..]).into(),
         sequence_number: SequenceNumber(sequence),
     }));
     let mut sorted_entries = entries.clone();
     sorted_entries.sort_by_key(|entry| entry.key);
     let histories = Vec::from_iter(sorted_entries.chunk_by(|left, right| left.key == right.key));
 
-    let mut writer = MemtableWriter::new();
+    let mut writer = MemtableWriter::new(&Concatenation);
     let memtable = writer.get_memtable().clone();
     let published_sequence = AtomicU64::new(0);
     thread::scope(|scope| {

@@ -2,20 +2,22 @@
 
 use std::ops::Bound;
 
+use waybill_entry::Concatenation;
+use waybill_entry::EntryValue;
 use waybill_memtable::{Entry, MemtableWriter, SequenceNumber};
 
 fn create_entry<'a>(key: &'a [u8], value: &'a [u8], sequence_number: u64) -> Entry<'a> {
     Entry {
         key,
         version: sequence_number,
-        value: Some(value),
+        value: EntryValue::Put(value),
         sequence_number: SequenceNumber(sequence_number),
     }
 }
 
 #[test]
 fn empty_memtable_has_no_entries_and_no_arena() {
-    let mut writer = MemtableWriter::new();
+    let mut writer = MemtableWriter::new(&Concatenation);
     writer.insert_batch(&[]);
     let memtable = writer.get_memtable();
     assert_eq!(memtable.get(b"", SequenceNumber::MAX), None);
@@ -48,7 +50,7 @@ fn keys_and_values_of_all_sizes_outlive_the_writer() {
     let entries = Vec::from_iter(key_lengths.into_iter().zip(value_lengths).map(
         |(key_length, value_length)| create_entry(&bytes[..key_length], &bytes[..value_length], 1),
     ));
-    let mut writer = MemtableWriter::new();
+    let mut writer = MemtableWriter::new(&Concatenation);
     writer.insert_batch(&entries);
     let memtable = writer.get_memtable().clone();
     drop(writer);
@@ -65,7 +67,7 @@ fn keys_and_values_of_all_sizes_outlive_the_writer() {
 /// A linear walk of the history would take 10^11 steps.
 #[test]
 fn every_version_of_a_hot_key_is_found() {
-    let mut writer = MemtableWriter::new();
+    let mut writer = MemtableWriter::new(&Concatenation);
     for index in 1..=500_000 {
         writer.insert(create_entry(b"depot", b"", 2 * index));
     }
@@ -84,5 +86,6 @@ fn every_version_of_a_hot_key_is_found() {
 #[test]
 #[should_panic(expected = "sequence_number=4 is below the previous sequence_number=5")]
 fn decreasing_sequence_number_panics() {
-    MemtableWriter::new().insert_batch(&[create_entry(b"a", b"", 5), create_entry(b"b", b"", 4)]);
+    MemtableWriter::new(&Concatenation)
+        .insert_batch(&[create_entry(b"a", b"", 5), create_entry(b"b", b"", 4)]);
 }

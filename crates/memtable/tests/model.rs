@@ -6,6 +6,7 @@ use std::ops::Bound;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_entry::Concatenation;
 use waybill_memtable::{Entry, KeyHash, Memtable, MemtableWriter, SequenceNumber};
 
 /// Every entry of each key, oldest first.
@@ -83,12 +84,12 @@ fn check_against_model(keys: &[Vec<u8>], seed: u64) {
         Entry {
             key,
             version,
-            value,
+            value: value.into(),
             sequence_number: SequenceNumber(last_sequence),
         }
     }));
 
-    let (mut writer, mut model) = (MemtableWriter::new(), Model::default());
+    let (mut writer, mut model) = (MemtableWriter::new(&Concatenation), Model::default());
     let mut remaining = &entries[..];
     while !remaining.is_empty() {
         let batch;

@@ -3,17 +3,19 @@
 use std::iter;
 use std::ops::Bound;
 
+use waybill_entry::Concatenation;
+use waybill_entry::EntryValue;
 use waybill_memtable::{Entry, MemtableWriter, SequenceNumber, prepare_spare_page};
 
 /// Returns a memtable of about 20 MB whose values consist of `byte`.
 fn fill_memtable(byte: u8) -> MemtableWriter {
-    let mut writer = MemtableWriter::new();
+    let mut writer = MemtableWriter::new(&Concatenation);
     for index in 0..20_000u32 {
         let (key, value) = (&index.to_le_bytes(), Some(&[byte; 1000][..]));
         writer.insert(Entry {
             key,
             version: 1,
-            value,
+            value: value.into(),
             sequence_number: SequenceNumber(1),
         });
     }
@@ -41,7 +43,7 @@ fn pages_are_prepared_on_demand_and_recycled() {
             .scan(Bound::Unbounded, false, SequenceNumber(1));
         assert_eq!(
             entries
-                .filter(|entry| entry.value == Some(&[byte; 1000]))
+                .filter(|entry| entry.value == EntryValue::Put(&[byte; 1000]))
                 .count(),
             20_000
         );

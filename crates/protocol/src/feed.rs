@@ -71,6 +71,8 @@ pub struct FeedRequest {
     pub change_limit: u32,
     /// How long to wait for a commit if there is none after the cursor.
     pub wait_timeout: Duration,
+    /// Whether the client applies changes that are not whole rows.
+    pub accepts_partial_changes: bool,
 }
 
 impl Arguments<'_> {
@@ -79,6 +81,7 @@ impl Arguments<'_> {
             cursor: None,
             change_limit: DEFAULT_CHANGE_LIMIT,
             wait_timeout: Duration::ZERO,
+            accepts_partial_changes: false,
         };
         if !self.take_if_keyword("NOW") {
             let text = self.take_bytes("cursor")?;
@@ -98,6 +101,8 @@ impl Arguments<'_> {
             } else if self.take_if_keyword("WAIT") {
                 let wait_ms: u32 = self.take_number("WAIT")?;
                 request.wait_timeout = Duration::from_millis(wait_ms.into()).min(MAX_WAIT_TIMEOUT);
+            } else if self.take_if_keyword("PARTIAL") {
+                request.accepts_partial_changes = true;
             } else {
                 return Ok(request);
             }

@@ -14,5 +14,7 @@ pub const MAX_COMMIT_ID_BYTES: usize = 128;
 pub const MAX_NAME_BYTES: usize = 128;
 /// Maximum number of columns of a table.
 pub const MAX_COLUMN_COUNT: usize = 1024;
+/// The length of a value that `MERGE` sets in an import.
+pub const MAX_MERGED_VALUE_BYTES: usize = 8 << 10;
 /// Maximum number of tables of a database.
 pub const MAX_TABLE_COUNT: usize = 4096;

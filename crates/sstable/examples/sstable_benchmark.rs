@@ -12,6 +12,7 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
+use waybill_entry::EntryValue;
 use waybill_sstable::IoMode::Blocking;
 use waybill_sstable::{BlockCache, HashedKey, KeyPrefix, Sstable, SstableBuilder, SstableInfo};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
@@ -123,7 +124,7 @@ impl TestFile {
         let time = measure_cpu_time(|| {
             let mut builder = SstableBuilder::create(&file_system, &path, key_prefix).unwrap();
             for (key, version) in keys.chunks(keys.len() / row_count as usize).zip(0..) {
-                builder.add(key, version, Some(&value)).unwrap();
+                builder.add(key, version, EntryValue::Put(&value)).unwrap();
             }
             info = builder.finish().unwrap();
         });

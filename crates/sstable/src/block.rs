@@ -3,7 +3,7 @@
 //! ```text
 //! block: entry_count: u16 | prefix_length: u16 | entries_length: u32
 //!        | heads: [u32; entry_count] | entry offsets: [u16; entry_count] | entries
-//! entry: key length, with the tombstone flag in bit 15: u16 | version: u64 | key | value
+//! entry: key length, with a tombstone flag in bit 15 and an operand flag in bit 14: u16 | version: u64 | key | value
 //! ```
 //!
 //! All keys of a block share their first `prefix_length` bytes. A head is the next four bytes of a
@@ -14,6 +14,7 @@
 
 use std::ops::Range;
 
+use waybill_entry::EntryValue;
 use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
 
 use crate::extent::{self, PAGE_BYTES, read_array, read_u16};
@@ -26,6 +27,8 @@ const HEADS_OFFSET: usize = ENTRIES_LENGTH_OFFSET + 4;
 const SLOT_BYTES: usize = 6;
 const ENTRY_HEADER_BYTES: usize = 10;
 const TOMBSTONE_FLAG: u16 = 1 << 15;
+const OPERAND_FLAG: u16 = 1 << 14;
+const KEY_LENGTH_MASK: u16 = OPERAND_FLAG - 1;
 /// About ten ledger events, the length of a typical scan.
 const SCAN_PREFETCH_BYTES: usize = 1280;
 
@@ -35,10 +38,10 @@ const MAX_SHARED_BLOCK_BYTES: usize = 32 * 1024;
 const MAX_PADDING_DIVISOR: usize = 8;
 
 const _: () = assert!(MAX_SHARED_BLOCK_BYTES <= u16::MAX as usize);
-const _: () = assert!(crate::MAX_KEY_BYTES < TOMBSTONE_FLAG as usize);
+const _: () = assert!(crate::MAX_KEY_BYTES <= KEY_LENGTH_MASK as usize);
 
-/// A key, its version, and its value or `None` for a tombstone.
-pub type Entry<'a> = (&'a [u8], u64, Option<&'a [u8]>);
+/// A key, its version, and its value.
+pub type Entry<'a> = (&'a [u8], u64, EntryValue<&'a [u8]>);
 
 /// Returns the number of leading bytes that `left` and `right` share.
 #[inline]
@@ -68,7 +71,7 @@ fn get_head(suffix: &[u8]) -> u32 {
 /// Returns the key of the entry at `offset`.
 #[inline]
 fn read_key(entries: &[u8], offset: usize) -> &[u8] {
-    let key_length = read_u16(entries, offset) & !TOMBSTONE_FLAG;
+    let key_length = read_u16(entries, offset) & KEY_LENGTH_MASK;
     &entries[offset + ENTRY_HEADER_BYTES..][..key_length.into()]
 }
 
@@ -77,7 +80,7 @@ fn read_key(entries: &[u8], offset: usize) -> &[u8] {
 pub struct EntryHeader {
     pub version: u64,
     key: Range<usize>,
-    value_end: Option<usize>,
+    value_end: EntryValue<usize>,
 }
 
 impl EntryHeader {
@@ -118,8 +121,12 @@ impl<'a> Block<'a> {
         let key_start = start + ENTRY_HEADER_BYTES;
         EntryHeader {
             version: u64::from_le_bytes(read_array(self.bytes, start + 2)),
-            key: key_start..key_start + usize::from(flagged_length & !TOMBSTONE_FLAG),
-            value_end: (flagged_length & TOMBSTONE_FLAG == 0).then_some(end),
+            key: key_start..key_start + usize::from(flagged_length & KEY_LENGTH_MASK),
+            value_end: match flagged_length & !KEY_LENGTH_MASK {
+                0 => EntryValue::Put(end),
+                OPERAND_FLAG => EntryValue::Merge(end),
+                _ => EntryValue::Delete,
+            },
         }
     }
 
@@ -236,15 +243,20 @@ impl BlockBuilder {
     }
 
     #[inline]
-    pub fn add(&mut self, key: &[u8], version: u64, value: Option<&[u8]>) {
+    pub fn add(&mut self, key: &[u8], version: u64, value: EntryValue<&[u8]>) {
         let offset = u16::try_from(self.entries.len()).expect("a full block takes no entry");
         self.offsets.push(offset);
-        let flag = if value.is_some() { 0 } else { TOMBSTONE_FLAG };
+        let flag = match value {
+            EntryValue::Put(_) => 0,
+            EntryValue::Merge(_) => OPERAND_FLAG,
+            EntryValue::Delete => TOMBSTONE_FLAG,
+        };
         self.entries
             .extend_from_slice(&(key.len() as u16 | flag).to_le_bytes());
         self.entries.extend_from_slice(&version.to_le_bytes());
         self.entries.extend_from_slice(key);
-        self.entries.extend_from_slice(value.unwrap_or_default());
+        self.entries
+            .extend_from_slice(value.into_bytes().unwrap_or_default());
     }
 
     /// Appends the block to `output` and starts an empty one.

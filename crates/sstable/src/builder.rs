@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
+use waybill_entry::EntryValue;
 use waybill_vfs::{OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{BlockBuilder, get_common_length};
@@ -69,7 +70,7 @@ impl SstableBuilder {
         })
     }
 
-    /// Appends an entry. A `value` of `None` is a tombstone.
+    /// Appends an entry.
     ///
     /// # Panics
     /// If `key` is not above the previous key, or `key` or `value` exceeds its maximum length.
@@ -77,9 +78,9 @@ impl SstableBuilder {
         &mut self,
         key: &[u8],
         version: u64,
-        value: Option<&[u8]>,
+        value: EntryValue<&[u8]>,
     ) -> Result<(), StorageError> {
-        let value_length = value.map_or(0, <[u8]>::len);
+        let value_length = value.into_bytes().map_or(0, <[u8]>::len);
         assert!(
             key.len() <= MAX_KEY_BYTES && value_length <= MAX_VALUE_BYTES,
             "entry is too large: key length {}, value length {value_length}",
@@ -109,7 +110,7 @@ impl SstableBuilder {
         }
         self.block.add(key, version, value);
         self.info.entry_count += 1;
-        self.info.tombstone_count += u64::from(value.is_none());
+        self.info.tombstone_count += u64::from(value.is_tombstone());
 
         self.filter.add(key);
         // A prefix is already in the filter if it is the whole key or the previous key had it.
@@ -184,7 +185,7 @@ impl SstableBuilder {
             self.block.add(
                 &self.bounds[child.bound.clone()],
                 child.extent.encode(),
-                None,
+                EntryValue::Delete,
             );
         }
         parents.push(self.write_block(first_child.bound.clone())?);

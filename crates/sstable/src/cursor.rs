@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
-use crate::block::{Block, EntryHeader};
+use crate::block::{Block, Entry, EntryHeader};
 use crate::extent::{self, Extent};
 use crate::reader::ExtentReader;
 use crate::window::ReadWindow;
@@ -45,10 +45,9 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Returns the current key, version and value (`None` for a tombstone), or `None` at the end.
+    /// Returns the current key, version and value, or `None` at the end.
     #[inline]
-    #[expect(clippy::type_complexity, reason = "callers destructure the tuple")]
-    pub fn get_entry(&self) -> Option<(&[u8], u64, Option<&[u8]>)> {
+    pub fn get_entry(&self) -> Option<Entry<'_>> {
         Some(self.header.as_ref()?.get_entry(&self.block))
     }
 

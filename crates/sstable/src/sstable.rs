@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use waybill_entry::EntryValue;
 use waybill_prefetch::defer_prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
@@ -46,9 +47,9 @@ impl StoredValue {
         self.header.version
     }
 
-    /// Returns the value, or `None` for a tombstone.
+    /// Returns the row, operand or tombstone.
     #[inline]
-    pub fn get_value(&self) -> Option<&[u8]> {
+    pub fn get_value(&self) -> EntryValue<&[u8]> {
         self.header.get_entry(&self.block).2
     }
 }

@@ -5,6 +5,7 @@ mod common;
 use std::ops::Bound::Unbounded;
 
 use common::{Fixture, LARGE_CACHE_BYTES, PAGE_BYTES, check_cursor, generate_key, get_row};
+use waybill_entry::EntryValue;
 use waybill_faultfs::{Fault, Operation};
 use waybill_sstable::IoMode::Blocking;
 use waybill_sstable::{BlockCache, KeyPrefix, ReadError, SstableBuilder};
@@ -207,6 +208,6 @@ fn add_rejects_repeated_key() {
     } = Fixture::with_rows(0, 0);
     let mut builder =
         SstableBuilder::create(&file_system.to_shared(), &path, KeyPrefix::None).unwrap();
-    builder.add(b"key", 1, None).unwrap();
-    builder.add(b"key", 2, None).unwrap();
+    builder.add(b"key", 1, EntryValue::Delete).unwrap();
+    builder.add(b"key", 2, EntryValue::Delete).unwrap();
 }

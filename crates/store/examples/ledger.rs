@@ -15,9 +15,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use rustix::time::{ClockId, clock_gettime};
+use waybill_store::EntryValue;
 use waybill_store::{
-    IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId, TableOptions,
-    create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId,
+    TableOptions, create_store, read_checkpoint,
 };
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
@@ -81,7 +82,7 @@ fn create_row(table: TableId, key: &[u8], value_length: usize, lsn: u64) -> RowW
     RowWrite {
         table,
         key,
-        value: Some(&[7; 200][..value_length]),
+        value: EntryValue::Put(&[7; 200][..value_length]),
         version: lsn,
         commit_lsn: lsn,
     }
@@ -246,8 +247,14 @@ fn main() -> Result {
     std::fs::create_dir(directory)?;
     create_store(&file_system, directory, &[])?;
     let checkpoint = read_checkpoint(&file_system, directory)?;
-    let (store, mut writer) =
-        Store::open(&file_system, directory, checkpoint, Arc::new(()), options)?;
+    let (store, mut writer) = Store::open(
+        &file_system,
+        directory,
+        checkpoint,
+        Arc::new(()),
+        &Concatenation,
+        options,
+    )?;
     for table in SHIPMENTS..=COMMIT_IDS {
         let expires = table == COMMIT_IDS;
         let key_prefix = if expires {

@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+use waybill_store::EntryValue;
 use waybill_store::{
-    IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId, TableOptions,
-    create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId,
+    TableOptions, create_store, read_checkpoint,
 };
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
@@ -47,6 +48,7 @@ fn open_store(directory: &Path) -> Result<(Arc<Store<()>>, StoreWriter<()>)> {
         directory,
         checkpoint,
         Arc::new(()),
+        &Concatenation,
         options,
     )?)
 }
@@ -99,7 +101,7 @@ fn main() -> Result {
         writer.write_rows(&[RowWrite {
             table: TABLE,
             key: format_key(index).as_bytes(),
-            value: Some(&[7; 240]),
+            value: EntryValue::Put(&[7; 240]),
             version: 1,
             commit_lsn: 1,
         }]);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use waybill_entry::{EntryValue, FoldedEntry, MergeOperator};
 use waybill_memtable::Memtable;
 use waybill_sstable::{KeyPrefix, StoredValue};
 
@@ -16,10 +17,11 @@ pub(crate) enum Layer {
     Run(Arc<Run>),
 }
 
-/// A row or a point tombstone, borrowed from a memtable or a cached block.
+/// An entry that is borrowed from a memtable or a cached block, or folded from several.
 pub(crate) enum LayerEntry<'a> {
-    Memory(u64, Option<&'a [u8]>),
+    Memory(u64, EntryValue<&'a [u8]>),
     Stored(StoredValue),
+    Folded(FoldedEntry),
 }
 
 impl LayerEntry<'_> {
@@ -27,13 +29,15 @@ impl LayerEntry<'_> {
         match self {
             Self::Memory(version, _) => *version,
             Self::Stored(stored) => stored.get_version(),
+            Self::Folded(folded) => folded.get_version(),
         }
     }
 
-    pub fn get_value(&self) -> Option<&[u8]> {
+    pub fn get_value(&self) -> EntryValue<&[u8]> {
         match self {
             Self::Memory(_, value) => *value,
             Self::Stored(stored) => stored.get_value(),
+            Self::Folded(folded) => folded.get_value(),
         }
     }
 }
@@ -42,9 +46,15 @@ impl LayerEntry<'_> {
 pub struct Row<'a>(LayerEntry<'a>);
 
 impl<'a> Row<'a> {
-    /// Returns `None` for a tombstone.
-    pub(crate) fn from_entry(entry: LayerEntry<'a>) -> Option<Self> {
-        entry.get_value().is_some().then_some(Self(entry))
+    /// Converts the result of a lookup in all layers. Returns `None` for a tombstone.
+    pub(crate) fn from_entry(
+        mut entry: LayerEntry<'a>,
+        operator: &dyn MergeOperator,
+    ) -> Option<Self> {
+        if let LayerEntry::Folded(folded) = &mut entry {
+            folded.finish(operator);
+        }
+        (!entry.get_value().is_tombstone()).then_some(Self(entry))
     }
 
     /// Returns the version that the row was written with.
@@ -54,7 +64,10 @@ impl<'a> Row<'a> {
 
     /// Returns the bytes of the row.
     pub fn get_value(&self) -> &[u8] {
-        self.0.get_value().expect("a row is not a tombstone")
+        self.0
+            .get_value()
+            .into_bytes()
+            .expect("a row is not a tombstone")
     }
 }
 

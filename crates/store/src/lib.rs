@@ -1,7 +1,8 @@
 //! The state of a node: one log-structured merge tree per table, with checkpoints.
 //!
 //! A table is a list of layers, newest first: memtables, then runs of sorted files. The first
-//! layer that has a row, a tombstone or a range tombstone for a key decides its value. Row versions
+//! layer that has a row, a tombstone or a range tombstone for a key decides its value, together with
+//! the [operands](MergeOperator) in the layers above it. Row versions
 //! play no part in this, because imported rows are older than their commit.
 //!
 //! - [`StoreWriter`] applies commits. It performs no I/O.
@@ -34,12 +35,13 @@ pub use options::{StoreOptions, TableOptions};
 pub use read::result_cache::{CacheOutcome, MAX_CACHED_RESULT_BYTES, ResultKey};
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use store::{Store, StoreStatistics, TableStatistics};
+pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
 pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };
 pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
-pub use write::staging::{StagedRow, StagedView, Staging};
+pub use write::staging::{StagedView, Staging};
 pub use write::{RowWrite, StoreWriter};
 
 use waybill_memtable::SequenceNumber;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
+use waybill_entry::MergeOperator;
 use waybill_sstable::BlockCache;
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 
@@ -70,6 +71,7 @@ pub(crate) struct ManifestLock {
 /// An open store. `S` is the caller's schema, which is published together with each LSN.
 pub struct Store<S> {
     pub(crate) options: StoreOptions,
+    pub(crate) operator: &'static dyn MergeOperator,
     pub(crate) directory: Directory,
     /// Replaced only while `state` is locked.
     view: ArcSwap<View<S>>,
@@ -94,6 +96,7 @@ impl<S> Store<S> {
         directory: &Path,
         checkpoint: Checkpoint,
         schema: Arc<S>,
+        operator: &'static dyn MergeOperator,
         options: StoreOptions,
     ) -> Result<(Arc<Self>, StoreWriter<S>)> {
         let directory = Directory::new(
@@ -120,6 +123,7 @@ impl<S> Store<S> {
         let store = Arc::new(Self {
             checkpoint_bytes: options.checkpoint_bytes.into(),
             options,
+            operator,
             directory,
             view: ArcSwap::from_pointee(View {
                 lsn: state.durable.lsn,
@@ -127,6 +131,7 @@ impl<S> Store<S> {
                 schema,
                 tables: state.table_views.clone(),
                 corruption: Arc::default(),
+                operator,
                 span_queue: span_queue.clone(),
                 result_cache: result_cache.clone(),
             }),
@@ -298,6 +303,7 @@ impl<S> Store<S> {
         let (lsn, sequence, schema) =
             position.unwrap_or((old_view.lsn, old_view.sequence, &old_view.schema));
         self.view.store(Arc::new(View {
+            operator: self.operator,
             lsn,
             sequence,
             schema: schema.clone(),

@@ -9,7 +9,7 @@ use super::Span;
 use super::action::BoundAction;
 use super::batch::{CommitBatch, RowSlot, Transaction};
 use super::columns::check_row_size;
-use super::recent_writes::{RecentWrites, find_imported_row};
+use super::recent_writes::RecentWrites;
 use crate::catalog::Catalog;
 use crate::format::patch::{Assignment, decode_patch, patch_row};
 use crate::format::reader::get_row_version;
@@ -255,15 +255,8 @@ impl Executor {
             RowState::Untouched => {}
         }
         let arena = &context.batch.arena;
-        let imported = context
-            .import
-            .map(|import| find_imported_row(import, slot.table, slot.key.get_bytes(arena)));
-        let image = match imported.transpose()?.flatten() {
-            Some(image) => image,
-            None => context
-                .recent_writes
-                .reconcile(slot, arena, context.prefetch_lsn)?,
-        };
+        let image =
+            (context.recent_writes).reconcile(slot, arena, context.prefetch_lsn, context.import)?;
         self.add_work(image.as_ref().map_or(0, |image| image.1.len()))?;
         let image = image.map(|(version, value)| (version, Span::append(&mut self.values, &value)));
         self.rows[row_index] = RowState::Read(image);
@@ -366,7 +359,7 @@ impl Executor {
             Record::Row {
                 table: slot.table,
                 key: slot.key.get_bytes(arena),
-                value,
+                value: value.into(),
             }
             .encode(&mut self.records);
             self.record_ends.push(self.records.len());

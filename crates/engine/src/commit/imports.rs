@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use waybill_protocol::limits::MAX_MERGED_VALUE_BYTES;
 use waybill_protocol::{Arguments, Error, ErrorCode, Operation, RowAction};
-use waybill_store::TableId;
+use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
-use super::columns::encode_row;
+use super::columns::{encode_patch, encode_row};
 use super::{Completion, Outcome, Outcomes, SequencerInput};
 use crate::DatabaseOptions;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Table};
+use crate::format::operand::Operand;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
 
@@ -56,17 +58,10 @@ impl ImportPart {
                 key,
                 action,
             } = operations.take_operation(row_count)?;
-            let encode_record = || {
+            let encode_record = || -> Result<TableId, Error> {
                 let table = catalog.find_table(table_name)?;
                 row.clear();
-                let value = match action {
-                    RowAction::Put(pairs) => {
-                        encode_row(table, pairs, &mut row)?;
-                        Some(&row[..])
-                    }
-                    RowAction::Delete => None,
-                    _ => return Err(Error::invalid("an import allows only PUT and DELETE")),
-                };
+                let value = encode_imported_value(table, action, &mut row)?;
                 Record::Row {
                     table: table.id,
                     key,
@@ -93,6 +88,44 @@ impl ImportPart {
     pub(super) fn get_size_bytes(&self) -> usize {
         self.records.capacity()
     }
+}
+
+/// Encodes the effect of `action` into the empty `buffer`.
+fn encode_imported_value<'a>(
+    table: &Table,
+    action: RowAction<'_>,
+    buffer: &'a mut Vec<u8>,
+) -> Result<EntryValue<&'a [u8]>, Error> {
+    Ok(match action {
+        RowAction::Put(pairs) => {
+            encode_row(table, pairs, buffer)?;
+            EntryValue::Put(buffer)
+        }
+        RowAction::PutIfAbsent(pairs) => {
+            Operand::PutIfAbsent { row: &[] }.encode(buffer);
+            encode_row(table, pairs, buffer)?;
+            EntryValue::Merge(buffer)
+        }
+        RowAction::Merge(assignments) => {
+            // The row is not read, so only this bounds how far it can grow.
+            if let Some(length) = (assignments.pairs.clone().map(<[u8]>::len))
+                .find(|&length| length > MAX_MERGED_VALUE_BYTES)
+            {
+                return Err(Error::invalid(format_args!(
+                    "a value has {length} bytes, the limit for MERGE in an import is {MAX_MERGED_VALUE_BYTES}; use PUT, or MERGE in a commit"
+                )));
+            }
+            Operand::SetColumns { patch: &[] }.encode(buffer);
+            encode_patch(table, assignments, buffer)?;
+            EntryValue::Merge(buffer)
+        }
+        RowAction::Delete => EntryValue::Delete,
+        _ => {
+            return Err(Error::invalid(
+                "an import allows only PUT, PUTIFABSENT, MERGE and DELETE",
+            ));
+        }
+    })
 }
 
 struct OpenImport {

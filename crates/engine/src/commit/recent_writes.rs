@@ -10,12 +10,13 @@ use arc_swap::ArcSwap;
 use hashbrown::HashTable;
 use rangemap::RangeMap;
 use waybill_protocol::Error;
-use waybill_store::{IoMode, StagedView, TableId};
+use waybill_store::{EntryValue, FoldedEntry, IoMode, StagedView, TableId};
 use waybill_wal::Lsn;
 
 use super::Span;
 use super::batch::RowSlot;
 use crate::convert_storage_error;
+use crate::format::operand::RowMerger;
 
 /// Bounds the time that clearing a generation takes, and the cache footprint of its index.
 const MAX_RETAINED_ROW_COUNT: usize = 50_000;
@@ -50,13 +51,15 @@ struct Generation {
 }
 
 impl Generation {
-    /// Returns the state of a row if this generation changed it after `prefetch_lsn`.
+    /// Returns the state of a row if this generation replaced it after `prefetch_lsn`, without the
+    /// imports above it, which it adds to `imported`.
     #[inline]
     fn find_row(
         &self,
         slot: &RowSlot,
         key: &[u8],
         prefetch_lsn: Lsn,
+        imported: &mut Option<FoldedEntry>,
     ) -> Result<Option<RowImage<'_>>, Error> {
         if self.last_lsn <= prefetch_lsn {
             return Ok(None);
@@ -85,9 +88,7 @@ impl Generation {
             .rev()
             .take_while(|import| import.0 > newest_lsn)
         {
-            if let Some(image) = find_imported_row(import, slot.table, key)? {
-                return Ok(Some(image));
-            }
+            fold_imported_row(import, slot.table, key, imported)?;
         }
         Ok(newest)
     }
@@ -128,19 +129,26 @@ impl RecentRow {
     }
 }
 
-/// Returns the state of a row if `import` writes it.
+/// Adds what `import` writes to a row below `newer`, the effect of the later imports.
 ///
 /// This is the sequencer's only read. It reaches a file only if the import has spilled and that
 /// file's filter matches, and only for commits that were in flight when the import committed.
-pub fn find_imported_row(
+fn fold_imported_row(
     import: &StagedView,
     table: TableId,
     key: &[u8],
-) -> Result<Option<RowImage<'static>>, Error> {
-    match import.get(table, key, IoMode::Blocking) {
-        Ok(row) => Ok(row.map(|(version, value)| value.map(|value| (version, value.into())))),
-        Err(error) => Err(convert_storage_error(&error.into_storage_error())),
+    newer: &mut Option<FoldedEntry>,
+) -> Result<(), Error> {
+    let imported = (import.get(table, key, IoMode::Blocking))
+        .map_err(|error| convert_storage_error(&error.into_storage_error()))?;
+    match (newer, imported) {
+        (Some(newer), Some(older)) => {
+            newer.add_older(&RowMerger, older.get_version(), older.get_value())
+        }
+        (Some(_), None) => {}
+        (newer, imported) => *newer = imported,
     }
+    Ok(())
 }
 
 /// Two generations of writes. The older one is dropped once no prefetch can have missed it.
@@ -174,23 +182,38 @@ impl RecentWrites {
         prefetch_lsn >= self.floor_lsn
     }
 
-    /// Returns the current state of a row that was prefetched into `arena` at `prefetch_lsn`.
+    /// Returns the current state of a row that was prefetched into `arena` at `prefetch_lsn`, with
+    /// `import` applied to it.
     #[inline]
     pub fn reconcile<'a>(
         &'a self,
         slot: &RowSlot,
         arena: &'a [u8],
         prefetch_lsn: Lsn,
+        import: Option<&StagedView>,
     ) -> Result<RowImage<'a>, Error> {
         let key = slot.key.get_bytes(arena);
+        let mut imported = None;
+        if let Some(import) = import {
+            fold_imported_row(import, slot.table, key, &mut imported)?;
+        }
+        let mut image =
+            (slot.prefetched).map(|(version, value)| (version, value.get_bytes(arena).into()));
         for generation in [&self.current, &self.previous] {
-            if let Some(image) = generation.find_row(slot, key, prefetch_lsn)? {
-                return Ok(image);
+            if let Some(newer) = generation.find_row(slot, key, prefetch_lsn, &mut imported)? {
+                image = newer;
+                break;
             }
         }
-        Ok(slot
-            .prefetched
-            .map(|(version, value)| (version, value.get_bytes(arena).into())))
+        let Some(mut imported) = imported else {
+            return Ok(image);
+        };
+        match &image {
+            Some((version, row)) => imported.add_older(&RowMerger, *version, EntryValue::Put(row)),
+            None => imported.finish(&RowMerger),
+        }
+        Ok((imported.get_value().into_bytes())
+            .map(|row| (imported.get_version(), row.to_vec().into())))
     }
 
     #[inline]

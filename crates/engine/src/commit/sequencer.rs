@@ -301,7 +301,7 @@ impl Sequencer {
         if let Some(id) = &commit.id
             && let Some((lsn, fingerprint)) =
                 self.recent_writes
-                    .reconcile(&id.row, &batch.arena, prefetch_lsn)?
+                    .reconcile(&id.row, &batch.arena, prefetch_lsn, None)?
             && lsn >= input.commit_id_expiry_lsn
         {
             return answer_repeated_id(id, &batch.arena, lsn, &fingerprint);

@@ -2,12 +2,14 @@
 //! writes those bytes.
 
 pub mod inspect;
+pub mod operand;
 pub mod patch;
 pub mod payload;
 pub mod reader;
 pub mod record;
 pub mod row;
 pub mod schema;
+pub mod trailer;
 
 /// A checksummed frame does not follow the format.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +37,12 @@ pub fn append_varint(output: &mut Vec<u8>, mut value: u64) {
         value >>= 7;
     }
     output.push(value as u8);
+}
+
+/// Returns the number of bytes that [`append_varint`] appends.
+#[inline]
+pub fn get_varint_length(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
 }
 
 /// Appends a length and that many bytes.

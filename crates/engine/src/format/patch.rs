@@ -63,3 +63,30 @@ pub fn patch_row<'a>(
     }
     output.extend_from_slice(rest);
 }
+
+/// Returns whether [`decode_patch`] accepts `patch`, and finds ascending indexes below `column_count`.
+#[inline]
+pub fn is_valid_patch(patch: &[u8], column_count: usize) -> bool {
+    let (mut decoder, mut min_index) = (Decoder(patch), 0);
+    while !decoder.0.is_empty() {
+        match take_assignment(&mut decoder) {
+            Ok((index, _)) if (min_index..column_count).contains(&index) => min_index = index + 1,
+            _ => return false,
+        }
+    }
+    true
+}
+
+/// Appends the patch that has the effect of `older` and then `newer` to `output`.
+pub fn combine_patches(older: &[u8], newer: &[u8], output: &mut Vec<u8>) {
+    let mut older = decode_patch(older).peekable();
+    for assignment in decode_patch(newer) {
+        while let Some(preceding) = older.next_if(|older| older.0 <= assignment.0) {
+            if preceding.0 < assignment.0 {
+                append_assignment(output, preceding);
+            }
+        }
+        append_assignment(output, assignment);
+    }
+    older.for_each(|assignment| append_assignment(output, assignment));
+}

@@ -1,6 +1,6 @@
 //! Records: the resolved effects that commits and imports carry.
 
-use waybill_store::TableId;
+use waybill_store::{EntryValue, TableId};
 
 use super::schema::SchemaChange;
 use super::{Decoder, FormatError, append_bytes, append_varint};
@@ -9,15 +9,16 @@ const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const DELETE_RANGE: u8 = 3;
 const SCHEMA: u8 = 4;
+const MERGE: u8 = 5;
 
 /// One effect of a transaction.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Record<'a> {
-    /// The after-image of a row; `None` deletes it.
+    /// The after-image of a row, an [operand](super::operand) or a deletion.
     Row {
         table: TableId,
         key: &'a [u8],
-        value: Option<&'a [u8]>,
+        value: EntryValue<&'a [u8]>,
     },
     /// Deletes the rows of earlier transactions with `from <= key < before`.
     DeleteRange {
@@ -33,10 +34,14 @@ impl<'a> Record<'a> {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let (kind, table, first, second) = match *self {
             Self::Row { table, key, value } => (
-                if value.is_some() { PUT } else { DELETE },
+                match value {
+                    EntryValue::Put(_) => PUT,
+                    EntryValue::Merge(_) => MERGE,
+                    EntryValue::Delete => DELETE,
+                },
                 table,
                 key,
-                value,
+                value.into_bytes(),
             ),
             Self::DeleteRange {
                 table,
@@ -62,7 +67,7 @@ impl<'a> Record<'a> {
     pub fn decode(decoder: &mut Decoder<'a>) -> Result<Self, FormatError> {
         let kind = decoder.take_byte()?;
         match kind {
-            PUT | DELETE | DELETE_RANGE => {}
+            PUT | MERGE | DELETE | DELETE_RANGE => {}
             SCHEMA => {
                 let change = postcard::from_bytes(decoder.take_bytes()?);
                 return change.map(Self::Schema).map_err(FormatError::invalid);
@@ -79,12 +84,17 @@ impl<'a> Record<'a> {
             PUT => Self::Row {
                 table,
                 key,
-                value: Some(decoder.take_bytes()?),
+                value: EntryValue::Put(decoder.take_bytes()?),
+            },
+            MERGE => Self::Row {
+                table,
+                key,
+                value: EntryValue::Merge(decoder.take_bytes()?),
             },
             DELETE => Self::Row {
                 table,
                 key,
-                value: None,
+                value: EntryValue::Delete,
             },
             _ => Self::DeleteRange {
                 table,
@@ -107,7 +117,8 @@ mod tests {
             table: TableId, key: Vec<u8>, value: Option<Vec<u8>>,
         ) {
             for record in [
-                Record::Row { table, key: &key, value: value.as_deref() },
+                Record::Row { table, key: &key, value: value.as_deref().into() },
+                Record::Row { table, key: &key, value: EntryValue::Merge(&key) },
                 Record::DeleteRange { table, from: &key, before: b"z" },
                 Record::Schema(Box::new(SchemaChange::DropTable(table))),
             ] {

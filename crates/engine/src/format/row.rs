@@ -3,6 +3,8 @@
 
 use super::{Decoder, FormatError, append_bytes, append_varint};
 
+/// The index of the [trailer](super::trailer), which follows all columns.
+pub(super) const TRAILER_INDEX: usize = 8191;
 const VALID_ROW_REASON: &str = "the engine encoded this checksummed row";
 
 /// The value of a non-null column. Values of one type are ordered as `cmp` defines.
@@ -46,8 +48,13 @@ pub(super) fn take_value<'a>(
 /// Appends a column, whose `index` must be above those already in the row.
 #[inline]
 pub fn append_column(row: &mut Vec<u8>, index: usize, value: Value<'_>) {
-    append_varint(row, (index as u64) << 1 | u64::from(value.is_bytes()));
+    append_column_tag(row, index, value.is_bytes());
     append_value(row, value);
+}
+
+#[inline]
+pub(super) fn append_column_tag(row: &mut Vec<u8>, index: usize, is_bytes: bool) {
+    append_varint(row, (index as u64) << 1 | u64::from(is_bytes));
 }
 
 #[inline(always)]
@@ -61,7 +68,9 @@ fn take_column<'a>(decoder: &mut Decoder<'a>) -> Result<(usize, Value<'a>), Form
 pub fn decode_row(row: &[u8]) -> impl Iterator<Item = (usize, Value<'_>)> + Clone {
     let mut decoder = Decoder(row);
     std::iter::from_fn(move || {
-        (!decoder.0.is_empty()).then(|| take_column(&mut decoder).expect(VALID_ROW_REASON))
+        (!decoder.0.is_empty())
+            .then(|| take_column(&mut decoder).expect(VALID_ROW_REASON))
+            .filter(|column| column.0 != TRAILER_INDEX)
     })
 }
 

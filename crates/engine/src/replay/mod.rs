@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use waybill_store::EntryValue;
 use waybill_store::{KeyPrefix, RowWrite, StagedView, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
@@ -46,7 +47,7 @@ impl PendingRows<'_> {
                 .map(|(key, fingerprint, lsn)| RowWrite {
                     table: COMMIT_ID_TABLE,
                     key,
-                    value: Some(*fingerprint),
+                    value: EntryValue::Put(*fingerprint),
                     version: *lsn,
                     commit_lsn: *lsn,
                 }),

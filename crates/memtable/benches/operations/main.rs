@@ -13,6 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
+use waybill_entry::Concatenation;
 use waybill_memtable::{Entry, MemtableWriter, SequenceNumber};
 
 use crate::shapes::{SHAPES, Shape};
@@ -65,7 +66,7 @@ impl Workload {
         let entries = entries.map(|(key, sequence)| Entry {
             key,
             version: sequence,
-            value,
+            value: value.into(),
             sequence_number: SequenceNumber(sequence),
         });
         keys.shuffle(&mut random);
@@ -91,7 +92,12 @@ fn measure_nanos(count: usize, operation: impl FnOnce()) -> f64 {
 
 /// Loads the end of the value, so that its cache miss is measured too.
 fn read_entry(entry: Entry<'_>) {
-    black_box(entry.value.and_then(|value| value.last().copied()));
+    black_box(
+        entry
+            .value
+            .into_bytes()
+            .and_then(|value| value.last().copied()),
+    );
 }
 
 fn measure_round(workload: &Workload) -> [f64; COLUMNS.len()] {
@@ -101,8 +107,8 @@ fn measure_round(workload: &Workload) -> [f64; COLUMNS.len()] {
             batches.for_each(|batch| writer.insert_batch(batch))
         })
     };
-    let unbatched = measure_inserts(&mut MemtableWriter::new(), 1);
-    let mut writer = MemtableWriter::new();
+    let unbatched = measure_inserts(&mut MemtableWriter::new(&Concatenation), 1);
+    let mut writer = MemtableWriter::new(&Concatenation);
     let insert = measure_inserts(&mut writer, BATCH_ROW_COUNT);
     let memtable = writer.get_memtable();
 

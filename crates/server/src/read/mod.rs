@@ -19,7 +19,7 @@ use waybill_vfs::CacheMisses;
 
 pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
-pub use self::rows::write_columns;
+pub use self::rows::{write_columns, write_value};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 
 /// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.

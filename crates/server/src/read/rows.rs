@@ -24,9 +24,15 @@ pub fn write_columns(writer: &mut ReplyWriter<'_>, table: &TableDefinition, row:
     writer.begin_map(columns.clone().count());
     for (index, value) in columns {
         writer.write_bytes(table.columns[index].name.as_bytes());
-        match value {
-            Value::Integer(integer) => writer.write_decimal(integer),
-            Value::Bytes(bytes) => writer.write_bytes(bytes),
-        }
+        write_value(writer, value);
+    }
+}
+
+/// Writes the value of a column.
+#[inline(always)]
+pub fn write_value(writer: &mut ReplyWriter<'_>, value: Value<'_>) {
+    match value {
+        Value::Integer(integer) => writer.write_decimal(integer),
+        Value::Bytes(bytes) => writer.write_bytes(bytes),
     }
 }

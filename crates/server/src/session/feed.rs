@@ -4,14 +4,15 @@ use std::io;
 
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
-use waybill_engine::{Change, FeedSink};
+use waybill_engine::{Change, FeedSink, decode_patch};
 use waybill_protocol::{
-    Column, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, TableDefinition, UnsizedArray,
+    Column, Error, FeedCursor, FeedRequest, ProtocolVersion, ReplyWriter, TableDefinition,
+    UnsizedArray,
 };
 
 use super::{Failure, Session};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
-use crate::read::write_columns;
+use crate::read::{write_columns, write_value};
 
 /// A page ends once its encoding has reached this length.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -50,6 +51,13 @@ impl Session<'_> {
             });
             let result = self.transport.wait_for(task).await?;
             let (page, end, _permit) = result.map_err(io::Error::from)??;
+            if let Some(table) = page
+                .partial_table
+                .as_ref()
+                .filter(|_| !request.accepts_partial_changes)
+            {
+                return Err(reject_partial_change(table).into());
+            }
             Reservation::new(self.context.budget.clone()).reserve_reply(page.output.len())?;
             if page.transaction_count > 0 || Instant::now() >= deadline {
                 let mut writer = self.get_writer();
@@ -64,6 +72,13 @@ impl Session<'_> {
     }
 }
 
+fn reject_partial_change(table: &str) -> Error {
+    Error::invalid(format_args!(
+        "table {table} has a partial change: pass PARTIAL to FEED.READ and apply merge and \
+         put_if_absent changes, or run TABLE.SETLOG {table} ROWS and start from a new snapshot"
+    ))
+}
+
 /// The encoded transactions of one reply.
 struct Page {
     output: Vec<u8>,
@@ -73,6 +88,8 @@ struct Page {
     max_length: usize,
     /// The changes of the current transaction, and their number.
     changes: Option<(UnsizedArray, usize)>,
+    /// The table of the first change that is not a whole row.
+    partial_table: Option<String>,
 }
 
 impl Page {
@@ -84,11 +101,26 @@ impl Page {
             remaining_change_count: change_limit,
             max_length,
             changes: None,
+            partial_table: None,
         }
     }
 
     fn get_writer(&mut self) -> ReplyWriter<'_> {
         ReplyWriter::new(&mut self.output, self.version)
+    }
+
+    /// Starts a change whose last field is a map of columns.
+    fn begin_row_change(
+        &mut self,
+        kind: &str,
+        table: &TableDefinition,
+        key: &[u8],
+        version: u64,
+    ) -> ReplyWriter<'_> {
+        let mut writer = self.begin_change(kind, table, 3);
+        writer.write_bytes(key);
+        writer.write_integer(version);
+        writer
     }
 
     /// Starts a change that has `field_count` fields after the name of its table.
@@ -123,6 +155,9 @@ impl FeedSink for Page {
     }
 
     fn add_change(&mut self, change: Change<'_>) {
+        if let Change::Merge { table, .. } | Change::PutIfAbsent { table, .. } = change {
+            self.partial_table.get_or_insert_with(|| table.name.clone());
+        }
         match change {
             Change::Put {
                 table,
@@ -130,10 +165,39 @@ impl FeedSink for Page {
                 version,
                 row,
             } => {
-                let mut writer = self.begin_change("put", table, 3);
-                writer.write_bytes(key);
-                writer.write_integer(version);
-                write_columns(&mut writer, table, row);
+                write_columns(
+                    &mut self.begin_row_change("put", table, key, version),
+                    table,
+                    row,
+                );
+            }
+            Change::PutIfAbsent {
+                table,
+                key,
+                version,
+                row,
+            } => {
+                write_columns(
+                    &mut self.begin_row_change("put_if_absent", table, key, version),
+                    table,
+                    row,
+                );
+            }
+            Change::Merge {
+                table,
+                key,
+                version,
+                patch,
+            } => {
+                let mut writer = self.begin_row_change("merge", table, key, version);
+                writer.begin_map(decode_patch(patch).count());
+                for (index, value) in decode_patch(patch) {
+                    writer.write_bytes(table.columns[index].name.as_bytes());
+                    match value {
+                        Some(value) => write_value(&mut writer, value),
+                        None => writer.write_null(),
+                    }
+                }
             }
             Change::Delete { table, key } => self.begin_change("delete", table, 1).write_bytes(key),
             Change::DeleteRange {

@@ -36,7 +36,7 @@ impl Fixture {
         let mut builder =
             SstableBuilder::create(&file_system.to_shared(), path, key_prefix).unwrap();
         for (key, (version, value)) in &model {
-            builder.add(key, *version, value.as_deref()).unwrap();
+            builder.add(key, *version, value.as_deref().into()).unwrap();
         }
         Self {
             info: builder.finish().unwrap(),
@@ -101,7 +101,12 @@ pub fn generate_key(index: u64) -> Vec<u8> {
 
 pub fn get_row(table: &Sstable, key: &[u8], mode: IoMode) -> Result<Option<Row>, ReadError> {
     let stored = table.get(&HashedKey::new(key), mode)?;
-    Ok(stored.map(|stored| (stored.get_version(), stored.get_value().map(<[u8]>::to_vec))))
+    Ok(stored.map(|stored| {
+        (
+            stored.get_version(),
+            stored.get_value().into_bytes().map(<[u8]>::to_vec),
+        )
+    }))
 }
 
 /// Asserts that `cursor` yields exactly the `expected` rows and then stays at its end.
@@ -112,7 +117,7 @@ pub fn check_cursor<'a>(
     for (key, (version, value)) in expected {
         assert_eq!(
             cursor.get_entry(),
-            Some((&key[..], *version, value.as_deref()))
+            Some((&key[..], *version, value.as_deref().into()))
         );
         cursor.advance()?;
     }

@@ -47,7 +47,7 @@ fn compute_shadow_mask(newer: &Run, older: &Run, key_prefix: KeyPrefix) -> Resul
         let is_shadowed = newer.range_tombstones.find_covering(key).is_some()
             || newer
                 .get(&LookupKey::new(key_prefix, key), IoMode::Blocking)?
-                .is_some();
+                .is_some_and(|entry| !entry.get_value().is_operand());
         mask |= u64::from(is_shadowed) << index;
     }
     Ok(mask)

@@ -214,6 +214,11 @@ impl<S> Store<S> {
             builder.resume(&inputs[0]);
             inputs = &inputs[1..];
         }
+        builder.set_min_version(
+            inputs
+                .iter()
+                .fold(u64::MAX, |version, run| version.min(run.record.min_version)),
+        );
         // Otherwise the output would displace the pages that readers use.
         let seed = self.directory.get_next_number();
         if input_bytes >= 2 * file_bytes && is_mostly_uncached(inputs, seed) {
@@ -231,14 +236,14 @@ impl<S> Store<S> {
             });
             let mut iterator =
                 MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
-            while let Some(entry) = iterator.get_entry() {
+            while let Some(entry) = iterator.fold_entry(self.operator, job.is_bottom) {
                 if self.is_interrupted() {
                     return Ok(None);
                 }
                 if builder.get_written_bytes() >= file_bytes.max(1) {
                     break 'step Some(entry.key.to_vec());
                 }
-                if entry.value.is_some() || !job.is_bottom {
+                if !(entry.value.is_tombstone() && job.is_bottom) {
                     builder.add_entry(entry)?;
                 }
                 iterator.advance().map_err(ReadError::into_storage_error)?;

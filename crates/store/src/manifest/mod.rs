@@ -54,6 +54,8 @@ pub(crate) struct RunRecord {
     /// No key has greater bytes after its complete prefix. If these bytes increase with time, as
     /// event ids do, lookups of new keys and scans of the newest keys skip the older runs.
     pub max_suffix: Vec<u8>,
+    /// No write that went into the run, even an overwritten one, had a lower version.
+    pub min_version: u64,
 }
 
 impl RunRecord {

@@ -79,6 +79,7 @@ impl From<RunRecord> for super::RunRecord {
     fn from(run: RunRecord) -> Self {
         let convert_file = |file: FileRecord| Arc::new(file.into());
         Self {
+            min_version: 0,
             id: run.id,
             origin: run.origin,
             start_key: run.start_key,

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use waybill_entry::EntryValue;
 use waybill_memtable::{Entry, Scan};
 use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 use waybill_sstable::ReadError;
@@ -16,7 +17,7 @@ use crate::run::cursor::RunCursor;
 pub(crate) struct IteratorEntry<'a> {
     pub key: &'a [u8],
     pub version: u64,
-    pub value: Option<&'a [u8]>,
+    pub value: EntryValue<&'a [u8]>,
 }
 
 enum LayerCursor<'a> {
@@ -32,6 +33,7 @@ pub(crate) struct LayerIterator<'a> {
     cursor: LayerCursor<'a>,
     /// The [abbreviation](abbreviate_key) of the current key.
     abbreviation: u128,
+    pub is_at_operand: bool,
 }
 
 impl<'a> LayerIterator<'a> {
@@ -68,6 +70,7 @@ impl<'a> LayerIterator<'a> {
             options,
             cursor,
             abbreviation: 0,
+            is_at_operand: false,
         };
         Ok(source.load_abbreviation().then_some(source))
     }
@@ -104,11 +107,11 @@ impl<'a> LayerIterator<'a> {
     /// Must follow each move of the cursor. Returns whether it is at an entry within the range.
     #[inline]
     fn load_abbreviation(&mut self) -> bool {
-        let Some(IteratorEntry { key, .. }) = self.get_entry() else {
+        let Some(IteratorEntry { key, value, .. }) = self.get_entry() else {
             return false;
         };
         let is_included = self.options.includes(key);
-        self.abbreviation = abbreviate_key(key);
+        (self.abbreviation, self.is_at_operand) = (abbreviate_key(key), value.is_operand());
         is_included
     }
 

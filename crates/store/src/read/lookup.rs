@@ -5,6 +5,7 @@
 use std::mem;
 
 use smallvec::SmallVec;
+use waybill_entry::{EntryValue, FoldedEntry, MergeOperator};
 use waybill_memtable::KeyHash;
 use waybill_prefetch::defer_prefetch;
 use waybill_prefetch::interleave::yield_after_prefetch;
@@ -20,13 +21,14 @@ const PREFETCHED_VALUE_BYTES: usize = 256;
 /// For each run that can have the key: the index of its layer, the file, and its pinned filter line.
 type Candidates<'a> = SmallVec<[(usize, &'a Sstable, Option<FilterLine<'a>>); 24]>;
 
-/// Returns what the first of `layers` that decides `key` holds for it at `sequence`. A range
-/// tombstone is reported as a point tombstone with version 0.
+/// Returns the entry that has the effect of all `layers` on `key` at `sequence`. It is an operand if
+/// they have nothing else. A range tombstone is reported as a point tombstone with version 0.
 pub(crate) async fn find_entry<'a>(
     layers: &'a [Layer],
     key: LookupKey<'_>,
     sequence: SequenceNumber,
     mode: IoMode,
+    operator: &dyn MergeOperator,
 ) -> Result<Option<LayerEntry<'a>>, ReadError> {
     let (bytes, hash) = (key.abbreviated.bytes, KeyHash::new(key.abbreviated.bytes));
     for layer in layers {
@@ -37,6 +39,9 @@ pub(crate) async fn find_entry<'a>(
     yield_after_prefetch().await;
     let mut candidates = Candidates::new();
     let mut has_found_candidates = false;
+    let mut operands: Option<FoldedEntry> = None;
+    // The runs whose entries all follow this version hold nothing that `operands` lacks.
+    let mut base_version = u64::MAX;
     for (index, layer) in layers.iter().enumerate() {
         let fragment = layer.get_range_tombstones().find_covering(bytes);
         let mut entry = None;
@@ -63,7 +68,13 @@ pub(crate) async fn find_entry<'a>(
                 && layer_index == index
             {
                 candidates.pop();
+                let is_superseded = || {
+                    layer
+                        .as_run()
+                        .is_some_and(|run| run.record.min_version > base_version)
+                };
                 let is_admitted = match line {
+                    _ if operands.is_some() && is_superseded() => false,
                     Some(line) => line.admits(&key.hashed),
                     None => file.may_contain(&key.hashed, mode)?,
                 };
@@ -73,16 +84,34 @@ pub(crate) async fn find_entry<'a>(
             }
         }
         if let Some(entry) = entry {
-            if let Some(value) = entry.get_value() {
-                defer_prefetch(&value[..value.len().min(PREFETCHED_VALUE_BYTES)]);
-            }
-            return Ok(Some(entry));
+            let (version, value) = (entry.get_version(), entry.get_value());
+            let folded = match &mut operands {
+                Some(folded) => {
+                    folded.add_older(operator, version, value);
+                    folded
+                }
+                None if value.is_operand() => operands.insert(FoldedEntry::new(version, value)),
+                None => {
+                    if let EntryValue::Put(row) = value {
+                        defer_prefetch(&row[..row.len().min(PREFETCHED_VALUE_BYTES)]);
+                    }
+                    return Ok(Some(entry));
+                }
+            };
+            let EntryValue::Merge(operand) = folded.get_value() else {
+                break;
+            };
+            base_version = operator.get_base_version(operand).unwrap_or(u64::MAX);
         }
         if fragment.is_some() {
-            return Ok(Some(LayerEntry::Memory(0, None)));
+            let Some(folded) = &mut operands else {
+                return Ok(Some(LayerEntry::Memory(0, EntryValue::Delete)));
+            };
+            folded.finish(operator);
+            break;
         }
     }
-    Ok(None)
+    Ok(operands.map(LayerEntry::Folded))
 }
 
 /// Appends the candidates among `layers`, oldest first, and defers the prefetches of their filters.

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 
 use smallvec::SmallVec;
+use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_prefetch::interleave::run_to_completion;
 use waybill_sstable::{IoMode, ReadError};
 
@@ -52,6 +53,8 @@ pub(crate) struct MergingIterator<'a> {
     leading_source: Option<usize>,
     fragment_cursors: Vec<FragmentCursor<'a>>,
     skip_count: u64,
+    /// The buffers of [`Self::fold_entry`].
+    folded: FoldedEntry,
     pub span_finder: SpanFinder,
 }
 
@@ -88,6 +91,7 @@ impl<'a> MergingIterator<'a> {
             leading_source: None,
             fragment_cursors: fragment_cursors.collect(),
             skip_count: 0,
+            folded: FoldedEntry::default(),
             span_finder: SpanFinder::new(options.min_tombstone_span_length),
         }
     }
@@ -99,9 +103,56 @@ impl<'a> MergingIterator<'a> {
         }
     }
 
+    /// Returns the newest entry of the current key.
     #[inline]
     pub fn get_entry(&self) -> Option<IteratorEntry<'_>> {
         self.sources[*self.order.last()?].get_entry()
+    }
+
+    /// Returns the entry that has the effect of all entries of the current key. It is never an operand
+    /// if `is_bottom`, which states that the table has no older layer.
+    #[inline]
+    pub fn fold_entry(
+        &mut self,
+        operator: &dyn MergeOperator,
+        is_bottom: bool,
+    ) -> Option<IteratorEntry<'_>> {
+        if !self.sources[*self.order.last()?].is_at_operand {
+            return self.get_entry();
+        }
+        self.fold_operands(operator, is_bottom);
+        Some(IteratorEntry {
+            key: self.get_entry()?.key,
+            version: self.folded.get_version(),
+            value: self.folded.get_value(),
+        })
+    }
+
+    fn fold_operands(&mut self, operator: &dyn MergeOperator, is_bottom: bool) {
+        let current = self.order[self.order.len() - 1];
+        let newest = self.sources[current]
+            .get_entry()
+            .expect("the source is valid");
+        self.folded.reset(newest.version, newest.value);
+        for rank in (0..self.order.len() - 1).rev() {
+            let index = self.order[rank];
+            if self.sources[index]
+                .compare_key(&self.sources[current])
+                .is_ne()
+            {
+                break;
+            }
+            if self.find_hiding_fragment(index).is_some() {
+                return self.folded.finish(operator);
+            }
+            let older = self.sources[index]
+                .get_entry()
+                .expect("the source is valid");
+            self.folded.add_older(operator, older.version, older.value);
+        }
+        if is_bottom {
+            self.folded.finish(operator);
+        }
     }
 
     /// Moves to the next key that is not hidden. There must be a current entry.

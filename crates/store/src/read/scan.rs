@@ -7,6 +7,7 @@
 use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
+use waybill_entry::MergeOperator;
 use waybill_prefetch::interleave::{join_lookups, run_to_completion, yield_after_prefetch};
 use waybill_sstable::{FilterLine, ReadError};
 
@@ -45,6 +46,7 @@ impl<'a> UnopenedLayer<'a> {
 pub(crate) async fn scan_layers<'a>(
     layers: &'a [Layer],
     options: IteratorOptions<'a>,
+    operator: &dyn MergeOperator,
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
 ) -> Result<Vec<TombstoneSpan>, ReadError> {
     // The layers that are due first come last.
@@ -84,10 +86,10 @@ pub(crate) async fn scan_layers<'a>(
         if iterator.skip_hidden_entry()? {
             continue;
         }
-        let Some(entry) = iterator.get_entry() else {
+        let Some(entry) = iterator.fold_entry(operator, true) else {
             break;
         };
-        match entry.value {
+        match entry.value.into_bytes() {
             Some(value) if visit(entry.key, entry.version, value).is_break() => break,
             Some(_) => iterator.span_finder.end_span(),
             None => iterator.count_skipped_entry()?,

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
+use waybill_entry::MergeOperator;
 use waybill_prefetch::interleave::{run_interleaved, run_to_completion};
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 use waybill_vfs::StorageError;
@@ -40,6 +41,7 @@ pub struct View<S> {
     pub(crate) tables: Arc<Vec<TableView>>,
     /// The first damage that a read has found. All views of a store share it.
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
+    pub(crate) operator: &'static dyn MergeOperator,
     pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) result_cache: Arc<ResultCache>,
 }
@@ -96,9 +98,9 @@ impl<S> View<S> {
             return Ok(None);
         };
         let key = LookupKey::new(table.key_prefix, key);
-        let result = find_entry(&table.layers, key, self.sequence, mode).await;
+        let result = find_entry(&table.layers, key, self.sequence, mode, self.operator).await;
         let entry = result.inspect_err(|error| self.record_error(error))?;
-        Ok(entry.and_then(Row::from_entry))
+        Ok(entry.and_then(|entry| Row::from_entry(entry, self.operator)))
     }
 
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
@@ -143,7 +145,7 @@ impl<S> View<S> {
             },
             min_tombstone_span_length: Some(self.span_queue.min_tombstone_span_length),
         };
-        let result = scan_layers(&table.layers, options, visit).await;
+        let result = scan_layers(&table.layers, options, self.operator, visit).await;
         for span in result.inspect_err(|error| self.record_error(error))? {
             self.span_queue.push(SpanReport {
                 table: table.id,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use waybill_entry::EntryValue;
 use waybill_sstable::{KeyPrefix, SstableBuilder};
 
 use crate::Result;
@@ -90,6 +91,10 @@ impl<'a> RunBuilder<'a> {
         self.files = run.files.clone();
     }
 
+    pub fn set_min_version(&mut self, min_version: u64) {
+        self.record.min_version = min_version;
+    }
+
     pub fn set_origin(&mut self, origin: u64) {
         self.record.origin = origin;
     }
@@ -124,8 +129,9 @@ impl<'a> RunBuilder<'a> {
         if let Some(suffix) = get_suffix(self.key_prefix, entry.key) {
             self.record.include_suffix(suffix);
         }
-        let entry_bytes =
-            entry.key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
+        let entry_bytes = entry.key.len()
+            + entry.value.into_bytes().map_or(0, <[u8]>::len)
+            + ENTRY_OVERHEAD_BYTES;
         self.record.key_sample.add(entry.key, entry_bytes as u64);
         file.entry_count += 1;
         if file.sstable.get_length() >= self.file_bytes || file.entry_count == MAX_FILE_ENTRY_COUNT
@@ -196,7 +202,7 @@ impl<'a> RunBuilder<'a> {
         for fragment in range_tombstones.iter() {
             builder
                 .sstable
-                .add(&fragment.from, 0, Some(&fragment.before))?;
+                .add(&fragment.from, 0, EntryValue::Put(&fragment.before))?;
         }
         let file = builder.finish(self.directory)?;
         self.written_bytes += file.get_length();

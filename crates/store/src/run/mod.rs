@@ -211,7 +211,7 @@ fn read_range_tombstones(
     let mut range_tombstones = RangeTombstones::default();
     let mut cursor = file.sstable.scan_sequentially(Bound::Unbounded)?;
     while let Some((from, _, before)) = cursor.get_entry() {
-        let before = before.ok_or_else(|| {
+        let before = before.into_bytes().ok_or_else(|| {
             let path = directory.get_file_path(file.record.number);
             ReadError::Storage(StorageError::corrupt(&path, 0, "range without an end"))
         })?;

@@ -34,13 +34,19 @@ impl ActiveLayer {
 
     /// Returns whether the range tombstones have changed.
     pub fn insert_entries(&mut self, entries: &[Entry<'_>]) -> bool {
-        self.memtable.writer.insert_batch(entries);
+        let is_deleted = |entry: &Entry<'_>| {
+            (self.range_tombstones.find_covering(entry.key))
+                .is_some_and(|fragment| entry.sequence_number < fragment.sequence)
+        };
+        self.memtable
+            .writer
+            .insert_batch_over_deletions(entries, &is_deleted);
         if let Some(entry) = entries.last() {
             self.last_entry_sequence = entry.sequence_number;
         }
         let mut has_changed = false;
         if !self.range_tombstones.is_empty() {
-            for entry in entries.iter().filter(|entry| entry.value.is_some()) {
+            for entry in entries.iter().filter(|entry| !entry.value.is_tombstone()) {
                 has_changed |= self.range_tombstones.record_row(entry.key);
             }
         }
@@ -62,7 +68,7 @@ impl ActiveLayer {
         let mut iterator = iterator.expect("a memtable needs no I/O");
         while iterator
             .get_entry()
-            .is_some_and(|entry| entry.value.is_none())
+            .is_some_and(|entry| entry.value.is_tombstone())
         {
             iterator.advance().expect("a memtable needs no I/O");
         }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use waybill_entry::MergeOperator;
 use waybill_memtable::{Memtable, MemtableWriter};
 use waybill_sstable::KeyPrefix;
 
@@ -62,8 +63,9 @@ impl FlushQueue {
         table: TableId,
         key_prefix: KeyPrefix,
         origin: Option<u64>,
+        operator: &'static dyn MergeOperator,
     ) -> OpenMemtable {
-        let writer = MemtableWriter::new();
+        let writer = MemtableWriter::new(operator);
         let memtable = writer.get_memtable();
         self.memtables.lock().push(memtable.clone());
         let slot = Arc::new(LayerSlot {
@@ -156,6 +158,9 @@ impl<S> Store<S> {
             self.options.file_bytes,
             expected_bytes,
         );
+        if let Layer::Memory(memtable, _) = &layers[0] {
+            builder.set_min_version(memtable.get_min_version());
+        }
         if let Some(origin) = slot.origin {
             builder.set_origin(origin);
         }

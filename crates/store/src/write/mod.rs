@@ -16,6 +16,7 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use waybill_entry::EntryValue;
 use waybill_memtable::Entry;
 
 use self::active_layer::ActiveLayer;
@@ -27,15 +28,15 @@ use crate::read::prefix_versions::PrefixId;
 use crate::state::Edit;
 use crate::{KeyPrefix, SequenceNumber, Store, TableId, TableOptions};
 
-/// The new image of one row.
+/// A write of one row.
 #[derive(Clone, Copy, Debug)]
 pub struct RowWrite<'a> {
     /// The table of the row.
     pub table: TableId,
     /// The key of the row.
     pub key: &'a [u8],
-    /// The bytes of the row, or `None` to delete it.
-    pub value: Option<&'a [u8]>,
+    /// The new row, an operand or a deletion.
+    pub value: EntryValue<&'a [u8]>,
     /// Returned with the row. It does not affect precedence.
     pub version: u64,
     /// The LSN of the commit. It never decreases from one write to the next.
@@ -134,6 +135,7 @@ impl<S> StoreWriter<S> {
 
     /// Deletes the rows of `table` with `from <= key < before` that earlier commits or committed
     /// stagings wrote. Rows from [`StoreWriter::write_rows`] with the same `commit_lsn` remain.
+    /// Must precede the operands of its commit, which would already be folded into deleted rows.
     pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
         let sequence = self.assign_sequence_number(commit_lsn);
         let stamps = &self.store.result_cache.prefix_versions;
@@ -250,7 +252,8 @@ impl<S> StoreWriter<S> {
         self.backlog.memory_bytes -= old_layer.map_or(0, ActiveLayer::get_memory_bytes);
         let layer = table.active_layer.get_or_insert_with(|| {
             let queue = &self.store.flush_queue;
-            let memtable = queue.create_memtable(id, table.options.key_prefix, None);
+            let memtable =
+                queue.create_memtable(id, table.options.key_prefix, None, self.store.operator);
             self.unpublished_edits
                 .push(Edit::AddLayer(memtable.slot.clone()));
             ActiveLayer::new(memtable)

@@ -6,6 +6,7 @@ use std::ops::Bound;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_memtable::Entry;
 use waybill_prefetch::interleave::run_to_completion;
 use waybill_sstable::{IoMode, ReadError};
@@ -20,9 +21,6 @@ use crate::{SequenceNumber, TableId};
 
 /// The memtable of each table that a staging currently fills. [`StagingBudget`] also refers to these.
 type StagedMemtables = Mutex<BTreeMap<TableId, OpenMemtable>>;
-
-/// The version and value of a staged write. A value of `None` is a deletion.
-pub type StagedRow = (u64, Option<Vec<u8>>);
 
 /// Rows that no view shows until [`commit_staging`](crate::StoreWriter::commit_staging). Dropping
 /// the staging and its [`StagedView`]s discards them.
@@ -40,32 +38,42 @@ impl Staging {
 }
 
 /// Reads the rows of a [`Staging`] from any thread.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct StagedView {
     /// Oldest first. Replaced as a whole, so that a reader holds the lock only for a clone.
     slots: Arc<RwLock<Arc<Vec<Arc<LayerSlot>>>>>,
+    operator: &'static dyn MergeOperator,
 }
 
 impl StagedView {
-    /// Returns the last staged write of `key` in `table`, or `None` if there is none.
+    /// Returns the effect of the staged writes of `key` in `table`, or `None` if there is none.
     pub fn get(
         &self,
         table: TableId,
         key: &[u8],
         mode: IoMode,
-    ) -> Result<Option<StagedRow>, ReadError> {
+    ) -> Result<Option<FoldedEntry>, ReadError> {
         let slots = self.get_slots();
-        for slot in slots.iter().rev().filter(|slot| slot.table == table) {
-            let key = LookupKey::new(slot.key_prefix, key);
-            let layers = [slot.get_layer()];
-            if let Some(entry) =
-                run_to_completion(find_entry(&layers, key, SequenceNumber::MAX, mode))?
-            {
-                let value = entry.get_value().map(<[u8]>::to_vec);
-                return Ok(Some((entry.get_version(), value)));
-            }
-        }
-        Ok(None)
+        let mut slots = slots
+            .iter()
+            .rev()
+            .filter(|slot| slot.table == table)
+            .peekable();
+        let Some(key) = slots
+            .peek()
+            .map(|slot| LookupKey::new(slot.key_prefix, key))
+        else {
+            return Ok(None);
+        };
+        let layers: Vec<_> = slots.map(|slot| slot.get_layer()).collect();
+        let entry = run_to_completion(find_entry(
+            &layers,
+            key,
+            SequenceNumber::MAX,
+            mode,
+            self.operator,
+        ))?;
+        Ok(entry.map(|entry| FoldedEntry::new(entry.get_version(), entry.get_value())))
     }
 
     fn get_slots(&self) -> Arc<Vec<Arc<LayerSlot>>> {
@@ -117,7 +125,10 @@ impl<S> StoreWriter<S> {
         let staging = Staging {
             origin: self.store.directory.allocate_number(),
             memtables: Arc::default(),
-            view: StagedView::default(),
+            view: StagedView {
+                slots: Arc::default(),
+                operator: self.store.operator,
+            },
         };
         self.staging_budget.add_staging(&staging);
         staging
@@ -134,8 +145,12 @@ impl<S> StoreWriter<S> {
             let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
             let memtable = memtables.entry(id).or_insert_with(|| {
                 let queue = &self.store.flush_queue;
-                let memtable =
-                    queue.create_memtable(id, table.options.key_prefix, Some(staging.origin));
+                let memtable = queue.create_memtable(
+                    id,
+                    table.options.key_prefix,
+                    Some(staging.origin),
+                    self.store.operator,
+                );
                 staging.view.add_slot(memtable.slot.clone());
                 memtable
             });

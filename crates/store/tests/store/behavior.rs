@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use waybill_faultfs::FaultFileSystem;
+use waybill_store::EntryValue;
 use waybill_store::{
     Checkpoint, IoMode, ReadError, RowWrite, Staging, StoreOptions, install_checkpoint,
     verify_checkpoint_file,
@@ -16,7 +17,7 @@ fn stage_rows(fixture: &mut Fixture, staging: &mut Staging, indexes: std::ops::R
         let row = RowWrite {
             table: TABLE,
             key: &format_key(index),
-            value: Some(&[7; 100]),
+            value: EntryValue::Put(&[7; 100]),
             version: 0,
             commit_lsn: 0,
         };
@@ -99,7 +100,11 @@ fn staging_with_many_spills_causes_no_pressure_and_is_merged() {
     assert!(fixture.get_table_statistics().run_count <= 4);
     assert_eq!(list_versions(&fixture).len(), 20_000);
     let row = staged_view.get(TABLE, &format_key(5), IoMode::Blocking);
-    assert_eq!(row.unwrap(), Some((0, Some(vec![7; 100]))));
+    let row = row.unwrap().unwrap();
+    assert_eq!(
+        (row.get_version(), row.get_value()),
+        (0, EntryValue::Put(&[7; 100][..]))
+    );
 }
 
 #[test]

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use waybill_faultfs::FaultFileSystem;
+use waybill_store::EntryValue;
 use waybill_store::{
-    IoMode, KeyPrefix, ReadError, RowWrite, Store, StoreOptions, StoreWriter, TableId,
-    TableOptions, TableStatistics, View, create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, ReadError, RowWrite, Store, StoreOptions, StoreWriter,
+    TableId, TableOptions, TableStatistics, View, create_store, read_checkpoint,
 };
 use waybill_vfs::StorageError;
 
@@ -126,6 +127,7 @@ impl Fixture {
             directory,
             checkpoint,
             model.clone(),
+            &Concatenation,
             options.clone(),
         )?;
         Ok(Self {
@@ -174,14 +176,25 @@ impl Fixture {
     pub fn apply_to_model(&mut self, row: &RowWrite<'_>) {
         if let Some(table) = self.model.get_mut(&row.table) {
             match row.value {
-                Some(value) => table.insert(row.key.to_vec(), (row.version, value.to_vec())),
-                None => table.remove(row.key),
+                EntryValue::Put(value) => {
+                    table.insert(row.key.to_vec(), (row.version, value.to_vec()))
+                }
+                EntryValue::Merge(operand) => {
+                    let (_, value) = table.remove(row.key).unwrap_or_default();
+                    table.insert(row.key.to_vec(), (row.version, [&value, operand].concat()))
+                }
+                EntryValue::Delete => table.remove(row.key),
             };
         }
     }
 
     /// Writes a row as part of the commit at `self.lsn`.
     pub fn write_row(&mut self, table: TableId, key: &[u8], value: Option<&[u8]>) {
+        self.write_entry(table, key, value.into());
+    }
+
+    /// As [`Self::write_row`], for any kind of entry.
+    pub fn write_entry(&mut self, table: TableId, key: &[u8], value: EntryValue<&[u8]>) {
         let row = RowWrite {
             table,
             key,

@@ -9,16 +9,18 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use waybill_store::WriteLoad;
 use waybill_store::{
-    CacheOutcome, IoMode, KeyPrefix, ReadError, RowWrite, StagedRow, Staging, StoreOptions,
+    CacheOutcome, EntryValue, IoMode, KeyPrefix, ReadError, RowWrite, Staging, StoreOptions,
     TableId, TableOptions, View, run_to_completion,
 };
 use waybill_vfs::StorageError;
 
 use crate::fixture::{Fixture, Model, list_model_rows, scan_rows};
 
+type StagedEntry = (u64, EntryValue<Vec<u8>>);
+
 struct OpenStaging {
     staging: Staging,
-    rows: BTreeMap<(TableId, Vec<u8>), StagedRow>,
+    rows: BTreeMap<(TableId, Vec<u8>), StagedEntry>,
 }
 
 pub struct Workload {
@@ -231,6 +233,8 @@ impl Workload {
             if let Some(((table, key), row)) = open.rows.iter().choose(&mut self.random) {
                 let staged_view = open.staging.get_view();
                 let staged = read_with_fallback(|mode| staged_view.get(*table, key, mode));
+                let staged = staged
+                    .map(|entry| (entry.get_version(), entry.get_value().map(<[u8]>::to_vec)));
                 assert_eq!(staged.as_ref(), Some(row));
             }
         }
@@ -254,7 +258,7 @@ impl Workload {
 
     /// Returns rows that are scattered, or else confined to one prefix, so that some files do not
     /// overlap.
-    fn generate_rows(&mut self) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+    fn generate_rows(&mut self) -> Vec<(Vec<u8>, EntryValue<Vec<u8>>)> {
         let random = &mut self.random;
         let group = random
             .random_ratio(1, 2)
@@ -271,19 +275,29 @@ impl Workload {
             };
             let value = vec![random.random(); random.random_range(0..max_length)];
             let is_deletion = random.random_ratio(1, 3 * self.deletion_divisor);
-            (key, (!is_deletion).then_some(value))
+            match is_deletion {
+                true => (key, EntryValue::Delete),
+                false if value.len() < 100 => (key, EntryValue::Merge(value)),
+                false => (key, EntryValue::Put(value)),
+            }
         });
         rows.collect()
     }
 
     fn write_commit(&mut self, table: TableId) {
-        for _ in 0..self.random.random_range(1..4) {
+        for remaining_step_count in (0..self.random.random_range(1..4)).rev() {
             if self.random.random_ratio(1, 1 + self.deletion_divisor) {
                 let (from, before) = generate_range(&mut self.random);
                 self.fixture.delete_range(table, &from, &before);
             } else {
                 for (key, value) in self.generate_rows() {
-                    self.fixture.write_row(table, &key, value.as_deref());
+                    // No range delete of a commit may follow an operand.
+                    let value = match remaining_step_count {
+                        0 => value,
+                        _ => value.into_bytes().into(),
+                    };
+                    self.fixture
+                        .write_entry(table, &key, value.as_ref().map(Vec::as_slice));
                 }
             }
         }
@@ -302,16 +316,25 @@ impl Workload {
         let writes = rows.iter().map(|(key, value)| RowWrite {
             table,
             key,
-            value: value.as_deref(),
+            value: value.as_ref().map(Vec::as_slice),
             version,
             commit_lsn: 0,
         });
         let open = &mut self.stagings[index];
         let writes: Vec<_> = writes.collect();
         self.fixture.writer.stage_rows(&mut open.staging, &writes);
-        let rows = rows.into_iter();
-        open.rows
-            .extend(rows.map(|(key, value)| ((table, key), (version, value))));
+        for (key, value) in rows {
+            let value = match (open.rows.remove(&(table, key.clone())), value) {
+                (Some((_, EntryValue::Delete)), EntryValue::Merge(operand)) => {
+                    EntryValue::Put(operand)
+                }
+                (Some((_, older)), EntryValue::Merge(operand)) => {
+                    older.map(|older| [older, operand].concat())
+                }
+                (_, value) => value,
+            };
+            open.rows.insert((table, key), (version, value));
+        }
     }
 
     /// Discards a staging, or commits it, at times with more writes in the same commit.
@@ -330,7 +353,7 @@ impl Workload {
             fixture.apply_to_model(&RowWrite {
                 table: *table,
                 key,
-                value: value.as_deref(),
+                value: value.as_ref().map(Vec::as_slice),
                 version: *version,
                 commit_lsn: 0,
             });

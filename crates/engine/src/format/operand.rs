@@ -1,0 +1,308 @@
+//! An operand changes a row without containing it. It is a kind byte and that kind's fields:
+//!
+//! | Kind | Fields | Effect |
+//! |---|---|---|
+//! | 1 | base version, patch | Sets every column that has changed since the base version of the row |
+//! | 2 | patch | Sets columns, and creates the row if it is absent |
+//! | 3 | row | Creates the row if it is absent |
+//! | 4 | length and row, patch | Kind 3 and then kind 2. Only the store holds this kind |
+
+use waybill_store::{MergeOperator, MergeOutcome};
+use waybill_wal::Lsn;
+
+use super::patch::{append_assignment, combine_patches, decode_patch, is_valid_patch, patch_row};
+use super::row::{decode_row, is_valid_row};
+use super::trailer::{Lineage, append_patched_trailer, append_unknown_trailer, split_trailer};
+use super::{Decoder, FormatError, append_bytes, append_varint};
+
+const CUMULATIVE: u8 = 1;
+const SET_COLUMNS: u8 = 2;
+const PUT_IF_ABSENT: u8 = 3;
+const PUT_IF_ABSENT_AND_SET_COLUMNS: u8 = 4;
+
+/// A patch costs its readers a second lookup, so it must save at least this much.
+const MIN_SAVED_BYTES: usize = 64;
+/// The whole rows that renew the base of a frequently updated row add 1 byte to this many of patches.
+const PATCH_BYTES_PER_RENEWED_BYTE: usize = 2;
+
+/// A decoded operand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operand<'a> {
+    Cumulative { base_version: Lsn, patch: &'a [u8] },
+    SetColumns { patch: &'a [u8] },
+    PutIfAbsent { row: &'a [u8] },
+    PutIfAbsentAndSetColumns { row: &'a [u8], patch: &'a [u8] },
+}
+
+impl<'a> Operand<'a> {
+    /// Appends the operand. Its last field has no length, so the caller can append to that field.
+    #[inline]
+    pub fn encode(self, output: &mut Vec<u8>) {
+        let last_field = match self {
+            Self::Cumulative {
+                base_version,
+                patch,
+            } => {
+                output.push(CUMULATIVE);
+                append_varint(output, base_version);
+                patch
+            }
+            Self::SetColumns { patch } => {
+                output.push(SET_COLUMNS);
+                patch
+            }
+            Self::PutIfAbsent { row } => {
+                output.push(PUT_IF_ABSENT);
+                row
+            }
+            Self::PutIfAbsentAndSetColumns { row, patch } => {
+                output.push(PUT_IF_ABSENT_AND_SET_COLUMNS);
+                append_bytes(output, row);
+                patch
+            }
+        };
+        output.extend_from_slice(last_field);
+    }
+
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, FormatError> {
+        let mut decoder = Decoder(bytes);
+        Ok(match decoder.take_byte()? {
+            CUMULATIVE => Self::Cumulative {
+                base_version: decoder.take_varint()?,
+                patch: decoder.0,
+            },
+            SET_COLUMNS => Self::SetColumns { patch: decoder.0 },
+            PUT_IF_ABSENT => Self::PutIfAbsent { row: decoder.0 },
+            PUT_IF_ABSENT_AND_SET_COLUMNS => Self::PutIfAbsentAndSetColumns {
+                row: decoder.take_bytes()?,
+                patch: decoder.0,
+            },
+            kind => {
+                return Err(FormatError::invalid(format_args!(
+                    "unknown operand kind {kind}"
+                )));
+            }
+        })
+    }
+
+    /// Returns the row that replaces an absent one, and the patch that is applied then.
+    #[inline]
+    pub fn get_parts(self) -> (Option<&'a [u8]>, Option<&'a [u8]>) {
+        match self {
+            Self::Cumulative { patch, .. } | Self::SetColumns { patch } => (None, Some(patch)),
+            Self::PutIfAbsent { row } => (Some(row), None),
+            Self::PutIfAbsentAndSetColumns { row, patch } => (Some(row), Some(patch)),
+        }
+    }
+
+    /// Returns whether the parts can be decoded, and have only indexes below `column_count`.
+    pub fn is_valid(self, column_count: usize) -> bool {
+        let (row, patch) = self.get_parts();
+        row.is_none_or(|row| is_valid_row(row, column_count))
+            && patch.is_none_or(|patch| is_valid_patch(patch, column_count))
+    }
+}
+
+/// Encodes the update of the stored row `old_row` at `old_version` to `new_columns` as a cumulative
+/// operand, appends that to `operand`, and appends the trailer of the new stored row to `trailer`.
+/// Appends nothing and returns `false` if the whole row should be logged instead.
+#[inline]
+#[cfg_attr(not(test), expect(dead_code))]
+pub fn encode_update(
+    (old_version, old_row): (Lsn, &[u8]),
+    new_columns: &[u8],
+    operand: &mut Vec<u8>,
+    trailer: &mut Vec<u8>,
+) -> bool {
+    if new_columns.len() <= MIN_SAVED_BYTES {
+        return false;
+    }
+    let (old_columns, lineage) = split_trailer(old_row);
+    let (base_version, patched_indexes) = match lineage {
+        Lineage::Whole => (old_version, &[][..]),
+        Lineage::Patched {
+            base_version,
+            indexes,
+        } => (base_version, indexes),
+        Lineage::Unknown => return false,
+    };
+    let start = operand.len();
+    Operand::Cumulative {
+        base_version,
+        patch: &[],
+    }
+    .encode(operand);
+    let patch_start = operand.len();
+    append_differences(old_columns, new_columns, patched_indexes, operand);
+    let length = operand.len() - start;
+    // The base of a hot row should be in the memtable. A hash decides, so that no count is stored.
+    let renewal_period = (PATCH_BYTES_PER_RENEWED_BYTE * new_columns.len() / length) as u64;
+    let is_worthwhile = length + length.max(MIN_SAVED_BYTES) <= new_columns.len()
+        && !xxhash_rust::xxh3::xxh3_64(&old_version.to_le_bytes()).is_multiple_of(renewal_period);
+    match is_worthwhile {
+        true => append_patched_trailer(trailer, base_version, &operand[patch_start..]),
+        false => operand.truncate(start),
+    }
+    is_worthwhile
+}
+
+/// Appends an assignment for each column that differs between the rows or is in `patched_indexes`.
+fn append_differences(
+    old_columns: &[u8],
+    new_columns: &[u8],
+    patched_indexes: &[u8],
+    patch: &mut Vec<u8>,
+) {
+    let (mut old, mut new) = (
+        decode_row(old_columns).peekable(),
+        decode_row(new_columns).peekable(),
+    );
+    let mut decoder = Decoder(patched_indexes);
+    let mut patched = std::iter::from_fn(|| Some(decoder.take_varint().ok()? as usize)).peekable();
+    loop {
+        let next_indexes = [
+            old.peek().map(|column| column.0),
+            new.peek().map(|column| column.0),
+            patched.peek().copied(),
+        ];
+        let Some(index) = next_indexes.into_iter().flatten().min() else {
+            return;
+        };
+        let [old_value, new_value] = [&mut old, &mut new]
+            .map(|columns| Some(columns.next_if(|column| column.0 == index)?.1));
+        if patched.next_if_eq(&index).is_some() || old_value != new_value {
+            append_assignment(patch, (index, new_value));
+        }
+    }
+}
+
+/// Applies and combines the operands of rows.
+pub struct RowMerger;
+
+#[inline]
+fn decode_stored(operand: &[u8]) -> Operand<'_> {
+    Operand::decode(operand).expect("the engine encoded this checksummed operand")
+}
+
+impl MergeOperator for RowMerger {
+    fn apply(&self, row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+        let operand = decode_stored(operand);
+        let (default_row, patch) = operand.get_parts();
+        if row.is_some() && patch.is_none() {
+            return MergeOutcome::Unchanged;
+        }
+        let (columns, _) = split_trailer(row.or(default_row).unwrap_or_default());
+        patch_row(columns, decode_patch(patch.unwrap_or_default()), output);
+        match operand {
+            Operand::Cumulative {
+                base_version,
+                patch,
+            } => append_patched_trailer(output, base_version, patch),
+            _ => append_unknown_trailer(output),
+        }
+        MergeOutcome::Merged
+    }
+
+    fn combine(&self, older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+        let newer_patch = match decode_stored(newer) {
+            // The row exists after any operand.
+            Operand::PutIfAbsent { .. } => return MergeOutcome::Unchanged,
+            // Its base is a whole row, so the older operand follows the base too.
+            Operand::Cumulative { .. } => {
+                output.extend_from_slice(newer);
+                return MergeOutcome::Merged;
+            }
+            Operand::SetColumns { patch } | Operand::PutIfAbsentAndSetColumns { patch, .. } => {
+                patch
+            }
+        };
+        let (default_row, older_patch) = decode_stored(older).get_parts();
+        match default_row {
+            Some(row) => Operand::PutIfAbsentAndSetColumns { row, patch: &[] }.encode(output),
+            None => Operand::SetColumns { patch: &[] }.encode(output),
+        }
+        combine_patches(older_patch.unwrap_or_default(), newer_patch, output);
+        MergeOutcome::Merged
+    }
+
+    fn get_base_version(&self, operand: &[u8]) -> Option<u64> {
+        match decode_stored(operand) {
+            Operand::Cumulative { base_version, .. } => Some(base_version),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+    use waybill_store::{EntryValue, FoldedEntry};
+
+    use super::*;
+    use crate::format::row::Value;
+
+    type Entry = (Lsn, EntryValue<Vec<u8>>);
+
+    fn fold(entries: &[Entry]) -> Entry {
+        let mut entries = entries
+            .iter()
+            .rev()
+            .map(|(version, value)| (*version, value.as_ref().map(|bytes| &bytes[..])));
+        let (version, value) = entries.next().unwrap();
+        let mut folded = FoldedEntry::new(version, value);
+        entries.for_each(|(version, value)| folded.add_older(&RowMerger, version, value));
+        (folded.get_version(), folded.get_value().map(<[u8]>::to_vec))
+    }
+
+    fn encode(operand: Operand<'_>) -> EntryValue<Vec<u8>> {
+        let mut bytes = Vec::new();
+        operand.encode(&mut bytes);
+        assert_eq!(Operand::decode(&bytes), Ok(operand));
+        EntryValue::Merge(bytes)
+    }
+
+    proptest! {
+        #[test]
+        fn any_grouping_of_a_history_folds_to_its_row(
+            writes in vec((0..12, btree_map(0..8usize, prop::option::of(0..100usize), 0..4)), 1..30),
+            group_length in 1..6usize,
+        ) {
+            let mut entries: Vec<Entry> = vec![(0, EntryValue::Delete)];
+            let mut expected: Option<(Lsn, Vec<u8>)> = None;
+            for (version, (kind, lengths)) in (1..).zip(writes) {
+                let lengths: BTreeMap<usize, Option<usize>> = lengths;
+                let (text, mut patch, mut row, mut patched) = ([b'x'; 100], vec![], vec![], vec![]);
+                for (index, length) in lengths {
+                    append_assignment(&mut patch, (index, length.map(|length| Value::Bytes(&text[..length]))));
+                }
+                patch_row(&[], decode_patch(&patch), &mut row);
+                patch_row(&expected.clone().unwrap_or_default().1, decode_patch(&patch), &mut patched);
+                let (old_version, old_row) = fold(&entries);
+                let (mut operand, mut stored) = (Vec::new(), patched.clone());
+                let value;
+                (value, expected) = match (kind, old_row) {
+                    (0, _) => (EntryValue::Delete, None),
+                    (1, _) => (encode(Operand::SetColumns { patch: &patch }), Some((version, patched))),
+                    (2 | 3, _) => (encode(Operand::PutIfAbsent { row: &row }), expected.or(Some((version, row)))),
+                    (_, EntryValue::Put(old_row)) if encode_update((old_version, &old_row), &patched, &mut operand, &mut stored) => {
+                        let base = entries[RowMerger.get_base_version(&operand).unwrap() as usize].clone();
+                        let value = EntryValue::Merge(operand);
+                        prop_assert_eq!(fold(&[base, (version, value.clone())]), (version, EntryValue::Put(stored)));
+                        (value, Some((version, patched)))
+                    }
+                    _ => (EntryValue::Put(patched.clone()), Some((version, patched))),
+                };
+                entries.push((version, value));
+                let groups: Vec<_> = entries.chunks(group_length).map(fold).collect();
+                let one_by_one = entries.iter().cloned().reduce(|older, newer| fold(&[older, newer])).unwrap();
+                prop_assert_eq!(&fold(&groups), &one_by_one);
+                let columns = one_by_one.1.into_bytes().map(|row| (one_by_one.0, split_trailer(&row).0.to_vec()));
+                prop_assert_eq!(&columns, &expected);
+            }
+        }
+    }
+}

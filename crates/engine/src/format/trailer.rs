@@ -1,0 +1,59 @@
+//! A row that results from an operand ends in a trailer, which tells the next update what its
+//! cumulative patch must cover. Rows in the log have none, and clients never see one.
+//!
+//! A trailer is a `BYTES` column at [`TRAILER_INDEX`]. It is empty, or holds varints: the base
+//! version, and the index of each patched column in ascending order.
+
+use waybill_wal::Lsn;
+
+use super::patch::decode_patch;
+use super::row::{TRAILER_INDEX, Value, append_column, append_column_tag, split_row};
+use super::{Decoder, append_varint, get_varint_length};
+
+/// How a stored row relates to the last whole row that was logged for its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lineage<'a> {
+    /// It is that row.
+    Whole,
+    /// It differs from that row, which had `base_version`, at most in the columns at `indexes`.
+    Patched {
+        base_version: Lsn,
+        indexes: &'a [u8],
+    },
+    /// An import has changed it without reading it.
+    Unknown,
+}
+
+/// Returns the columns of a stored row, and what its trailer says.
+#[inline]
+pub fn split_trailer(row: &[u8]) -> (&[u8], Lineage<'_>) {
+    let (columns, Some(Value::Bytes(trailer)), _) = split_row(row, TRAILER_INDEX) else {
+        return (row, Lineage::Whole);
+    };
+    let mut decoder = Decoder(trailer);
+    let lineage = decoder
+        .take_varint()
+        .map_or(Lineage::Unknown, |base_version| Lineage::Patched {
+            base_version,
+            indexes: decoder.0,
+        });
+    (columns, lineage)
+}
+
+/// Appends the trailer of a row that results from the cumulative `patch`.
+#[inline]
+pub(super) fn append_patched_trailer(row: &mut Vec<u8>, base_version: Lsn, patch: &[u8]) {
+    let indexes = decode_patch(patch).map(|(index, _)| index as u64);
+    let fields = std::iter::once(base_version).chain(indexes);
+    append_column_tag(row, TRAILER_INDEX, true);
+    append_varint(
+        row,
+        fields.clone().map(get_varint_length).sum::<usize>() as u64,
+    );
+    fields.for_each(|field| append_varint(row, field));
+}
+
+/// Appends the trailer of [`Lineage::Unknown`].
+pub(super) fn append_unknown_trailer(row: &mut Vec<u8>) {
+    append_column(row, TRAILER_INDEX, Value::Bytes(&[]));
+}
