@@ -11,8 +11,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 use waybill_faultfs::{Fault, Operation};
+use waybill_testkit::{Damage, Direction, Image, Proxy};
 
-use crate::cluster::{Cluster, Damage, Direction, Image, Node, PRIMARY, Proxy};
+use crate::cluster::{Cluster, Node, PRIMARY};
 use crate::connection::{Info, wait_until};
 use crate::load::{Recorder, choose_item, join_thread};
 

@@ -6,9 +6,10 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
+use waybill_testkit::copy_directory;
 
 use crate::check::check_history;
-use crate::cluster::{Cluster, ClusterOptions, Node, Topology, copy_directory};
+use crate::cluster::{Cluster, ClusterOptions, Node, Topology};
 use crate::history::{Exchange, write_history};
 use crate::load::{LoadOptions, Recorder, record_history};
 

@@ -1,20 +1,15 @@
 //! A primary and its followers as local processes, each with its own disk and link.
 
-mod disk;
 mod node;
-mod proxy;
-mod socket_owner;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use waybill_testkit::{Disk, Image, Proxy};
 
-use disk::Disk;
-pub use disk::{Image, copy_directory};
-pub use node::{CORRUPTION_STATUS, Frame, Node};
-pub use proxy::{Damage, Direction, Proxy};
+pub use node::{CORRUPTION_STATUS, Node};
 
 pub const PRIMARY: usize = 0;
 
@@ -59,33 +54,33 @@ impl Cluster {
         let mut nodes: Vec<Mutex<Node>> = Vec::new();
         for (index, &address) in addresses.iter().enumerate() {
             let root = options.directory.join(format!("disk-{index}"));
+            let mut disk = Disk::create_plain(root)?;
+            if options.use_fuse {
+                disk.mount_faulty(options.seed.rotate_left(8) ^ index as u64, drop)?;
+            }
             let mut arguments = options.arguments.clone();
             let (proxy, upstream) = match options.topology {
                 Topology::Star if index == PRIMARY => (None, None),
                 Topology::Star => {
-                    let proxy = Proxy::start(addresses[PRIMARY])?;
-                    let upstream = proxy.address;
+                    let proxy = Proxy::start(&addresses[PRIMARY].to_string());
+                    let upstream = proxy.address.clone();
                     (Some(proxy), Some(upstream))
                 }
                 Topology::Mesh => {
-                    let proxy = Proxy::start(address)?;
+                    let proxy = Proxy::start(&address.to_string());
                     arguments.push(format!("--advertise={}", proxy.address));
                     (
                         Some(proxy),
                         nodes
                             .first()
-                            .map(|primary| primary.lock().get_proxy().address),
+                            .map(|primary| primary.lock().get_proxy().address.clone()),
                     )
                 }
             };
             nodes.push(Mutex::new(Node {
                 binary: options.binary.to_owned(),
                 address,
-                disk: Disk::create(
-                    root,
-                    options.seed.rotate_left(8) ^ index as u64,
-                    options.use_fuse,
-                )?,
+                disk,
                 proxy,
                 upstream,
                 arguments,
@@ -113,18 +108,19 @@ impl Cluster {
         let address = TcpListener::bind((original.address.ip(), 0))?.local_addr()?;
         let mut arguments = original.arguments.clone();
         if takes_address {
-            original.get_proxy().set_target(address);
+            original.get_proxy().set_target(&address.to_string());
         } else {
             arguments.retain(|argument| !argument.starts_with("--advertise="));
         }
-        let mut disk = Disk::create(original.output_path.with_file_name("disk-clone"), 0, true)?;
+        let mut disk = Disk::create_plain(original.output_path.with_file_name("disk-clone"))?;
+        disk.mount_faulty(0, drop)?;
         disk.replace_image(image)?;
         Ok(Node {
             binary: original.binary.clone(),
             address,
             disk,
             proxy: None,
-            upstream: original.upstream,
+            upstream: original.upstream.clone(),
             arguments,
             output_path: original.output_path.with_file_name("clone.log"),
             may_exit: true,
@@ -136,7 +132,7 @@ impl Cluster {
     /// Separates the running processes of `side` from the other nodes of a mesh, but not from
     /// clients. An empty `side` ends the partition.
     pub fn partition_nodes(&self, side: &[usize]) {
-        let get_process_id = |node: &Mutex<Node>| Some(node.lock().process.as_ref()?.id());
+        let get_process_id = |node: &Mutex<Node>| Some(node.lock().process.as_ref()?.get_id());
         let process_ids: Vec<_> = self.nodes.iter().map(get_process_id).collect();
         for (index, node) in self.nodes.iter().enumerate() {
             let blocked_ids: Vec<_> = (0..self.nodes.len())

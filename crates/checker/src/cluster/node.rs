@@ -1,42 +1,33 @@
 //! One `waybill serve` process with its disk.
 
 use std::fs::{self, OpenOptions};
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
+use rustix::process::Signal;
+use waybill_faultfs::FaultFileSystem;
+use waybill_testkit::{Disk, DumpedFrame, Process, Proxy, visit_frames};
 
-use super::disk::Disk;
-use super::proxy::Proxy;
 use crate::connection::{Info, wait_until};
 use crate::load::RECOVERY_TIMEOUT;
 
 pub const CORRUPTION_STATUS: i32 = 3;
 const PANIC_STATUS: i32 = 101;
 
-/// One line of `waybill wal dump --json`.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Frame {
-    pub lsn: u64,
-    pub kind: String,
-    pub file: PathBuf,
-    pub offset: u64,
-    pub length: u64,
-}
-
 pub struct Node {
+    /// Declared before `disk`, so that it is killed before the disk is unmounted.
+    pub process: Option<Process>,
     pub binary: PathBuf,
     pub address: SocketAddr,
     pub disk: Disk,
     /// In a star, a follower's link to the primary. In a mesh, the node's advertised address.
     pub proxy: Option<Proxy>,
     /// The value of `--follow`.
-    pub upstream: Option<SocketAddr>,
+    pub upstream: Option<String>,
     /// Further arguments of `waybill serve`.
     pub arguments: Vec<String>,
     /// Receives the output of all processes of this node.
@@ -45,7 +36,6 @@ pub struct Node {
     pub may_exit: bool,
     /// The highest result of `measure_peak_memory` over all processes of this node.
     pub peak_memory_bytes: u64,
-    pub process: Option<Child>,
 }
 
 impl Node {
@@ -95,17 +85,22 @@ impl Node {
         command
             .arg(format!("--listen={}", self.address))
             .args(&self.arguments);
-        command.args(self.upstream.map(|address| format!("--follow={address}")));
-        self.process = Some(command.stdout(output.try_clone()?).stderr(output).spawn()?);
+        command.args(
+            self.upstream
+                .iter()
+                .map(|address| format!("--follow={address}")),
+        );
+        self.process = Some(Process::spawn(
+            command.stdout(output.try_clone()?).stderr(output),
+        )?);
         self.may_exit = false;
         Ok(())
     }
 
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         self.measure_peak_memory();
-        // Once a process is reaped, its id may belong to another one.
-        if let (None, Some(process)) = (self.get_exit_status()?, &self.process) {
-            kill_process(Pid::from_child(process), signal)?;
+        if let Some(process) = &mut self.process {
+            process.send_signal(signal)?;
         }
         Ok(())
     }
@@ -114,7 +109,7 @@ impl Node {
         Ok(self
             .process
             .as_mut()
-            .map(Child::try_wait)
+            .map(Process::get_exit_status)
             .transpose()?
             .flatten())
     }
@@ -144,7 +139,11 @@ impl Node {
     /// Kills the process. Fails if it had already exited without a reason.
     pub fn crash(&mut self, loses_power: bool) -> Result<()> {
         self.send_signal(Signal::KILL)?;
-        self.disk.remount(loses_power)?;
+        self.disk.remount(if loses_power {
+            FaultFileSystem::simulate_power_loss
+        } else {
+            FaultFileSystem::simulate_kill
+        })?;
         match self.wait_for_exit()? {
             status if status.signal() == Some(Signal::KILL.as_raw()) => Ok(()),
             status => self.check_exit_status(status),
@@ -205,41 +204,15 @@ impl Node {
 
     /// Returns the most memory that the process has had resident, or `None` if it has exited.
     pub fn measure_peak_memory(&mut self) -> Option<u64> {
-        let process = self.process.as_mut()?;
-        let id = process.try_wait().ok()?.is_none().then(|| process.id())?;
-        let status = fs::read_to_string(format!("/proc/{id}/status")).ok()?;
-        let kib = status
-            .lines()
-            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
-        let bytes = kib.trim().parse::<u64>().ok()? << 10;
+        let is_running = self.get_exit_status().ok()?.is_none();
+        let process = self.process.as_ref().filter(|_| is_running)?;
+        let bytes = process.get_peak_memory_bytes()?;
         self.peak_memory_bytes = self.peak_memory_bytes.max(bytes);
         Some(bytes)
     }
 
     /// Calls `visit` for each frame in the log of the stopped node.
-    pub fn visit_frames(&self, mut visit: impl FnMut(Frame)) -> Result<()> {
-        let mut process = self
-            .create_command("wal dump --json")
-            .stdout(Stdio::piped())
-            .spawn()?;
-        let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
-        let result = output.lines().try_for_each(|line| -> Result<()> {
-            visit(serde_json::from_str(&line?)?);
-            Ok(())
-        });
-        let status = process.wait()?;
-        result?;
-        ensure!(status.success(), "waybill wal dump failed with {status}");
-        Ok(())
-    }
-}
-
-impl Drop for Node {
-    fn drop(&mut self) {
-        if let Some(process) = &mut self.process
-            && let Err(error) = process.kill().and_then(|()| process.wait())
-        {
-            eprintln!("cannot stop the node at {}: {error}", self.address);
-        }
+    pub fn visit_frames(&self, visit: impl FnMut(DumpedFrame)) -> Result<()> {
+        visit_frames(&self.binary, &self.disk.get_data_directory(), visit)
     }
 }

@@ -253,6 +253,7 @@ fn no_frame_is_shipped_while_its_sync_is_held() {
         return;
     };
     let proxy = Proxy::start(&primary.address);
+    proxy.start_recording();
     let follower = Node::create_follower(&proxy.address);
     for (index, pattern) in COMMIT_SYNCS.into_iter().enumerate() {
         let mut client = primary.connect();

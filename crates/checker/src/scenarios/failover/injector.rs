@@ -11,10 +11,11 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
+use waybill_testkit::Image;
 
 use super::fault_kind::FaultKind::{self, *};
 use super::old_disks::OldDisk;
-use crate::cluster::{Cluster, Image};
+use crate::cluster::Cluster;
 use crate::connection::{Info, wait_until};
 use crate::faults::crash_nodes;
 use crate::load::{
@@ -284,7 +285,11 @@ impl Injector<'_> {
         image: Option<Image>,
         upstream: usize,
     ) -> Result<()> {
-        let upstream = self.cluster.nodes[upstream].lock().get_proxy().address;
+        let upstream = self.cluster.nodes[upstream]
+            .lock()
+            .get_proxy()
+            .address
+            .clone();
         let mut node = self.cluster.nodes[index].lock();
         let empty_image = node.disk.create_empty_image(self.random.random())?;
         node.disk.replace_image(image.unwrap_or(empty_image))?;

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rustix::process::Signal;
+use waybill_testkit::Image;
 
 use super::injector::{ELECTION_DURATION, Injector, LAG_DURATION};
-use crate::cluster::Image;
 use crate::connection::{Info, wait_until};
 use crate::load::RECOVERY_TIMEOUT;
 use crate::scenarios::FOLLOWER_COUNT;
@@ -156,7 +156,7 @@ impl Injector<'_> {
         self.crash_node(primary)?;
         let mut node = cluster.nodes[original].lock();
         node.get_proxy().silence_connections();
-        node.get_proxy().set_target(node.address);
+        node.get_proxy().set_target(&node.address.to_string());
         // A superseded process may be refused until it restarts.
         node.may_exit = true;
         node.send_signal(Signal::CONT)?;

@@ -18,8 +18,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_testkit::{DumpedFrame, copy_directory};
 
-use crate::cluster::{CORRUPTION_STATUS, Cluster, Frame, Node, Topology, copy_directory};
+use crate::cluster::{CORRUPTION_STATUS, Cluster, Node, Topology};
 use crate::connection::{Connection, Info, wait_until};
 use crate::load::RECOVERY_TIMEOUT;
 use crate::run::RunArguments;
@@ -61,25 +62,13 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     )
 }
 
-fn get_file_name(frame: &Frame) -> Result<&str> {
-    let name = frame.file.file_name().and_then(|name| name.to_str());
+fn get_file_name(frame: &DumpedFrame) -> Result<&str> {
+    let name = frame.path.file_name().and_then(|name| name.to_str());
     name.with_context(|| format!("{frame:?} has no file name"))
 }
 
-/// Flipping the same bit again repairs the frame.
-fn flip_bit(node: &Node, frame: &Frame, bit_index: u64) -> Result<()> {
-    let file = OpenOptions::new()
-        .read(true)
-        .write(true)
-        .open(node.disk.get_data_directory().join(&frame.file))?;
-    let (mut byte, offset) = ([0], frame.offset + bit_index / 8);
-    file.read_exact_at(&mut byte, offset)?;
-    file.write_all_at(&[byte[0] ^ (1 << (bit_index % 8))], offset)?;
-    Ok(file.sync_data()?)
-}
-
 /// Recovery must exit with the corruption status, name the file, offset and LSN, and change no file.
-fn expect_halt(primary: &mut Node, frame: &Frame) -> Result<()> {
+fn expect_halt(primary: &mut Node, frame: &DumpedFrame) -> Result<()> {
     let data_directory = primary.disk.get_data_directory();
     let list_data = || -> Result<_> {
         Ok([
@@ -122,15 +111,13 @@ fn expect_halt(primary: &mut Node, frame: &Frame) -> Result<()> {
 fn check_recovery(primary: &mut Node, log: &Log, random: &mut SmallRng) -> Result<()> {
     for frame in &log.synced_frames {
         let bit_index = random.random_range(0..frame.length * 8);
-        flip_bit(primary, frame, bit_index)?;
+        frame.flip_bit_at(bit_index)?;
         expect_halt(primary, frame)?;
-        flip_bit(primary, frame, bit_index)?;
+        frame.flip_bit_at(bit_index)?;
     }
 
     // One sector of the tail's first frame is lost, and the frames after it are intact.
-    let segment = OpenOptions::new()
-        .write(true)
-        .open(primary.disk.get_data_directory().join(&log.tail_frame.file))?;
+    let segment = OpenOptions::new().write(true).open(&log.tail_frame.path)?;
     segment.write_all_at(&[0; 512], (log.tail_frame.offset + 1).next_multiple_of(512))?;
     segment.sync_data()?;
     expect_halt(primary, &log.tail_frame)?;
@@ -187,7 +174,7 @@ fn check_streaming(
         primary.start()?;
         primary.wait_until_serving()?;
         let bit_index = random.random_range(0..frame.length * 8);
-        flip_bit(primary, frame, bit_index)?;
+        frame.flip_bit_at(bit_index)?;
         follower.start()?;
         let file_name = get_file_name(frame)?;
         let reports_damage = |&address| {
@@ -219,7 +206,7 @@ fn check_streaming(
             frame.lsn
         );
         follower.crash(false)?;
-        flip_bit(primary, frame, bit_index)?;
+        frame.flip_bit_at(bit_index)?;
     }
     primary.shut_down()?;
     follower.start()?;

@@ -9,8 +9,9 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waybill_testkit::DumpedFrame;
 
-use crate::cluster::{Frame, Node};
+use crate::cluster::Node;
 use crate::connection::{Connection, Info};
 use crate::load::{RECOVERY_TIMEOUT, generate_text, join_thread};
 use crate::resp::{Request, Value, format_message, parse_number};
@@ -29,11 +30,11 @@ pub struct State {
 
 pub struct Log {
     /// The first frame of the log, one in the middle, and the last acknowledged one.
-    pub synced_frames: [Frame; 3],
+    pub synced_frames: [DumpedFrame; 3],
     /// The frame after the stopped follower's last one, one in the middle, and the last of `state`.
-    pub streamed_frames: [Frame; 3],
+    pub streamed_frames: [DumpedFrame; 3],
     /// The first frame after `state` and `early_witness`.
-    pub tail_frame: Frame,
+    pub tail_frame: DumpedFrame,
     pub early_witness: Vec<(PathBuf, Vec<u8>)>,
     pub state: State,
 }

@@ -22,6 +22,7 @@ fn check_running_backup_is_not_displaced(repository: &Repository) {
 fn check_paused_backup_is_displaced(repository: &Repository) {
     let primary = Node::create_primary("");
     let (mut connection, proxy) = (primary.connect(), Proxy::start(&primary.address));
+    proxy.start_recording();
     connection.put_rows("a/", 100);
     connection.execute_for_number("DB.CHECKPOINT");
     repository.back_up(&primary, "");

@@ -1,10 +1,13 @@
 //! Runs subcommands to completion, and signals processes.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use waybill_testkit::{DumpedFrame, visit_frames};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_waybill");
 
 pub struct Output {
     pub status: Option<i32>,
@@ -45,7 +48,7 @@ impl From<std::process::Output> for Output {
 
 /// Returns a command with the space-separated `arguments`.
 pub fn build_command(arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_waybill"));
+    let mut command = Command::new(BINARY);
     command.args(arguments.split_whitespace());
     command
 }
@@ -68,45 +71,9 @@ pub fn is_running(pid: i32) -> bool {
     status.is_ok_and(|text| !(text.contains("\nState:\tZ") && text.contains("\nThreads:\t1\n")))
 }
 
-/// A frame as `waybill wal dump` prints it.
-#[derive(Debug)]
-pub struct DumpedFrame {
-    pub lsn: u64,
-    pub kind: String,
-    pub checksum: String,
-    pub path: PathBuf,
-    pub offset: u64,
-    pub length: u64,
-}
-
-impl DumpedFrame {
-    pub fn flip_bit(&self) {
-        super::flip_bit(&self.path, self.offset + self.length / 2);
-    }
-
-    /// Returns where the next group starts if this frame is the last of its group.
-    pub fn get_next_group_offset(&self) -> u64 {
-        (self.offset + self.length).next_multiple_of(4096)
-    }
-}
-
 /// Lists the frames of the stopped node in `directory`.
 pub fn dump_frames(directory: &Path) -> Vec<DumpedFrame> {
-    let output = run_in_directory("wal dump --json", directory).expect_status(0);
-    let parse_frame = |frame: &Value| {
-        let [lsn, offset, length] =
-            ["lsn", "offset", "length"].map(|name| frame[name].as_u64().unwrap());
-        let [kind, checksum, file] =
-            ["kind", "checksum", "file"].map(|name| frame[name].as_str().unwrap().to_owned());
-        let path = directory.join(file);
-        DumpedFrame {
-            lsn,
-            kind,
-            checksum,
-            path,
-            offset,
-            length,
-        }
-    };
-    output.parse_json_lines().iter().map(parse_frame).collect()
+    let mut frames = Vec::new();
+    visit_frames(Path::new(BINARY), directory, |frame| frames.push(frame)).unwrap();
+    frames
 }

@@ -1,4 +1,4 @@
-//! The disk of a node: a plain directory, or a FUSE mount of the fault-injecting file system.
+//! The disk of a node in a temporary directory, and access to its files.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use waybill_faultfs::{FaultFileSystem, Mount, MountError, mount};
+use waybill_faultfs::FaultFileSystem;
 
 use super::report_skip;
 
@@ -15,16 +15,15 @@ pub type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 pub struct Disk {
     /// Declared first, so that it is unmounted before the directory is removed.
-    mount: Option<Mount>,
+    pub(super) device: waybill_testkit::Disk,
     directory: TempDir,
 }
 
 impl Disk {
     pub fn create_plain() -> Self {
         let directory = TempDir::new().unwrap();
-        fs::create_dir(directory.path().join("root")).unwrap();
         Self {
-            mount: None,
+            device: waybill_testkit::Disk::create_plain(directory.path().join("root")).unwrap(),
             directory,
         }
     }
@@ -32,21 +31,12 @@ impl Disk {
     /// Returns `None`, and reports the test as skipped, where FUSE is unavailable.
     pub fn mount_faulty() -> Option<Self> {
         let mut disk = Self::create_plain();
-        match mount(
-            disk.directory.path().join("root"),
-            FaultFileSystem::with_seed(1),
-        ) {
-            Err(error @ MountError::Unavailable { .. }) => {
-                report_skip(error);
-                return None;
-            }
-            result => disk.mount = Some(result.unwrap()),
-        }
-        Some(disk)
+        disk.device.mount_faulty(1, report_skip).unwrap();
+        disk.is_faulty().then_some(disk)
     }
 
     pub fn get_data_directory(&self) -> PathBuf {
-        self.directory.path().join("root/data")
+        self.device.get_data_directory()
     }
 
     /// Returns a path for the node's standard error, which no fault affects.
@@ -55,19 +45,16 @@ impl Disk {
     }
 
     pub fn is_faulty(&self) -> bool {
-        self.mount.is_some()
+        self.device.get_file_system().is_some()
     }
 
     pub fn get_file_system(&self) -> &FaultFileSystem {
-        self.mount
-            .as_ref()
-            .expect("the disk is faulty")
-            .get_file_system()
+        self.device.get_file_system().expect("the disk is faulty")
     }
 
     pub fn replace_file_system(&mut self, file_system: FaultFileSystem) {
-        let mount = self.mount.as_mut().expect("the disk is faulty");
-        mount.remount(file_system).unwrap();
+        assert!(self.is_faulty(), "a plain directory has no file system");
+        self.device.remount(|_| file_system).unwrap();
     }
 
     /// Returns the sorted paths of the files in a subdirectory of the data directory whose names

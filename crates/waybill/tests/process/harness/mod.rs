@@ -9,7 +9,6 @@ mod disk;
 mod http;
 mod load;
 mod node;
-mod proxy;
 mod repository;
 mod secrets;
 
@@ -19,8 +18,7 @@ use std::time::{Duration, Instant};
 pub use browser::Browser;
 pub use cluster::TestCluster;
 pub use command::{
-    DumpedFrame, Output, build_command, dump_frames, is_running, run_command, run_in_directory,
-    send_signal,
+    Output, build_command, dump_frames, is_running, run_command, run_in_directory, send_signal,
 };
 pub use connection::{Connection, encode_commands, generate_puts};
 pub use counter_load::run_with_load;
@@ -28,9 +26,9 @@ pub use disk::{Disk, flip_bit, overwrite_bytes};
 pub use http::send_http_request;
 pub use load::Load;
 pub use node::Node;
-pub use proxy::Proxy;
 pub use repository::Repository;
 pub use secrets::{PASSWORD_SUFFIX, Secrets};
+pub use waybill_testkit::{DumpedFrame, Proxy};
 
 /// Only bounds a hung test; no test depends on timing.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use waybill_faultfs::{FaultFileSystem, Survival};
+use waybill_testkit::Process;
 
 use super::{
     Connection, Disk, DumpedFrame, build_command, dump_frames, generate_listen_address,
@@ -16,7 +17,7 @@ use super::{
 const AUTOMATIC_VOTER_COUNT: usize = 5;
 
 pub struct Node {
-    process: Option<Child>,
+    process: Option<Process>,
     pub address: String,
     /// The URL of the status page, if the node has one.
     pub http_url: String,
@@ -107,15 +108,14 @@ impl Node {
             command.arg(format!("--nofile={limit}")).arg(program);
             command.args(arguments.split_whitespace());
         }
-        let mut process = command
+        command
             .envs(self.environment.clone())
             .arg("--data-dir")
             .arg(self.disk.get_data_directory())
             .stdout(Stdio::piped())
-            .stderr(fs::File::create(self.disk.get_stderr_path()).unwrap())
-            .spawn()
-            .unwrap();
-        for line in BufReader::new(process.stdout.take().unwrap()).lines() {
+            .stderr(fs::File::create(self.disk.get_stderr_path()).unwrap());
+        let mut process = Process::spawn(&mut command).unwrap();
+        for line in BufReader::new(process.take_stdout().unwrap()).lines() {
             let line = line.unwrap();
             if let Some(url) = line.strip_prefix("status page at ") {
                 self.http_url = url.into();
@@ -146,32 +146,24 @@ impl Node {
     }
 
     fn kill_and_remount(&mut self, crash: impl FnOnce(&FaultFileSystem) -> FaultFileSystem) {
-        let mut process = self.process.take();
-        process
-            .iter_mut()
-            .for_each(|process| process.kill().unwrap());
+        if let Some(process) = &mut self.process {
+            process.send_signal(Signal::KILL).unwrap();
+        }
         // A process in a held sync exits only once the crash has failed that sync.
-        let file_system = self
-            .disk
-            .is_faulty()
-            .then(|| crash(self.disk.get_file_system()));
-        if let Some(mut process) = process {
-            process.wait().unwrap();
-        }
-        if let Some(file_system) = file_system {
-            self.disk.replace_file_system(file_system);
-        }
+        self.disk.device.remount(crash).unwrap();
+        self.process = None;
     }
 
     pub fn has_exited(&mut self) -> bool {
-        self.process.as_mut().unwrap().try_wait().unwrap().is_some()
+        let process = self.process.as_mut().unwrap();
+        process.get_exit_status().unwrap().is_some()
     }
 
     /// Waits until the process exits by itself, and returns its exit status.
     #[track_caller]
     pub fn wait_for_exit(&mut self) -> Option<i32> {
         wait_until("the node exits", || self.has_exited());
-        self.process.take().unwrap().wait().unwrap().code()
+        self.process.take().unwrap().wait_for_exit().unwrap().code()
     }
 
     pub fn send_signal(&self, signal: Signal) {
@@ -179,16 +171,13 @@ impl Node {
     }
 
     fn get_pid(&self) -> i32 {
-        self.process.as_ref().expect("the node is running").id() as i32
+        self.process.as_ref().expect("the node is running").get_id() as i32
     }
 
     /// Returns the highest resident memory since the last start.
     pub fn get_peak_memory_bytes(&self) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.get_pid())).unwrap();
-        let mut words = status
-            .split_whitespace()
-            .skip_while(|&word| word != "VmHWM:");
-        words.nth(1).unwrap().parse::<u64>().unwrap() << 10
+        let process = self.process.as_ref().expect("the node is running");
+        process.get_peak_memory_bytes().unwrap()
     }
 
     pub fn connect(&self) -> Connection {

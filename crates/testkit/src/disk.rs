@@ -1,12 +1,14 @@
 //! A node's disk: a FUSE mount of the fault-injecting file system, or a plain directory.
 
 use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 use waybill_faultfs::{FaultFileSystem, Mount, MountError, mount};
 
+/// A node's disk.
 pub struct Disk {
     root: PathBuf,
     mount: Option<Mount>,
@@ -14,22 +16,30 @@ pub struct Disk {
 
 /// The contents of a disk that no node is using.
 pub enum Image {
+    /// Replaces a mounted file system.
     InMemory(FaultFileSystem),
     /// Its subdirectory `root` replaces the disk's root.
     Directory(TempDir),
 }
 
 impl Disk {
-    /// Falls back to a plain directory where FUSE is unavailable.
-    pub fn create(root: PathBuf, seed: u64, use_fuse: bool) -> Result<Self> {
+    /// Creates a plain directory at `root`.
+    pub fn create_plain(root: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&root)?;
-        let mount = match use_fuse.then(|| mount(&root, FaultFileSystem::with_seed(seed))) {
-            None | Some(Err(MountError::Unavailable { .. })) => None,
-            Some(result) => Some(result?),
-        };
-        Ok(Self { root, mount })
+        Ok(Self { root, mount: None })
     }
 
+    /// Mounts an empty fault-injecting file system on the plain directory. Where FUSE is
+    /// unavailable, the disk stays plain and `report_skip` gets the reason.
+    pub fn mount_faulty(&mut self, seed: u64, report_skip: impl FnOnce(MountError)) -> Result<()> {
+        match mount(&self.root, FaultFileSystem::with_seed(seed)) {
+            Err(error @ MountError::Unavailable { .. }) => report_skip(error),
+            result => self.mount = Some(result?),
+        }
+        Ok(())
+    }
+
+    /// Returns the value for `--data-dir`.
     pub fn get_data_directory(&self) -> PathBuf {
         self.root.join("data")
     }
@@ -39,12 +49,14 @@ impl Disk {
         self.mount.as_ref().map(Mount::get_file_system)
     }
 
-    /// Fails all I/O of the killed process, including held syncs, and removes all injected faults.
-    pub fn remount(&mut self, loses_power: bool) -> Result<()> {
-        match &mut self.mount {
-            Some(mount) if loses_power => mount.simulate_power_loss()?,
-            Some(mount) => mount.remount(mount.get_file_system().simulate_kill())?,
-            None => {}
+    /// Mounts the result of `simulate_crash`, which fails all I/O of a killed process, held syncs
+    /// included, and removes all injected faults. Does nothing to a plain directory.
+    pub fn remount(
+        &mut self,
+        simulate_crash: impl FnOnce(&FaultFileSystem) -> FaultFileSystem,
+    ) -> Result<()> {
+        if let Some(mount) = &mut self.mount {
+            mount.remount(simulate_crash(mount.get_file_system()))?;
         }
         Ok(())
     }
@@ -57,6 +69,7 @@ impl Disk {
         )?)
     }
 
+    /// Returns an empty image that can replace this disk's.
     pub fn create_empty_image(&self, seed: u64) -> Result<Image> {
         if self.mount.is_some() {
             return Ok(Image::InMemory(FaultFileSystem::with_seed(seed)));
@@ -101,6 +114,7 @@ impl Disk {
     }
 }
 
+/// Copies `source` recursively to the new directory `target`.
 pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
     fs::create_dir(target).with_context(|| format!("cannot create {target:?}"))?;
     for entry in fs::read_dir(source).with_context(|| format!("cannot list {source:?}"))? {
@@ -110,7 +124,7 @@ pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
         } else {
             // `fs::copy` would also set permissions, which the fault-injecting file system lacks.
             let mut file = fs::File::create(target.join(entry.file_name()))?;
-            std::io::copy(&mut fs::File::open(entry.path())?, &mut file)?;
+            io::copy(&mut fs::File::open(entry.path())?, &mut file)?;
         }
     }
     Ok(())
