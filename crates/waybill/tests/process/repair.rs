@@ -209,3 +209,43 @@ fn follower_is_repaired_from_running_primary_or_reseeded() {
     follower.assert_same_data(&primary);
     assert!(!follower.disk.list_files("damaged-2/wal", ".wal").is_empty());
 }
+
+#[test]
+fn unreadable_blocks_are_repaired() {
+    let Some(mut primary) = Node::create_faulty_primary("") else {
+        return;
+    };
+    let follower = Node::create_follower(&primary.address);
+    type FindBlock = fn(&Node) -> (std::path::PathBuf, u64);
+    let find_blocks: [FindBlock; 3] = [
+        |node| {
+            let frame = node.dump_frames().pop().unwrap();
+            (frame.path, frame.offset)
+        },
+        |node| (node.disk.list_files("store", ".sst").remove(0), 0),
+        |node| (node.disk.list_files("store", "manifest").remove(0), 0),
+    ];
+    for find_block in find_blocks {
+        primary.connect().put_rows("checkpointed/", 100);
+        follower.assert_same_data(&primary);
+        for node in [&primary, &follower] {
+            node.connect().execute_for_number("DB.CHECKPOINT");
+        }
+        primary.connect().put_rows("logged/", 10);
+        follower.assert_same_data(&primary);
+        let digest = primary.connect().get_digest();
+        primary.kill();
+        let (path, offset) = find_block(&primary);
+        let relative_path = path.strip_prefix(primary.disk.get_data_directory());
+        let path = std::path::Path::new("/data").join(relative_path.unwrap());
+        (primary.disk.get_file_system()).make_block_unreadable(&path, offset);
+        // The kernel has cached what `find_block` has read.
+        let file_system = primary.disk.get_file_system().clone();
+        primary.disk.replace_file_system(file_system);
+
+        let output = run_repair(&primary, &follower, "").expect_status(0);
+        assert_contains(&output.stdout, "repaired through LSN");
+        primary.start();
+        assert_eq!(primary.connect().get_digest(), digest);
+    }
+}
