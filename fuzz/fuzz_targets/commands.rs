@@ -29,11 +29,13 @@ enum Argument<'a> {
 fn create_write(database: &Database, command: Command<'_>) -> Option<WriteRequest> {
     let (view, mut batch) = (database.get_view(), CommitBatch::default());
     match command {
-        Command::Commit { id, operations } => batch.add_commit(view.get_schema(), id, operations),
-        Command::ResolveCommit { id } => batch.add_resolve(id),
+        Command::Commit { id, operations, .. } => {
+            batch.add_commit(view.get_schema(), id, operations)
+        }
+        Command::ResolveCommit { id, .. } => batch.add_resolve(id),
         Command::CreateTable(definition) => batch.add_create_table(definition),
         Command::AddColumn { table, column } => batch.add_column(table, column),
-        Command::DropTable { id, table } => batch.add_drop_table(id, table),
+        Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
         Command::BeginImport => return Some(WriteRequest::BeginImport),
         Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),
         Command::AddImportPart {

@@ -23,7 +23,13 @@ class Proxy(socketserver.ThreadingTCPServer):
         self.target_address = target_address
         self.intercept_request: Callable[[bytes], bytes | None] = lambda chunk: None
         self.is_reply_lost: Callable[[bytes], bool] = lambda chunk: False
+        self.client_sockets: list[socket.socket] = []
         threading.Thread(target=self.serve_forever, args=[0.01]).start()
+
+    def close_connections(self) -> None:
+        for client_socket in self.client_sockets:
+            with suppress(OSError):
+                client_socket.shutdown(socket.SHUT_RDWR)
 
     def server_close(self) -> None:
         self.shutdown()
@@ -32,6 +38,7 @@ class Proxy(socketserver.ThreadingTCPServer):
 
 class _Handler(socketserver.BaseRequestHandler):
     def handle(self) -> None:
+        self.server.client_sockets.append(self.request)
         host, port = self.server.target_address.split(":")
         with socket.create_connection((host, int(port))) as node, suppress(OSError):
             threading.Thread(target=self._forward_replies, args=[node], daemon=True).start()

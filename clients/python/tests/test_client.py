@@ -1,16 +1,24 @@
 """The client on a healthy cluster."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pytest
 from conftest import Shipment
 
 from waybill import (
+    AddColumn,
     Client,
     ColumnTypeError,
     ConflictError,
+    CreateTable,
+    Delete,
+    DeleteRange,
+    DropTable,
     Get,
+    PipelineError,
+    Put,
     Row,
     Scan,
     ServerError,
@@ -163,3 +171,118 @@ def test_import_with_a_rejected_part_cannot_commit(client, shipments):
         with pytest.raises(RuntimeError):
             manifest.commit()
     assert client.scan(Scan(shipments, limit=1)) == []
+
+
+def test_optional_field_without_a_column_is_reported(client, shipments):
+    @dataclass
+    class Misspelled:
+        staus: str | None = None
+
+    table = Table(shipments.name, Misspelled)
+    client.commit(Transaction().put(shipments, "a", Shipment(status="sorted")))
+    with pytest.raises(ColumnTypeError, match="field staus is not a column"):
+        client.get(table, "a")
+    with client.open_snapshot() as snapshot, pytest.raises(ColumnTypeError, match="field staus"):
+        next(snapshot.scan_all(Scan(table, limit=1)))
+    client.add_column(table, "staus")
+    assert client.get(table, "a").value == Misspelled()
+
+
+def test_read_without_queries_has_no_results(client, shipments):
+    assert client.read().lsn == client.session_lsn
+    with client.open_snapshot() as snapshot:
+        assert snapshot.read().lsn == snapshot.lsn
+
+
+def test_paged_scan_of_large_rows_uses_shorter_pages(client, shipments):
+    row = Shipment(label=bytes(3 << 20))
+    for index in range(24):
+        client.commit(Transaction().put(shipments, f"{index:02}", row))
+    with client.open_snapshot() as snapshot:
+        keys = [int(row.key) for row in snapshot.scan_all(Scan(shipments, limit=30))]
+    client.drop_table(shipments)
+    assert keys == list(range(24))
+
+
+def test_put_after_a_version_check_keeps_columns_that_the_dataclass_lacks(client, shipments):
+    @dataclass
+    class Older:
+        scan_count: int
+        status: str | None
+
+    older = Table(shipments.name, Older)
+    client.commit(Transaction().put(shipments, "a", Shipment(1, "held", b"new column")))
+    row = client.get(older, "a")
+    transaction = Transaction().check_version(older, "a", row.version)
+    client.commit(transaction.put(older, "a", replace(row.value, status=None)))
+    assert client.get(shipments, "a").value == Shipment(1, None, b"new column")
+
+
+def test_pipeline_applies_in_order_and_reports_each_failure(client, shipments):
+    inserts = [
+        Transaction().insert(shipments, str(index % 2500), Shipment()) for index in range(2502)
+    ]
+    with pytest.raises(PipelineError, match="2 of 2502 commits failed; at index 2500") as raised:
+        client.commit_many(inserts)
+    lsns, errors = raised.value.results[:2500], raised.value.results[2500:]
+    assert lsns == sorted(set(lsns))
+    assert [type(error) for error in errors] == [ConflictError] * 2
+    assert client.get(shipments, "2499").version == lsns[-1]
+
+
+def test_pipeline_deduplicates_by_the_given_ids(client, shipments):
+    increments = [Transaction().increment(shipments, "a", "scan_count")] * 2
+    commit_ids = [client.create_commit_id(), shipments.name]
+    assert client.commit_many(increments, commit_ids) == client.commit_many(increments, commit_ids)
+    with pytest.raises(ValueError, match="got 1 commit_ids for 2"):
+        client.commit_many(increments, ["a"])
+    assert client.get(shipments, "a").value.scan_count == 2
+
+
+def test_feed_returns_every_kind_of_change_and_resumes_at_its_cursor(client, shipments):
+    @dataclass
+    class Counter:
+        count: int
+
+    name = f"{shipments.name}_2"
+    counters, feed = Table(name, Counter), client.open_feed(client.session_lsn)
+    assert feed.read_page(timeout=0) == []
+    client.create_table(counters)
+    client.add_column(Table(name, Shipment), "status")
+    transaction = Transaction().put(counters, "a", Counter(7)).delete(counters, "b")
+    lsn = client.commit(transaction.delete_range(counters, "c", "d"), name)
+    last_lsn = client.drop_table(counters)
+
+    transactions = []
+    while feed.cursor != str(last_lsn):
+        feed = client.open_feed(feed.cursor)
+        transactions += feed.read_page()
+
+    changes = [change for transaction in transactions for change in transaction.changes]
+    assert changes[:2] == [
+        CreateTable(name, {"count": "INT"}, None),
+        AddColumn(name, "status", "TEXT"),
+    ]
+    assert changes[-1] == DropTable(name)
+    put = Put(name, b"a", lsn, {b"count": b"7"})
+    expected = [put, Delete(name, b"b"), DeleteRange(name, b"c", b"d")]
+    assert sorted(changes[2:-1], key=repr) == sorted(expected, key=repr)
+    assert put.decode_row(counters) == Row(b"a", lsn, Counter(7))
+    assert (transactions[2].lsn, transactions[2].commit_id) == (lsn, name.encode())
+
+
+def test_forked_processes_share_no_connection(client, shipments):
+    def count_scans(key: str) -> None:
+        for expected in range(1, 101):
+            client.commit(Transaction().increment(shipments, key, "scan_count"))
+            assert client.get(shipments, key).value.scan_count == expected
+
+    if (child_pid := os.fork()) == 0:
+        exit_status = 1
+        try:
+            count_scans("child")
+            exit_status = 0
+        finally:
+            os._exit(exit_status)
+    count_scans("parent")
+    assert os.waitpid(child_pid, 0)[1] == 0

@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import Shipment
+from conftest import Shipment, run_cluster
 from proxy import Proxy
 
 from waybill import (
@@ -75,7 +75,7 @@ def test_reads_return_to_a_failed_follower_only_once_it_answers_a_probe(cluster,
             while count_requests(b"READ") < 2:
                 assert client.get(shipments, "a") is None
                 time.sleep(0.01)
-    # One search, two failed probes and a successful one.
+    # The first probe, two failed ones and a successful one.
     assert count_requests(b"INFO") >= 4
 
 
@@ -105,35 +105,6 @@ def test_refused_commit_is_not_reported_as_unknown(proxy, shipments, code):
     assert (raised.value.code, str(raised.value)) == (code, f"{code} reason")
 
 
-def test_primary_with_the_highest_term_is_chosen(cluster, proxy, shipments):
-    with Proxy(cluster.addresses[0]) as replaced:
-        info = b"role:primary\r\nterm:0\r\n"
-        replies = {b"INFO": b"$%d\r\n%s\r\n" % (len(info), info), b"COMMIT": b"-ERR replaced\r\n"}
-        replaced.intercept_request = lambda chunk: replies.get(chunk.split(b"\r\n")[2])
-        with Client([replaced.address, proxy.address]) as client:
-            assert client.commit(Transaction().delete(shipments, "a")) > 0
-
-
-def test_reads_are_spread_over_followers(cluster, proxy, shipments):
-    def record_reads(node: Proxy) -> None:
-        def intercept_request(chunk: bytes) -> None:
-            if b"\r\nREAD\r\n" in chunk:
-                readers.append(node)
-
-        node.intercept_request = intercept_request
-
-    readers = []
-    with Proxy(cluster.addresses[1]) as first, Proxy(cluster.addresses[2]) as second:
-        nodes = [proxy, first, second]
-        for node in nodes:
-            record_reads(node)
-        with Client([node.address for node in nodes]) as client:
-            client.commit(Transaction().delete(shipments, "a"))
-            for _ in range(10):
-                client.get(shipments, "a")
-    assert set(readers) == {first, second}
-
-
 def test_divergence_is_reported_once(proxy, shipments):
     with Client(proxy.address) as client:
         client.observe_lsn(2**50)
@@ -153,6 +124,44 @@ def test_import_survives_lost_connections(proxy, shipments):
     assert [row.value.scan_count for row in rows] == list(range(8000))
 
 
+def test_pipelined_commits_with_lost_replies_apply_once(proxy, shipments):
+    increments = [Transaction().increment(shipments, "a", "scan_count")] * 3000
+    with Client(proxy.address) as client:
+        lose_replies(proxy, b":", {0, 2, 3})
+        assert len(set(client.commit_many(increments))) == 3000
+        assert client.get(shipments, "a").value.scan_count == 3000
+
+
+def test_expired_id_is_neither_absent_nor_applied_again(tmp_path):
+    shipments = Table("shipments", Shipment)
+    increment = Transaction().increment(shipments, "a", "scan_count")
+    with (
+        run_cluster(tmp_path / "data", 0, ["--commit-id-retention", "3s"]) as cluster,
+        Proxy(cluster.addresses[0]) as proxy,
+        Client(proxy.address, retry_timeout=0) as sender,
+        Client(cluster.addresses) as other,
+    ):
+        other.create_table(shipments)
+        proxy.is_reply_lost = lambda chunk: chunk.startswith(b":")
+        with pytest.raises(OutcomeUnknownError):
+            sender.commit(increment, "chosen")
+        with pytest.raises(OutcomeUnknownError) as raised:
+            sender.commit(increment)
+        proxy.is_reply_lost = lambda chunk: False
+        generated = raised.value.commit_id
+        with pytest.raises(OutcomeUnknownError, match="EXPIRED"):  # noqa: PT012
+            while other.resolve_commit(generated):
+                other.commit(Transaction().delete(shipments, "b"))
+
+        for client, commit_id in [(sender, "chosen"), (other, generated)]:
+            with pytest.raises(OutcomeUnknownError, match="EXPIRED"):
+                client.commit(increment, commit_id)
+        with pytest.raises(OutcomeUnknownError, match="EXPIRED"):
+            other.resolve_commit("chosen")
+        assert other.resolve_commit(other.create_commit_id()) is None
+        assert other.get(shipments, "a").value.scan_count == 2
+
+
 def test_commits_count_once_across_a_crash_of_the_primary(private_cluster):
     def count_scans(thread_index: int) -> None:
         for index in range(100):
@@ -169,11 +178,13 @@ def test_commits_count_once_across_a_crash_of_the_primary(private_cluster):
 
 def test_read_avoids_a_frozen_follower(private_cluster):
     shipments = Table("shipments", Shipment)
-    with Client(private_cluster.addresses, request_timeout=1) as client:
+    with Client(private_cluster.addresses, request_timeout=3600) as client:
         client.create_table(shipments)
         os.kill(private_cluster.pids[1], signal.SIGSTOP)
         try:
             lsn = client.commit(Transaction().put(shipments, "a", Shipment()))
-            assert client.get(shipments, "a").version == lsn
+            session = client.start_session()
+            session.observe_lsn(lsn)
+            assert session.get(shipments, "a").version == lsn
         finally:
             os.kill(private_cluster.pids[1], signal.SIGCONT)

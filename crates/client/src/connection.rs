@@ -15,7 +15,7 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
-use waybill_net::{Refusal, create_closed_error};
+use waybill_net::{Refusal, Stream, create_closed_error, create_timeout_error};
 
 use crate::{
     Command, Connector, Error, Info, ReplyParser, Result, ServerError, Value, encode_command,
@@ -56,7 +56,11 @@ impl Connection {
 
     /// As [`Self::connect`], with the password and TLS settings of `connector`.
     pub async fn connect_with(address: &str, connector: &Connector) -> Result<Self> {
-        let stream = connector.connect(address).await;
+        Self::start(address, connector.connect(address).await)
+    }
+
+    /// Starts the task that owns `stream`, or converts its error.
+    pub(crate) fn start(address: &str, stream: io::Result<Box<dyn Stream>>) -> Result<Self> {
         let stream = stream.map_err(|cause| match cause.downcast::<Refusal>() {
             Ok(Refusal(reply)) => Error::Server(ServerError::parse(reply.as_bytes())),
             Err(cause) => Error::Connect {
@@ -130,7 +134,7 @@ impl Connection {
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let result = tokio::time::timeout(timeout, operation).await;
-        result.unwrap_or_else(|_| Err(self.close(create_timeout_error(timeout))))
+        result.unwrap_or_else(|_| Err(self.close(create_timeout_error("the request", timeout))))
     }
 
     async fn queue_request(&self, request: Vec<u8>) -> Result<PendingReply> {
@@ -167,13 +171,6 @@ impl Future for PendingReply {
         let reply = std::task::ready!(Pin::new(&mut self.receiver).poll(context));
         Poll::Ready(reply.map_or_else(|_| Err(self.connection.get_failure()), Value::into_result))
     }
-}
-
-pub(crate) fn create_timeout_error(timeout: Duration) -> io::Error {
-    io::Error::new(
-        io::ErrorKind::TimedOut,
-        format!("timeout after {timeout:?}"),
-    )
 }
 
 async fn run_io_loop(

@@ -32,8 +32,18 @@ pub enum Error {
         /// The error of the operating system or the reply parser.
         cause: Arc<io::Error>,
     },
+    /// The request was not sent, because the node belongs to another database, is in an earlier
+    /// term, is isolated, or is not the primary.
+    #[error("cannot use {address}: {reason}")]
+    Ineligible {
+        /// The address of the node.
+        address: String,
+        /// What the node has reported.
+        reason: String,
+    },
     /// The retry timeout expired while a commit may have been applied. Commit the transaction
     /// again with this id, or pass the id to [`Client::resolve_commit`](crate::Client::resolve_commit).
+    /// If the cause has the code [`ErrorCode::Expired`], only the data can tell.
     #[error("the outcome of commit {} is unknown: {cause}", commit_id.escape_ascii())]
     OutcomeUnknown {
         /// The id under which the commit was sent.
@@ -70,8 +80,10 @@ impl Error {
 
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Connect { .. } | Self::Disconnected { .. })
-            || self.get_code().is_some_and(ErrorCode::is_transient)
+        matches!(
+            self,
+            Self::Connect { .. } | Self::Disconnected { .. } | Self::Ineligible { .. }
+        ) || self.get_code().is_some_and(ErrorCode::is_transient)
     }
 
     /// Returns whether the request may have taken effect despite this error.

@@ -3,8 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
-use crate::router::{Router, Target};
+use crate::router::{ReadPolicy, Router};
 use crate::schema::parse_column_type;
 use crate::{
     Client, ColumnType, Command, Error, ErrorCode, Lsn, Result, Row, TableDefinition, Value,
@@ -12,6 +13,8 @@ use crate::{
 
 /// The server also limits the bytes of a page.
 const CHANGE_LIMIT: u32 = 10_000;
+/// A waiting request looks like one on a frozen or isolated node, so a long wait takes several.
+const MAX_WAIT_PER_REQUEST: Duration = Duration::from_millis(250);
 
 /// One effect of a transaction. Applying the changes in order reproduces the database.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,25 +85,46 @@ impl ChangeFeed {
     }
 
     /// Returns the next transactions. If there are none, waits for up to `timeout`, and at most for
-    /// half of the client's request timeout. The page may be empty.
+    /// half of the client's request timeout. The page may be empty, but not merely because the node
+    /// is isolated: without another node, that is [`Error::Ineligible`] after the retry timeout.
     ///
     /// [`ErrorCode::Truncated`] and [`ErrorCode::Diverged`] mean that the feed cannot continue.
     pub async fn read_page(&mut self, timeout: Duration) -> Result<Vec<FeedTransaction>> {
-        let timeout = timeout.min(self.router.options.request_timeout / 2);
+        let deadline = Instant::now() + timeout.min(self.router.get_options().request_timeout / 2);
+        // An isolated node may serve what it has. Only its lack of further commits means nothing.
+        let mut needs_current_node = false;
+        loop {
+            let policy = ReadPolicy {
+                wait_timeout: MAX_WAIT_PER_REQUEST.min(deadline - Instant::now()),
+                needs_current_node,
+            };
+            let [cursor, transactions] = self.request_page(policy).await?.into_tuple()?;
+            let transactions = transactions.into_array()?.into_iter();
+            let transactions: Vec<_> =
+                transactions.map(parse_transaction).collect::<Result<_>>()?;
+            self.cursor = cursor.into_string()?;
+            if !transactions.is_empty() || (needs_current_node && Instant::now() >= deadline) {
+                return Ok(transactions);
+            }
+            needs_current_node = true;
+        }
+    }
+
+    async fn request_page(&self, policy: ReadPolicy) -> Result<Value> {
         let mut command = Command::new("FEED.READ");
         command.add(&self.cursor);
         command.add("LIMIT").add_integer(CHANGE_LIMIT);
-        command.add("WAIT").add_integer(timeout.as_millis());
-        let mut result = self.router.execute(Target::Reader, &command).await.result;
-        // A follower that was seeded recently holds less log than the primary.
-        if matches!(&result, Err(error) if error.get_code() == Some(ErrorCode::Truncated)) {
-            result = self.router.execute(Target::Primary, &command).await.result;
+        command
+            .add("WAIT")
+            .add_integer(policy.wait_timeout.as_millis());
+        match self.router.execute_read(&command, policy).await {
+            // A follower that was seeded recently holds less log than the primary.
+            Err(error) if error.get_code() == Some(ErrorCode::Truncated) => {
+                let result = self.router.execute_on_primary(&command).await.result;
+                result.map_err(|cause| if cause.is_transient() { error } else { cause })
+            }
+            result => Ok(result?.0),
         }
-        let [cursor, transactions] = result?.0.into_tuple()?;
-        let transactions = transactions.into_array()?.into_iter();
-        let transactions = transactions.map(parse_transaction).collect::<Result<_>>()?;
-        self.cursor = cursor.into_string()?;
-        Ok(transactions)
     }
 }
 

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::client::generate_commit_id;
-use crate::router::Target;
+use crate::router::NodeIndex;
 use crate::{Client, Columns, Command, Connection, Error, Lsn, PendingReply, Result, Transaction};
 
 const PART_SIZE_BYTES: usize = 256 * 1024;
@@ -20,7 +19,9 @@ const MAX_UNACKNOWLEDGED_PARTS: usize = 32;
 #[derive(Debug)]
 pub struct Import {
     client: Client,
-    connection: Connection,
+    node: NodeIndex,
+    /// Its own connection, so that the client's commits do not wait behind megabytes of parts.
+    connection: Result<Connection>,
     id: Bytes,
     /// The operations of the next part.
     part: Transaction,
@@ -35,28 +36,21 @@ impl Client {
     /// Opens an import on the primary.
     pub async fn begin_import(&self) -> Result<Import> {
         let command = Command::new("IMPORT.BEGIN");
-        let outcome = self.get_router().execute(Target::Primary, &command).await;
-        let (id, shared_connection) = outcome.result?;
+        let outcome = self.get_router().execute_on_primary(&command).await;
+        let id = outcome.result?;
         Ok(Import {
             client: self.clone(),
-            connection: open_private_connection(self, shared_connection).await,
+            node: outcome.node,
+            connection: self
+                .get_router()
+                .open_private_connection(outcome.node)
+                .await,
             id: id.into_bytes()?,
             part: Transaction::new(),
             part_count: 0,
             unacknowledged: VecDeque::new(),
             is_poisoned: false,
         })
-    }
-}
-
-/// Opens another connection to the node of `shared`, so that the client's commits do not wait
-/// behind megabytes of parts. Falls back to `shared`.
-async fn open_private_connection(client: &Client, shared: Connection) -> Connection {
-    let options = &client.get_router().options;
-    let connect = Connection::connect_with(shared.get_address(), &options.connector);
-    match tokio::time::timeout(options.connect_timeout, connect).await {
-        Ok(Ok(connection)) => connection,
-        _ => shared,
     }
 }
 
@@ -92,8 +86,9 @@ impl Import {
 
     /// Publishes all rows, and returns the LSN of the commit when it is durable.
     pub async fn commit(mut self) -> Result<Lsn> {
-        self.commit_with(generate_commit_id(), &Transaction::new())
-            .await
+        self.flush().await?;
+        let commit_id = self.client.create_commit_id().await?;
+        self.commit_with(commit_id, &Transaction::new()).await
     }
 
     /// As [`Self::commit`], under the caller's id and in one transaction with `operations`, which
@@ -104,11 +99,13 @@ impl Import {
         operations: &Transaction,
     ) -> Result<Lsn> {
         self.flush().await?;
-        let mut command = Command::new("COMMIT");
-        command.add(&commit_id).add("IMPORT").add(&self.id);
-        command.add_integer(self.part_count);
+        let mut command = Command::new("IMPORT");
+        command.add(&self.id).add_integer(self.part_count);
         command.append(&operations.operations);
-        (self.client.execute_commit(commit_id.as_ref(), &command)).await
+        (self
+            .client
+            .execute_commit("COMMIT", commit_id.as_ref(), &command))
+        .await
     }
 
     /// Discards all rows.
@@ -149,9 +146,14 @@ impl Import {
     }
 
     async fn send_part(&mut self, command: Command) {
-        let (router, connection) = (self.client.get_router(), &self.connection);
-        let reply = router.wait_for_reply(connection, connection.send_command(&command));
-        let reply = reply.await;
+        let send = async {
+            let connection = self.connection.as_ref().map_err(Error::clone)?;
+            let reply = connection.send_command(&command);
+            (self.client.get_router())
+                .wait_for_primary_reply(self.node, connection, reply)
+                .await
+        };
+        let reply = send.await;
         self.unacknowledged.push_back((command, reply));
     }
 
@@ -160,14 +162,21 @@ impl Import {
             return Ok(());
         };
         let router = self.client.get_router();
-        let reply = router.wait_for_reply(&self.connection, async { reply?.await });
+        let reply = async {
+            let connection = self.connection.as_ref().map_err(Error::clone)?;
+            router
+                .wait_for_primary_reply(self.node, connection, reply?)
+                .await
+        };
         match reply.await {
             Err(error) if error.is_transient() => {}
             result => return result.map(drop),
         }
         // The primary ignores a part that it already has, and has refused those behind a gap.
-        let (_, shared_connection) = router.execute(Target::Primary, &command).await.result?;
-        self.connection = open_private_connection(&self.client, shared_connection).await;
+        let outcome = router.execute_on_primary(&command).await;
+        outcome.result?;
+        self.node = outcome.node;
+        self.connection = router.open_private_connection(self.node).await;
         for (command, _) in std::mem::take(&mut self.unacknowledged) {
             self.send_part(command).await;
         }

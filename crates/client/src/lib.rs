@@ -37,14 +37,15 @@
 //! # }
 //! ```
 
+mod backoff;
 mod client;
 mod command;
+mod commit;
 mod connection;
 mod error;
 mod feed;
 mod import;
 mod info;
-mod node;
 mod parser;
 mod query;
 mod router;
@@ -54,6 +55,7 @@ mod snapshot;
 mod transaction;
 mod value;
 
+pub use backoff::Backoff;
 pub use client::{Client, ClientOptions};
 pub use command::Command;
 pub use connection::{Connection, PendingReply};

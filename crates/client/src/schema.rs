@@ -1,6 +1,5 @@
 //! Table definitions and the commands that change them.
 
-use crate::client::generate_commit_id;
 use crate::{Client, ColumnType, Command, Error, Lsn, Result, Value};
 
 pub(crate) fn parse_column_type(reply: Value) -> Result<ColumnType> {
@@ -68,17 +67,18 @@ impl Client {
 
     /// Drops a table with its rows, and aborts the imports into it.
     pub async fn drop_table(&self, table: &str) -> Result<Lsn> {
-        let commit_id = generate_commit_id();
-        let mut command = Command::new("TABLE.DROP");
-        command.add(&commit_id).add(table);
-        self.execute_commit(commit_id.as_bytes(), &command).await
+        let commit_id = self.create_commit_id().await?;
+        let mut arguments = Command::default();
+        self.execute_commit("TABLE.DROP", commit_id.as_bytes(), arguments.add(table))
+            .await
     }
 
     /// Returns the tables that the primary has. Later reads of this session reflect them, and
-    /// every commit before this call. A client that knows only followers asks one of those.
+    /// every commit before this call.
     pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
-        let command = Command::new("TABLE.LIST");
-        self.observe_table_list(self.execute_on_primary(&command).await?)
+        // A follower would answer too.
+        self.get_router().find_primary().await?;
+        self.observe_table_list(self.execute_on_primary(&Command::new("TABLE.LIST")).await?)
     }
 
     pub(crate) fn observe_table_list(&self, reply: Value) -> Result<Vec<TableDefinition>> {

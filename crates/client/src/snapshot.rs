@@ -2,8 +2,12 @@
 
 use bytes::Bytes;
 
-use crate::router::Target;
-use crate::{Client, Command, FromRow, Lsn, Query, ReadReply, Result, Scan, TableDefinition};
+use crate::router::{NodeIndex, ReadPolicy};
+use crate::{
+    Client, Command, Error, FromRow, Lsn, Query, ReadReply, Result, Scan, TableDefinition,
+};
+
+const REPLY_LIMIT_MESSAGE: &str = "the reply exceeds";
 
 /// One state of the database, pinned on one node.
 ///
@@ -12,20 +16,27 @@ use crate::{Client, Command, FromRow, Lsn, Query, ReadReply, Result, Scan, Table
 #[derive(Debug)]
 pub struct Snapshot {
     client: Client,
-    address: String,
+    node: NodeIndex,
     id: Bytes,
     lsn: Lsn,
 }
 
 impl Client {
-    /// Pins a state that reflects everything that this session has seen.
+    /// Pins a state that reflects everything that this session has seen, on a node that is not
+    /// isolated. See [`ClientOptions::max_lag`](crate::ClientOptions::max_lag).
     pub async fn open_snapshot(&self) -> Result<Snapshot> {
         let arguments = Command::default();
-        let (reply, connection) = self.execute_in_session("SNAPSHOT.OPEN", &arguments).await?;
+        let policy = ReadPolicy {
+            needs_current_node: true,
+            ..ReadPolicy::default()
+        };
+        let (reply, node) = self
+            .execute_in_session("SNAPSHOT.OPEN", &arguments, policy)
+            .await?;
         let [lsn, id] = reply.into_tuple()?;
         Ok(Snapshot {
             client: self.clone(),
-            address: connection.get_address().to_owned(),
+            node,
             id: id.into_bytes()?,
             lsn: self.observe_lsn_reply(lsn)?,
         })
@@ -43,16 +54,17 @@ impl Snapshot {
         let mut command = Command::new("READ");
         command.add("SNAPSHOT").add(&self.id).add_queries(queries);
         let router = self.client.get_router();
-        let outcome = router.execute(Target::Node(&self.address), &command).await;
-        ReadReply::parse(outcome.result?.0, queries)
+        ReadReply::parse(router.execute_on_node(self.node, &command).await?, queries)
     }
 
-    /// Returns the tables that the snapshot's node has now, which may be later than the snapshot.
+    /// Returns the tables that the snapshot's node has now, which needs no primary.
     pub async fn list_tables(&self) -> Result<Vec<TableDefinition>> {
         let command = Command::new("TABLE.LIST");
-        let router = self.client.get_router();
-        let outcome = router.execute(Target::Node(&self.address), &command).await;
-        self.client.observe_table_list(outcome.result?.0)
+        let reply = self
+            .client
+            .get_router()
+            .execute_on_node(self.node, &command);
+        self.client.observe_table_list(reply.await?)
     }
 
     /// Returns all rows in the range of `scan`, in pages of at most its limit.
@@ -67,7 +79,7 @@ impl Snapshot {
     pub async fn close(self) -> Result<()> {
         let mut command = Command::new("SNAPSHOT.CLOSE");
         let router = self.client.get_router();
-        let reply = router.execute_once(Target::Node(&self.address), command.add(&self.id));
+        let reply = router.execute_once(self.node, command.add(&self.id));
         reply.await.map(drop)
     }
 }
@@ -81,12 +93,22 @@ pub struct PagedScan<'a> {
 }
 
 impl PagedScan<'_> {
-    /// Returns the next non-empty page, or `None` at the end of the range.
+    /// Returns the next non-empty page, or `None` at the end of the range. Pages become shorter if
+    /// one would exceed the size limit of a reply.
     pub async fn next_page<T: FromRow>(&mut self) -> Result<Option<Vec<T>>> {
-        let Some(scan) = &self.remainder else {
+        let Some(scan) = &mut self.remainder else {
             return Ok(None);
         };
-        let mut reply = self.snapshot.read(&[Query::scan(scan)]).await?;
+        let mut reply = loop {
+            match self.snapshot.read(&[Query::scan(scan)]).await {
+                Err(Error::Server(error))
+                    if scan.limit > 1 && error.message.contains(REPLY_LIMIT_MESSAGE) =>
+                {
+                    scan.limit = scan.limit.div_ceil(4);
+                }
+                result => break result?,
+            }
+        };
         let rows = &reply.results[0];
         let last_row = rows.last().filter(|_| rows.len() == scan.limit);
         let remainder = last_row.map(|row| scan.clone().continue_after(&row.key));

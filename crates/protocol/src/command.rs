@@ -35,7 +35,8 @@ pub struct Hello<'a> {
     pub client_name: Option<&'a [u8]>,
 }
 
-/// A parsed command. A commit `id` is `None` for `-`. `docs/commands.md` gives the semantics.
+/// A parsed command. A commit `id` is `None` for `-`, and `after_lsn` is `u64::MAX` without `AFTER`.
+/// `docs/commands.md` gives the semantics.
 ///
 /// Operations and queries stay unparsed, so that they are parsed without an intermediate list and
 /// so that deduplication precedes their validation.
@@ -47,10 +48,12 @@ pub struct Hello<'a> {
 pub enum Command<'a> {
     Commit {
         id: Option<&'a [u8]>,
+        after_lsn: u64,
         operations: Arguments<'a>,
     },
     ResolveCommit {
         id: &'a [u8],
+        after_lsn: u64,
     },
     CreateTable(TableDefinition),
     AddColumn {
@@ -59,6 +62,7 @@ pub enum Command<'a> {
     },
     DropTable {
         id: Option<&'a [u8]>,
+        after_lsn: u64,
         table: &'a [u8],
     },
     ListTables,
@@ -136,6 +140,7 @@ impl<'a> Command<'a> {
                 let id = arguments.take_commit_id()?;
                 return Ok(Self::Commit {
                     id,
+                    after_lsn: arguments.take_after_lsn()?,
                     operations: arguments,
                 });
             }
@@ -154,7 +159,10 @@ impl<'a> Command<'a> {
                 });
             }
             b"COMMIT.RESOLVE" => match arguments.take_commit_id()? {
-                Some(id) => Self::ResolveCommit { id },
+                Some(id) => Self::ResolveCommit {
+                    id,
+                    after_lsn: arguments.take_after_lsn()?,
+                },
                 None => {
                     return Err(Error::invalid(
                         "commits with the id \"-\" cannot be resolved",
@@ -168,6 +176,7 @@ impl<'a> Command<'a> {
             },
             b"TABLE.DROP" => Self::DropTable {
                 id: arguments.take_commit_id()?,
+                after_lsn: arguments.take_after_lsn()?,
                 table: arguments.take_bytes("table; TABLE.DROP takes an id, or -, before it")?,
             },
             b"TABLE.LIST" => Self::ListTables,
@@ -288,6 +297,15 @@ impl<'a> Arguments<'a> {
         };
         self.expect_end()?;
         Ok(command)
+    }
+
+    #[inline]
+    fn take_after_lsn(&mut self) -> Result<u64, Error> {
+        // A lone argument is the name of a table.
+        if self.len() > 1 && self.take_if_keyword("AFTER") {
+            return self.take_number("AFTER");
+        }
+        Ok(u64::MAX)
     }
 
     fn take_hello(&mut self) -> Result<Hello<'a>, Error> {

@@ -12,15 +12,15 @@ const COMMANDS: &[(&str, &str)] = &[
         "table.addcolumn",
         "table column type: adds a nullable column",
     ),
-    ("table.drop", "id table: drops a table"),
+    ("table.drop", "id [AFTER lsn] table: drops a table"),
     ("table.list", "lists the tables and their columns"),
     (
         "commit",
-        "id operation ...: applies the operations atomically and returns the commit LSN",
+        "id [AFTER lsn] operation ...: applies the operations atomically and returns the commit LSN",
     ),
     (
         "commit.resolve",
-        "id: returns the LSN of a commit, or makes sure that it never commits",
+        "id [AFTER lsn]: returns the LSN of a commit, or makes sure that it never commits",
     ),
     ("import.begin", "opens an import and returns its id"),
     (

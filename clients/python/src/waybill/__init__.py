@@ -6,9 +6,22 @@ from waybill.errors import (
     ConflictError,
     ConnectError,
     DisconnectedError,
+    IneligibleNodeError,
     OutcomeUnknownError,
+    PipelineError,
     ServerError,
     WaybillError,
+)
+from waybill.feed import (
+    AddColumn,
+    Change,
+    ChangeFeed,
+    CreateTable,
+    Delete,
+    DeleteRange,
+    DropTable,
+    FeedTransaction,
+    Put,
 )
 from waybill.imports import Import
 from waybill.query import Get, Query, ReadReply, Scan
@@ -17,16 +30,27 @@ from waybill.table import Key, Row, Table, Value
 from waybill.transaction import Comparison, Transaction
 
 __all__ = [
+    "AddColumn",
+    "Change",
+    "ChangeFeed",
     "Client",
     "ColumnTypeError",
     "Comparison",
     "ConflictError",
     "ConnectError",
+    "CreateTable",
+    "Delete",
+    "DeleteRange",
     "DisconnectedError",
+    "DropTable",
+    "FeedTransaction",
     "Get",
     "Import",
+    "IneligibleNodeError",
     "Key",
     "OutcomeUnknownError",
+    "PipelineError",
+    "Put",
     "Query",
     "ReadReply",
     "Row",

@@ -3,31 +3,41 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterable, Sequence
 from typing import Any
 
+from waybill.commits import Committer, check_commit_ids
+from waybill.errors import ConnectError, PipelineError, WaybillError
+from waybill.feed import ChangeFeed
 from waybill.imports import Import
+from waybill.monitor import Monitor, Options
 from waybill.query import Get, Query, ReadReply, Scan, encode_queries
 from waybill.router import Router
+from waybill.schema import SchemaCache
 from waybill.session import Session
 from waybill.snapshot import Snapshot
-from waybill.table import Key, Row, T, Table
+from waybill.table import Key, Row, T, Table, encode_key
 from waybill.transaction import Transaction
+
+PIPELINE_DEPTH = 1024
+"""The number of commits that `Client.commit_many` sends before it waits."""
 
 
 class Client:
     """A thread-safe client of one cluster, with a connection pool per node.
 
     A read reflects every commit and read that completed in the same session before it began.
+    The client uses only nodes of the database that it found first, in the highest term seen.
 
     Args:
         addresses: Nodes, as `HOST:PORT`, of which one must answer. The primary may be left out;
             reads use the followers that are listed.
         connect_timeout: Seconds for opening a connection, and for asking a node for its role.
         request_timeout: Seconds for one attempt of a request.
-        retry_timeout: Seconds after which a request is not attempted again. It must be well below
-            the time for which the primary remembers commit ids (10 minutes by default).
-        max_lag: If set, reads avoid followers that lag more seconds than this.
+        retry_timeout: Seconds after which a request is not attempted again.
+        max_lag: If set, reads and snapshots refuse nodes that lag more seconds than this. A node
+            that receives no commits counts as isolated once it lags more than this, or else 1 s.
         redis_options: Passed to `redis.Redis`, such as `username`, `password`, `ssl` and
             `ssl_ca_certs`.
     """
@@ -44,14 +54,9 @@ class Client:
     ) -> None:
         if isinstance(addresses, str):
             addresses = addresses.split(",")
-        defaults = {
-            "socket_connect_timeout": connect_timeout,
-            "socket_timeout": request_timeout,
-            # Each thread in a request holds a connection, and redis-py allows only 100.
-            "max_connections": 10_000,
-        }
-        self._session = Session(Router(addresses, retry_timeout, defaults | redis_options))
-        self._read_options = [] if max_lag is None else [b"MAXLAG", b"%d" % (max_lag * 1000)]
+        options = Options(connect_timeout, request_timeout, retry_timeout, max_lag, redis_options)
+        router = Router(Monitor(addresses, options))
+        self._session = Session(router, Committer(router), SchemaCache(router))
 
     def __enter__(self) -> Client:
         return self
@@ -61,12 +66,13 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections, which all sessions of this client share."""
-        self._session.router.close()
+        self._session.router.monitor.close()
 
     def start_session(self) -> Client:
         """Returns a client with the same connections whose reads do not wait for this one's."""
+        session = self._session
         client = copy.copy(self)
-        client._session = Session(self._session.router)
+        client._session = Session(session.router, session.committer, session.schemas)
         return client
 
     @property
@@ -81,38 +87,87 @@ class Client:
     def create_table(self, table: Table[Any]) -> int:
         """Creates `table`. Succeeds if it exists with the same definition."""
         command = [b"TABLE.CREATE", *table.encode_definition()]
-        return self._session.observe_lsn(self._session.execute_on_primary(command))
+        return self._session.observe_commit(self._session.execute_on_primary(command))
 
     def add_column(self, table: Table[Any], column: str) -> int:
         """Adds the column for a field of the table's dataclass. Succeeds if it exists."""
         command = [b"TABLE.ADDCOLUMN", *table.encode_column_definition(column)]
-        return self._session.observe_lsn(self._session.execute_on_primary(command))
+        return self._session.observe_commit(self._session.execute_on_primary(command))
 
     def drop_table(self, table: Table[Any]) -> int:
         """Drops `table` with its rows, and aborts the imports into it."""
-        return self._session.execute_commit(b"TABLE.DROP", None, [table.encoded_name])
+        lsn = self._session.execute_commit(b"TABLE.DROP", None, [table.encoded_name])
+        self._session.schemas.clear()
+        return lsn
 
     def commit(self, transaction: Transaction, commit_id: Key | None = None) -> int:
         """Applies `transaction` exactly once, and returns its LSN when it is durable.
 
         While the primary remembers `commit_id`, a repeated call applies nothing and returns the
-        same LSN. If a connection fails and the resent commit is then rejected, the id is resolved
-        as by `resolve_commit`, and a new attempt needs a new id.
+        same LSN. After that, it raises `OutcomeUnknownError` if the id is from `create_commit_id`,
+        or if this client has not learned its outcome. Any other id counts as new.
+
+        If a connection fails and the resent commit is then rejected, the id is resolved as by
+        `resolve_commit`, and a new attempt needs a new id.
         """
         return self._session.execute_commit(b"COMMIT", commit_id, transaction.arguments)
 
+    def commit_many(
+        self, transactions: Iterable[Transaction], commit_ids: Iterable[Key] | None = None
+    ) -> list[int]:
+        """Pipelines independent commits, each as by `commit`, and returns their LSNs.
+
+        They apply in order, except that one which is resent may follow later ones. If any fails,
+        `PipelineError` has the result of each. A rejection does not stop the others.
+        """
+        arguments = [transaction.arguments for transaction in transactions]
+        keys = [None] * len(arguments) if commit_ids is None else list(map(encode_key, commit_ids))
+        if len(keys) != len(arguments):
+            raise ValueError(f"got {len(keys)} commit_ids for {len(arguments)} transactions")
+        check_commit_ids(keys)
+        commits = zip(keys, arguments, strict=True)
+        results: list[int | WaybillError] = []
+        while window := list(itertools.islice(commits, PIPELINE_DEPTH)):
+            results += self._session.execute_commits(b"COMMIT", window)
+            last = results[-1]
+            if isinstance(last, WaybillError) and (last.is_transient or last.is_ambiguous):
+                # Each further window would wait for the whole retry timeout.
+                results += [
+                    ConnectError(f"not sent after an earlier failure: {last}") for _ in commits
+                ]
+        lsns = [result for result in results if isinstance(result, int)]
+        if len(lsns) < len(results):
+            raise PipelineError(results)
+        return lsns
+
+    def create_commit_id(self) -> str:
+        """Returns a unique id that holds the primary's current LSN.
+
+        Store it before its commit, and any process can resend or resolve that commit later without
+        mistaking an expired id for a new one.
+        """
+        return self._session.committer.create_commit_id().decode()
+
     def resolve_commit(self, commit_id: Key) -> int | None:
-        """Returns the commit's LSN. `None` means that it was not applied and no longer can be."""
-        return self._session.resolve_commit(commit_id)
+        """Returns the commit's LSN. `None` means that it was not applied and no longer can be.
+
+        `OutcomeUnknownError` means that the id may have expired.
+        """
+        lsn = self._session.committer.resolve_commit(encode_key(commit_id))
+        return None if lsn is None else self._session.observe_lsn(lsn)
 
     def read(self, *queries: Query[Any]) -> ReadReply:
         """Runs `queries` on one state of a follower, or of the primary if none is available.
 
+        Just after a commit of this session it uses the primary, as a follower would have to wait.
         A `ServerError` with the code `DIVERGED` means that commits which this session has seen
         were discarded. It is raised once, and later reads continue on the new history.
         """
-        arguments = self._read_options + encode_queries(queries)
-        return ReadReply(queries, self._session.execute_read(b"READ", arguments)[0])
+        if not queries:
+            return ReadReply(queries, (self._session.lsn, []))
+        reply, node = self._session.execute_read(b"READ", encode_queries(queries))
+        self._session.schemas.check_queries(queries, node)
+        return ReadReply(queries, reply)
 
     def get(self, table: Table[T], key: Key) -> Row[T] | None:
         """Returns the row of `table` that has `key`."""
@@ -124,8 +179,15 @@ class Client:
         return self.read(scan)[scan]
 
     def open_snapshot(self) -> Snapshot:
-        """Pins a state that reflects everything that this session has seen."""
+        """Pins a state that reflects all that this session has seen, on a node not isolated."""
         return Snapshot(self._session)
+
+    def open_feed(self, cursor: int | str = "NOW") -> ChangeFeed:
+        """Returns the feed after `cursor`: an LSN, an earlier `ChangeFeed.cursor`, or `NOW`.
+
+        `NOW` is the time of the first `ChangeFeed.read_page`.
+        """
+        return ChangeFeed(self._session.router, cursor)
 
     def begin_import(self) -> Import:
         """Opens an import on the primary."""

@@ -1,126 +1,161 @@
-"""Connections to one node. The only module that uses redis-py, whose own retries are off."""
+"""Pipelined connections to one node, on which no call blocks longer than its caller allows."""
 
+from __future__ import annotations
+
+import socket
+import ssl
 import time
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing
-from typing import Any
-from urllib.parse import urlsplit
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any, Final
 
 import hiredis
-import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
 
-from waybill.errors import ConflictError, ConnectError, DisconnectedError, ServerError
+from waybill.errors import ConflictError, DisconnectedError, ServerError
+from waybill.transport import Endpoint
 
-Command = Sequence[bytes]
+PENDING: Final = object()
+"""The result of a poll that has found no complete reply."""
 
-POLL_INTERVAL_S = 0.2
-"""How often a request that is unanswered checks whether to keep waiting."""
+RECEIVE_BUFFER_BYTES = 64 * 1024
+IDLE_CHECK_AGE_S = 0.1
+"""A connection that has been idle for longer is checked for a close before it is reused."""
 
 
-def _convert_error_reply(error: redis.RedisError) -> ServerError | None:
-    """Restores an error reply, from which redis-py removes the codes that it knows."""
-    code, message = error.status_code, str(error)
-    if code is None and isinstance(error, redis.AuthenticationError):
-        code = "WRONGPASS"
-    if code is None:
-        return None
-    if not message.startswith(code):
-        message = f"{code} {message}"
-    return ConflictError(message) if code == "CONFLICT" else ServerError(message)
+def encode_command(arguments: Sequence[bytes]) -> bytes:
+    # The type stub of hiredis declares a tuple of exactly one element.
+    untyped_arguments: Any = tuple(arguments)
+    request: bytes = hiredis.pack_command(untyped_arguments)
+    return request
+
+
+def _create_server_error(message: str) -> ServerError:
+    return ConflictError(message) if message.startswith("CONFLICT ") else ServerError(message)
 
 
 class Connection:
-    """A connection that one thread has borrowed from a node's pool. Commands may be pipelined.
+    """A connection that one thread at a time uses. After an exception it can only be closed."""
 
-    After an exception it can only be closed, because redis-py would silently reconnect.
-    """
+    def __init__(self, address: str, open_socket: socket.socket) -> None:
+        self.address = address
+        self.unanswered_count = 0
+        self._socket = open_socket
+        self._timeout: float | None = None
+        self._output: deque[memoryview] = deque()
+        self._reader: Any = hiredis.Reader(replyError=_create_server_error, notEnoughData=PENDING)
 
-    def __init__(self, address: str, pool: redis.ConnectionPool) -> None:
-        self._address = address
-        self._pool = pool
-        self._unanswered_count = 0
+    def queue_requests(self, requests: Sequence[bytes]) -> None:
+        """Adds encoded commands, which later polls send."""
+        self._output.append(memoryview(b"".join(requests)))
+        self.unanswered_count += len(requests)
+
+    def poll_reply(self, timeout: float) -> Any:
+        """Returns the next reply, which may be a `ServerError`, or else `PENDING`.
+
+        It waits for the socket for about `timeout` seconds, and may return earlier.
+        """
         try:
-            self._connection: Any = pool.get_connection()
-        except redis.RedisError as error:
-            message = f"cannot connect to {address}: {error}"
-            raise _convert_error_reply(error) or ConnectError(message) from error
-
-    def send_command(self, command: Command) -> None:
-        # redis-py would first convert each argument in Python, although all are bytes.
-        # The type stub of hiredis declares a tuple of exactly one element.
-        request = hiredis.pack_command(tuple(command))  # type: ignore[arg-type, unused-ignore]
-        self._unanswered_count += 1
-        try:
-            self._connection.send_packed_command([request])
-        except redis.RedisError as error:
-            raise self._describe_failure(error) from error
-
-    def wait_for_reply(self, check_node: Callable[[], None]) -> None:
-        """Waits until a reply begins. Meanwhile it calls `check_node`, which may raise."""
-        timeout = self._connection.socket_timeout
-        start = time.monotonic()
-        try:
-            while not self._connection.can_read(min(POLL_INTERVAL_S, timeout or POLL_INTERVAL_S)):
-                if timeout is not None and time.monotonic() - start >= timeout:
-                    raise redis.TimeoutError(f"timeout after {timeout} s")
-                check_node()
-        except redis.RedisError as error:
-            raise self._describe_failure(error) from error
-
-    def receive_reply(self) -> Any:
-        try:
-            reply = self._connection.read_response()
-        except redis.RedisError as error:
-            if server_error := _convert_error_reply(error):
-                self._unanswered_count -= 1
-                raise server_error from None
-            raise self._describe_failure(error) from error
-        self._unanswered_count -= 1
+            reply = self._reader.gets()
+            if reply is PENDING:
+                # A node whose replies are not read stops reading requests.
+                self._receive_input(timeout if self._send_output(timeout) else 0)
+                reply = self._reader.gets()
+        except (OSError, hiredis.ProtocolError) as error:
+            raise self.describe_failure(error) from error
+        if reply is not PENDING:
+            self.unanswered_count -= 1
         return reply
 
+    def start_sending(self) -> None:
+        """Sends what the socket accepts without waiting."""
+        try:
+            self._send_output(0)
+        except OSError as error:
+            raise self.describe_failure(error) from error
+
+    def is_open(self) -> bool:
+        """Returns whether the node has kept an idle connection open."""
+        try:
+            return not self._receive_input(0)
+        except OSError:
+            return False
+
     def close(self) -> None:
-        """Returns the connection to the pool. Its next user must not receive our replies."""
-        if self._unanswered_count > 0:
-            self._connection.disconnect()
-        self._pool.release(self._connection)
+        self._socket.close()
 
-    def _describe_failure(self, error: redis.RedisError) -> DisconnectedError:
-        return DisconnectedError(f"connection to {self._address} failed: {error}")
+    def describe_failure(self, cause: object) -> DisconnectedError:
+        return DisconnectedError(f"connection to {self.address} failed: {cause}")
+
+    def _set_timeout(self, timeout: float) -> None:
+        if timeout != self._timeout:
+            self._socket.settimeout(timeout)
+            self._timeout = timeout
+
+    def _send_output(self, timeout: float) -> bool:
+        """Returns whether all output has been sent."""
+        while self._output:
+            self._set_timeout(timeout)
+            try:
+                byte_count = self._socket.send(self._output[0])
+            except _WOULD_BLOCK as error:
+                _raise_if_fatal(error)
+                return False
+            if remainder := self._output.popleft()[byte_count:]:
+                self._output.appendleft(remainder)
+        return True
+
+    def _receive_input(self, timeout: float) -> bool:
+        """Returns whether any input has arrived."""
+        self._set_timeout(timeout)
+        try:
+            data = self._socket.recv(RECEIVE_BUFFER_BYTES)
+        except _WOULD_BLOCK as error:
+            _raise_if_fatal(error)
+            return False
+        if not data:
+            raise ConnectionResetError("the peer closed the connection")
+        self._reader.feed(data)
+        return True
 
 
-class Node:
-    """The connection pool of the node at `address`, given as `HOST:PORT`."""
+_WOULD_BLOCK = (TimeoutError, BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
-    def __init__(self, address: str, redis_options: Mapping[str, Any]) -> None:
-        parts = urlsplit(f"//{address}")
-        if not parts.hostname or not parts.port:
-            raise ValueError(f"expected an address of the form HOST:PORT, got {address!r}")
-        self.address = address
-        self.next_probe_time: float | None = None
-        """While this monotonic time is set, reads avoid the node."""
-        self._redis = redis.Redis(
-            host=parts.hostname,
-            port=parts.port,
-            protocol=3,
-            decode_responses=False,
-            retry=Retry(NoBackoff(), 0),
-            **redis_options,
-        )
+
+def _raise_if_fatal(error: OSError) -> None:
+    """The kernel's `ETIMEDOUT` has the same class as the expiry of a socket's own timeout."""
+    if isinstance(error, TimeoutError) and error.errno is not None:
+        raise error
+
+
+class ConnectionPool:
+    """The idle connections to one node. It needs no lock, as each change is one list operation."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self._idle: list[tuple[Connection, float]] = []
 
     def open_connection(self) -> Connection:
-        return Connection(self.address, self._redis.connection_pool)
+        return Connection(self.endpoint.address, self.endpoint.open_socket())
 
-    def execute_command(
-        self, command: Command, check_node: Callable[[], None] | None = None
-    ) -> Any:
-        """Sends `command` once and returns its reply. See `Connection.wait_for_reply`."""
-        with closing(self.open_connection()) as connection:
-            connection.send_command(command)
-            if check_node:
-                connection.wait_for_reply(check_node)
-            return connection.receive_reply()
+    def take_idle(self) -> Connection | None:
+        while True:
+            try:
+                connection, release_time = self._idle.pop()
+            except IndexError:
+                return None
+            if time.monotonic() - release_time < IDLE_CHECK_AGE_S or connection.is_open():
+                return connection
+            connection.close()
 
-    def close(self) -> None:
-        self._redis.close()
+    def release(self, connection: Connection) -> None:
+        """Keeps `connection`, unless its next user would receive replies to earlier requests."""
+        if connection.unanswered_count > 0:
+            connection.close()
+        else:
+            self._idle.append((connection, time.monotonic()))
+
+    def close_idle(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle.pop()[0].close()

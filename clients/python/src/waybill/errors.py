@@ -44,6 +44,10 @@ class ConnectError(WaybillError):
     is_transient = True
 
 
+class IneligibleNodeError(ConnectError):
+    """The node belongs to another database, is in an earlier term, is isolated or not primary."""
+
+
 class DisconnectedError(WaybillError):
     """The connection failed or timed out. The node may have executed the request."""
 
@@ -54,7 +58,8 @@ class DisconnectedError(WaybillError):
 class OutcomeUnknownError(WaybillError):
     """The retry timeout expired while a commit may have been applied.
 
-    Commit the transaction again with `commit_id`, or pass that to `Client.resolve_commit`.
+    Commit the transaction again with `commit_id`, or pass that to `Client.resolve_commit`. If the
+    cause has the code `EXPIRED`, the primary may have forgotten the id, and only the data can tell.
     """
 
     is_ambiguous = True
@@ -64,8 +69,21 @@ class OutcomeUnknownError(WaybillError):
         self.commit_id = commit_id
 
     def __str__(self) -> str:
-        return f"the outcome of commit {self.commit_id!r} is unknown"
+        return f"the outcome of commit {self.commit_id!r} is unknown: {self.__cause__}"
+
+
+class PipelineError(WaybillError):
+    """Some commits of `Client.commit_many` have failed. `results` has each one's LSN or error."""
+
+    def __init__(self, results: list[int | WaybillError]) -> None:
+        super().__init__(results)
+        self.results = results
+
+    def __str__(self) -> str:
+        errors = [item for item in enumerate(self.results) if isinstance(item[1], WaybillError)]
+        index, error = errors[0]
+        return f"{len(errors)} of {len(self.results)} commits failed; at index {index}: {error}"
 
 
 class ColumnTypeError(WaybillError):
-    """A stored value does not convert to the type of its dataclass field."""
+    """A stored value lacks the type of its dataclass field, or that has no column."""

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from waybill.connection import Command, Connection, Node
-from waybill.errors import WaybillError
-from waybill.router import Target
+from waybill.connection import encode_command
+from waybill.errors import ServerError, WaybillError
+from waybill.exchange import Exchange
 from waybill.session import Session
 from waybill.table import Key, T, Table, encode_integer
 from waybill.transaction import Transaction
@@ -27,19 +27,18 @@ class Import:
     """
 
     def __init__(self, session: Session) -> None:
-        import_id, node = session.router.execute(Target.PRIMARY, [b"IMPORT.BEGIN"])
+        import_id = session.execute_on_primary([b"IMPORT.BEGIN"])
         self._session = session
         self._id = encode_integer(import_id)
         self._part = Transaction()
         self._part_size_bytes = 0
         self._part_count = 0
         # Parts are kept until they are acknowledged, so that they can be resent.
-        self._unacknowledged: deque[Command] = deque()
-        # Every unacknowledged part has been sent on this connection, unless it is `None`.
-        self._connection: Connection | None = None
+        self._unacknowledged: deque[bytes] = deque()
+        # Every unacknowledged part has been queued on this exchange, unless it is `None`.
+        self._exchange: Exchange | None = session.router.open_primary_exchange()
         self._is_poisoned = False
         self._is_finished = False
-        self._reconnect(node)
 
     def __enter__(self) -> Import:
         return self
@@ -86,7 +85,7 @@ class Import:
 
     def _finish(self) -> None:
         self._is_finished = self._is_poisoned = True
-        self._close_connection()
+        self._close_exchange()
 
     def _send_full_part(self, first_new_index: int) -> None:
         self._part_size_bytes += sum(map(len, self._part.arguments[first_new_index:]))
@@ -100,31 +99,29 @@ class Import:
         self._is_poisoned = True
         if self._part.operation_count > 0:
             index = encode_integer(self._part_count)
-            command = [b"IMPORT.PART", self._id, index, *self._part.arguments]
+            request = encode_command((b"IMPORT.PART", self._id, index, *self._part.arguments))
             self._part, self._part_size_bytes = Transaction(), 0
             self._part_count += 1
-            self._unacknowledged.append(command)
-            if self._connection:
+            self._unacknowledged.append(request)
+            if self._exchange:
+                self._exchange.queue_requests([request])
                 with self._close_on_transient_error():
-                    self._connection.send_command(command)
+                    self._exchange.start_sending()
         while len(self._unacknowledged) > max_unacknowledged:
             self._wait_for_oldest_part()
         self._is_poisoned = False
 
     def _wait_for_oldest_part(self) -> None:
-        command = self._unacknowledged.popleft()
-        if self._connection:
+        request = self._unacknowledged.popleft()
+        if self._exchange:
             with self._close_on_transient_error():
-                self._connection.receive_reply()
+                if isinstance(reply := self._exchange.wait_for_primary_reply(), ServerError):
+                    raise reply
                 return
         # The primary ignores a part that it already has, and has refused those behind a gap.
-        self._reconnect(self._session.router.execute(Target.PRIMARY, command)[1])
-
-    def _reconnect(self, node: Node) -> None:
-        with self._close_on_transient_error():
-            self._connection = node.open_connection()
-            for command in self._unacknowledged:
-                self._connection.send_command(command)
+        self._session.router.execute_on_primary(request)
+        self._exchange = self._session.router.open_primary_exchange()
+        self._exchange.queue_requests(self._unacknowledged)
 
     @contextmanager
     def _close_on_transient_error(self) -> Iterator[None]:
@@ -133,9 +130,9 @@ class Import:
         except WaybillError as error:
             if not error.is_transient:
                 raise
-            self._close_connection()
+            self._close_exchange()
 
-    def _close_connection(self) -> None:
-        if self._connection:
-            self._connection.close()
-            self._connection = None
+    def _close_exchange(self) -> None:
+        if self._exchange:
+            self._exchange.close()
+            self._exchange = None

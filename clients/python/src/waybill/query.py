@@ -15,6 +15,8 @@ R = TypeVar("R")
 class Query(ABC, Generic[R]):
     """One query of a read, whose result has the type `R`."""
 
+    table: Table[Any]
+
     @abstractmethod
     def encode_arguments(self) -> list[bytes]: ...
 

@@ -1,178 +1,246 @@
 """Chooses the node for each attempt of a request, and repeats attempts that fail transiently.
 
-The router needs no consistent view of the cluster: a follower refuses a write and names the
-primary, and a read carries the LSN that it requires. A wrong choice only costs an attempt.
+The router needs no consistent view of the cluster: a follower refuses a write, and a read carries
+the LSN that it requires. Among the eligible nodes, a wrong choice only costs an attempt.
 """
 
-import itertools
+from __future__ import annotations
+
 import random
-import threading
 import time
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed, wait
-from contextlib import closing, suppress
-from enum import Enum, auto
-from functools import partial
+from collections.abc import Sequence
+from contextlib import closing
+from dataclasses import dataclass
 from typing import Any
 
-from waybill.connection import POLL_INTERVAL_S, Command, Node
-from waybill.errors import DisconnectedError, ServerError, WaybillError
+from waybill.connection import PENDING
+from waybill.errors import ServerError, WaybillError
+from waybill.exchange import Exchange
+from waybill.monitor import Monitor
+from waybill.topology import SUSPENSION_S, Node
 
 MIN_BACKOFF_S = 0.002
 MAX_BACKOFF_S = 0.25
-PROBE_INTERVAL_S = 1.0
-"""The time between a node's failure and the first probe, and between two probes."""
-SEARCH_GRACE_PERIOD_S = 0.1
-"""Once a node has answered a search after a failure, the others get this much longer."""
+MIN_HEDGE_INTERVAL_S = 0.005
+"""How often a late read is considered for a hedge: this, or a share of its age if longer."""
+HEDGE_INTERVAL_DIVISOR = 8
+HEDGED_POLL_INTERVAL_S = 0.002
+"""The attempts of a hedged read are polled in turn, each for this long."""
+MAX_PRIMARY_LSN_AGE_S = 1.0
+"""The age above which the primary's last known LSN is refreshed before a commit."""
 
 
-class Target(Enum):
-    """The kind of node that a request needs."""
+@dataclass(frozen=True)
+class ReadPolicy:
+    wait_timeout: float = 0
+    """How long the command asks the node to wait. It is not late before then."""
+    needs_current_node: bool = False
+    """Whether the node must first answer `INFO`, and must not be isolated."""
+    prefers_primary: bool = False
 
-    PRIMARY = auto()
-    READER = auto()
-    """A follower, or the primary while no follower is available."""
+
+@dataclass(slots=True)
+class Outcome:
+    """The result of all attempts of a request to the primary."""
+
+    request: bytes
+    reply: Any = None
+    """The reply, or the last error."""
+    is_ambiguous: bool = False
+    """Whether an attempt that failed may have taken effect, or may still do so."""
+
+
+class _Retries:
+    """The back-off and the deadline of one request."""
+
+    def __init__(self, retry_timeout: float) -> None:
+        self.start_time = time.monotonic()
+        self._retry_timeout = retry_timeout
+        self._backoff = MIN_BACKOFF_S
+
+    def get_delay(self, error: WaybillError) -> float:
+        """Returns the delay before the next attempt, or raises `error` if that is final."""
+        # The jitter keeps clients from retrying in step after a restart.
+        delay = self._backoff * random.uniform(0.5, 1.0)
+        self._backoff = min(2 * self._backoff, MAX_BACKOFF_S)
+        if (
+            not error.is_transient
+            or time.monotonic() + delay >= self.start_time + self._retry_timeout
+        ):
+            raise error
+        return delay
+
+
+def _raise_if_error(reply: Any) -> Any:
+    if isinstance(reply, WaybillError):
+        raise reply
+    return reply
 
 
 class Router:
-    def __init__(
-        self, addresses: Sequence[str], retry_timeout: float, redis_options: Mapping[str, Any]
-    ) -> None:
-        if not addresses:
-            raise ValueError("addresses is empty")
-        self._retry_timeout = retry_timeout
-        self._redis_options = redis_options
-        # Replaced instead of changed, so that it can be read without a lock.
-        self._nodes = {address: Node(address, redis_options) for address in addresses}
-        self._primary = self._nodes[addresses[0]]
-        self._read_indexes = itertools.count()
-        self._nodes_lock = threading.Lock()
-        self._search_lock = threading.Lock()
-        self._last_search: tuple[float, str | None] = (0.0, None)
-        """When a search last ended, and the primary that it found, if it found one."""
-        self._find_primary(grace_period=None)
+    def __init__(self, monitor: Monitor) -> None:
+        self.monitor = monitor
+        self._topology = monitor.topology
 
-    def execute(self, target: Target | Node, command: Command) -> tuple[Any, Node]:
-        """Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
+    def execute_on_primary(self, request: bytes) -> Any:
+        """Sends `request` until it succeeds, fails permanently, or the retry timeout expires."""
+        return _raise_if_error(self.execute_all_on_primary([request])[0].reply)
 
-        Returns the reply and its node. The raised error is ambiguous if any attempt was.
-        """
-        deadline = time.monotonic() + self._retry_timeout
-        backoff = MIN_BACKOFF_S
-        is_ambiguous = False
+    def execute_all_on_primary(self, requests: Sequence[bytes]) -> list[Outcome]:
+        """As `execute_on_primary`, for pipelined requests. Those that fail are resent together."""
+        retries = self._start_retries()
+        outcomes = [Outcome(request) for request in requests]
+        unfinished = outcomes
         while True:
-            node = self._choose_node(target)
-            check_node = partial(self._check_primary, node, time.monotonic())
+            node = self.monitor.choose_primary()
+            if not (unfinished := self._attempt_on_primary(node, unfinished)):
+                return outcomes
             try:
-                reply = node.execute_command(
-                    command, check_node if target is Target.PRIMARY else None
-                )
-                return reply, node
+                self._wait_after_failed_write(node, unfinished[-1].reply, retries)
+            except WaybillError:
+                return outcomes
+
+    def open_primary_exchange(self, node: Node | None = None) -> Exchange:
+        node = node or self.monitor.choose_primary()
+        return Exchange(self.monitor, node, self._topology.check_eligibility)
+
+    def get_recent_primary_lsn(self) -> int:
+        """Returns a recent LSN that is below that of every commit which is sent from now on."""
+        if time.monotonic() - self._topology.primary_lsn_time >= MAX_PRIMARY_LSN_AGE_S:
+            self._confirm_primary()
+        return self._topology.primary_lsn
+
+    def record_commit(self, lsn: int) -> None:
+        with self.monitor.lock:
+            self._topology.record_commit(lsn, time.monotonic())
+
+    def execute_read(self, request: bytes, policy: ReadPolicy) -> tuple[Any, Node]:
+        """As `execute_on_primary`, on any serving node. Returns the reply and its node."""
+        retries = self._start_retries()
+        while True:
+            try:
+                return self._execute_hedged_read(request, policy)
             except WaybillError as error:
-                is_ambiguous = error.is_ambiguous = is_ambiguous or error.is_ambiguous
-                if not error.is_transient:
-                    raise
-                self._handle_failure(target, node, error)
-                if time.monotonic() + backoff >= deadline:
-                    raise
-            # The jitter keeps clients from retrying in step after a restart.
-            time.sleep(backoff * random.uniform(0.5, 1.0))
-            backoff = min(2 * backoff, MAX_BACKOFF_S)
+                delay = retries.get_delay(error)
+            self.monitor.start_probes(self._topology.nodes, max(delay, MIN_HEDGE_INTERVAL_S))
+            time.sleep(delay)
 
-    def close(self) -> None:
-        for node in self._nodes.values():
-            node.close()
+    def start_on_node(self, node: Node, request: bytes) -> Exchange:
+        """Queues `request` for `node`, whatever its term."""
+        exchange = Exchange(self.monitor, node, self._topology.check_database)
+        exchange.queue_requests([request])
+        return exchange
 
-    def _choose_node(self, target: Target | Node) -> Node:
-        if isinstance(target, Node):
-            return target
-        if target is Target.PRIMARY:
-            return self._primary
-        nodes = list(self._nodes.values())
-        available = [node for node in nodes if self._check_availability(node)]
-        candidates = [node for node in available if node is not self._primary] or available or nodes
-        return candidates[next(self._read_indexes) % len(candidates)]
+    def finish_exchange(self, exchange: Exchange) -> Any:
+        with closing(exchange):
+            while (reply := exchange.poll_reply(MAX_BACKOFF_S)) is PENDING:
+                pass
+        return _raise_if_error(reply)
 
-    def _check_availability(self, node: Node) -> bool:
-        """Returns whether reads may use `node`. If not, starts a probe when one is due.
-
-        A frozen node accepts connections, and would hold each read for the whole request timeout.
-        """
-        probe_time = node.next_probe_time
-        if probe_time is not None and probe_time <= (now := time.monotonic()):
-            node.next_probe_time = now + PROBE_INTERVAL_S
-            threading.Thread(target=self._probe_node, args=[node], daemon=True).start()
-        return probe_time is None
-
-    def _probe_node(self, node: Node) -> None:
-        with suppress(WaybillError):
-            self._fetch_rank(node.address)
-            node.next_probe_time = None
-
-    def _handle_failure(self, target: Target | Node, node: Node, error: WaybillError) -> None:
-        is_overloaded = isinstance(error, ServerError) and error.code == "TRYAGAIN"
-        if target is not Target.PRIMARY:
-            node.next_probe_time = node.next_probe_time or time.monotonic() + PROBE_INTERVAL_S
-        elif isinstance(error, ServerError) and (address := error.primary_address):
-            self._set_primary(address)
-        elif not is_overloaded:
-            self._search_again()
-
-    def _check_primary(self, node: Node, start_time: float) -> None:
-        """Raises if a search since `start_time` has found a primary other than `node`.
-
-        A primary that is frozen or cut off closes no connection and sends no error.
-        """
-        if time.monotonic() - self._last_search[0] >= POLL_INTERVAL_S:
-            self._search_again()
-        search_time, address = self._last_search
-        if search_time > start_time and address not in (None, node.address):
-            raise DisconnectedError(f"{address} has replaced {node.address} as the primary")
-
-    def _search_again(self) -> None:
-        """One search serves all waiting requests. If it fails, the next attempt reports why."""
-        if self._search_lock.acquire(blocking=False):
+    def execute_on_node(self, node: Node, request: bytes) -> Any:
+        """As `execute_on_primary`, on `node`."""
+        retries = self._start_retries()
+        while True:
             try:
-                with suppress(WaybillError):
-                    self._find_primary(SEARCH_GRACE_PERIOD_S)
-            finally:
-                self._search_lock.release()
+                return self.finish_exchange(self.start_on_node(node, request))
+            except WaybillError as error:
+                time.sleep(retries.get_delay(error))
 
-    def _find_primary(self, grace_period: float | None) -> None:
-        """Asks every known node for its role and chooses the primary with the highest term.
+    def _start_retries(self) -> _Retries:
+        return _Retries(self.monitor.options.retry_timeout)
 
-        If only followers answer, it chooses one, whose `READONLY` reply then names the primary.
-        After the first answer, the others get `grace_period` seconds, or all the time with `None`.
-        """
-        nodes = self._nodes
-        executor = ThreadPoolExecutor(len(nodes))
-        addresses = {executor.submit(self._fetch_rank, address): address for address in nodes}
-        executor.shutdown(wait=False)
-        if all(future.exception() for future in as_completed(addresses)):
-            self._last_search = (time.monotonic(), None)
-            errors = [error for future in addresses if (error := future.exception())]
-            # A reply, such as `WRONGPASS`, says more than another node's refused connection.
-            raise max(errors, key=lambda error: isinstance(error, ServerError))
-        answers = [
-            future for future in wait(addresses, grace_period).done if not future.exception()
-        ]
-        (_, is_primary), address = max((future.result(), addresses[future]) for future in answers)
-        self._set_primary(address)
-        self._last_search = (time.monotonic(), address if is_primary else None)
+    def _confirm_primary(self) -> None:
+        retries = self._start_retries()
+        while True:
+            node = self.monitor.choose_primary()
+            check_node = self._topology.check_primary
+            try:
+                with closing(Exchange(self.monitor, node, check_node, True)) as exchange:
+                    return exchange.wait_for_primary_check()
+            except WaybillError as error:
+                self._wait_after_failed_write(node, error, retries)
 
-    def _fetch_rank(self, address: str) -> tuple[int, bool]:
-        """Returns the node's term and whether it is a primary.
+    def _attempt_on_primary(self, node: Node, outcomes: list[Outcome]) -> list[Outcome]:
+        """Stores the replies in `outcomes`, and returns those that have failed transiently."""
+        failed = []
+        answered_count = 0
+        exchange = self.open_primary_exchange(node)
+        try:
+            exchange.queue_requests([outcome.request for outcome in outcomes])
+            for outcome in outcomes:
+                outcome.reply = exchange.wait_for_primary_reply()
+                answered_count += 1
+                if isinstance(outcome.reply, ServerError) and outcome.reply.is_transient:
+                    failed.append(outcome)
+        except WaybillError as error:
+            for outcome in outcomes[answered_count:]:
+                outcome.reply = error
+            if error.is_transient:
+                failed += outcomes[answered_count:]
+        finally:
+            exchange.close()
+        for outcome in failed:
+            outcome.is_ambiguous |= outcome.reply.is_ambiguous
+        return failed
 
-        A follower in a newer term ranks above a replaced primary.
-        """
-        timeout = self._redis_options["socket_connect_timeout"]
-        with closing(Node(address, {**self._redis_options, "socket_timeout": timeout})) as node:
-            lines = node.execute_command([b"INFO"]).splitlines()
-        fields = dict(line.split(b":", 1) for line in lines if b":" in line)
-        return int(fields.get(b"term", 0)), fields.get(b"role") == b"primary"
+    def _wait_after_failed_write(self, node: Node, error: WaybillError, retries: _Retries) -> None:
+        """Returns when the next attempt is due, or raises `error` if that is final."""
+        is_overloaded = isinstance(error, ServerError) and error.code == "TRYAGAIN"
+        if error.is_transient and not is_overloaded:
+            node.has_failed_write = True
+        self.monitor.search_primary(node, retries.start_time, retries.get_delay(error))
 
-    def _set_primary(self, address: str) -> None:
-        with self._nodes_lock:
-            if address not in self._nodes:
-                self._nodes = {**self._nodes, address: Node(address, self._redis_options)}
-            self._primary = self._nodes[address]
+    def _execute_hedged_read(self, request: bytes, policy: ReadPolicy) -> tuple[Any, Node]:
+        """Returns the first reply. Raises the first permanent error, or else the last error."""
+        first_node = self.monitor.choose_reader(policy.prefers_primary)
+        attempts = {first_node: self._start_read(first_node, request, policy)}
+        hedge_delay = policy.wait_timeout + first_node.lateness_threshold
+        start_time = time.monotonic()
+        hedge_time = start_time + hedge_delay
+        poll_interval = MIN_HEDGE_INTERVAL_S
+        try:
+            while True:
+                for node in list(attempts):
+                    if (reply := self._poll_read(attempts, node, poll_interval)) is not PENDING:
+                        if node is not first_node and first_node in attempts:
+                            with self.monitor.lock:
+                                self._topology.record_slow_read(first_node, time.monotonic())
+                        return reply, node
+                if (now := time.monotonic()) < hedge_time:
+                    continue
+                late_time = now - start_time - hedge_delay
+                interval = max(MIN_HEDGE_INTERVAL_S, late_time / HEDGE_INTERVAL_DIVISOR)
+                self.monitor.start_probes(attempts, max(interval, first_node.lateness_threshold))
+                with self.monitor.lock:
+                    hedge = self._topology.choose_hedge(attempts, now)
+                if hedge:
+                    attempts[hedge] = self._start_read(hedge, request, policy)
+                    poll_interval = HEDGED_POLL_INTERVAL_S
+                hedge_time = now + (hedge_delay if hedge else interval)
+        finally:
+            for exchange in attempts.values():
+                exchange.close()
+
+    def _start_read(self, node: Node, request: bytes, policy: ReadPolicy) -> Exchange:
+        is_strict = policy.needs_current_node
+        check_node = self._check_current_node if is_strict else self._topology.check_eligibility
+        exchange = Exchange(self.monitor, node, check_node, needs_new_status=is_strict)
+        exchange.queue_requests([request])
+        return exchange
+
+    def _check_current_node(self, node: Node) -> None:
+        self._topology.check_eligibility(node)
+        self._topology.check_isolation(node)
+
+    def _poll_read(self, attempts: dict[Node, Exchange], node: Node, timeout: float) -> Any:
+        """Removes an attempt that fails transiently. Raises if no other remains."""
+        try:
+            return _raise_if_error(attempts[node].poll_reply(timeout))
+        except WaybillError as error:
+            if not error.is_transient:
+                raise
+            node.suspension_end = time.monotonic() + SUSPENSION_S
+            attempts.pop(node).close()
+            if not attempts:
+                raise
+            return PENDING

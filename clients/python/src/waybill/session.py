@@ -1,38 +1,68 @@
-"""Exactly-once commits and monotonic reads on top of the router."""
+"""Read-your-writes and monotonic reads on top of the router."""
 
-import secrets
+from __future__ import annotations
+
+import math
 import threading
+import time
+from collections.abc import Sequence
 from typing import Any
 
-from waybill.connection import Command, Node
-from waybill.errors import OutcomeUnknownError, ServerError, WaybillError
-from waybill.router import Router, Target
-from waybill.table import Key, encode_integer, encode_key
+from waybill.commits import Commit, Committer
+from waybill.connection import encode_command
+from waybill.errors import ServerError, WaybillError
+from waybill.router import ReadPolicy, Router
+from waybill.schema import SchemaCache
+from waybill.table import Key, encode_integer
+from waybill.topology import Node
+
+FOLLOWER_DELAY_S = 0.05
+"""For this long after a commit, followers may not have synced it, and reads prefer the primary."""
+MAX_LAG_MS = 2**32 - 1
+"""The lag of a node that has no evidence of any."""
+
+_FOLLOWER_POLICY = ReadPolicy()
+_PRIMARY_POLICY = ReadPolicy(prefers_primary=True)
 
 
 class Session:
     """Tracks the highest LSN seen, which every later read must reflect."""
 
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: Router, committer: Committer, schemas: SchemaCache) -> None:
         self.router = router
+        self.committer = committer
+        self.schemas = schemas
         self.lsn = 0
+        self._last_commit_time = -math.inf
         self._lock = threading.Lock()
+        max_lag = router.monitor.options.max_lag
+        self._lag_arguments = []
+        if max_lag is not None:
+            self._lag_arguments = [b"MAXLAG", b"%d" % min(max_lag * 1000, MAX_LAG_MS)]
 
     def observe_lsn(self, lsn: int) -> int:
         with self._lock:
             self.lsn = max(self.lsn, lsn)
         return lsn
 
-    def execute_on_primary(self, command: Command) -> Any:
-        """Sends `command`, which is resent after a failure and so must be idempotent."""
-        return self.router.execute(Target.PRIMARY, command)[0]
+    def observe_commit(self, lsn: int) -> int:
+        self._last_commit_time = time.monotonic()
+        return self.observe_lsn(lsn)
 
-    def execute_read(self, name: bytes, arguments: Command) -> tuple[Any, Node]:
+    def execute_on_primary(self, arguments: Sequence[bytes]) -> Any:
+        """Sends a command, which is resent after a failure and so must be idempotent."""
+        return self.router.execute_on_primary(encode_command(arguments))
+
+    def execute_read(
+        self, name: bytes, arguments: Sequence[bytes], policy: ReadPolicy | None = None
+    ) -> tuple[Any, Node]:
         """Sends the command `name`, whose reply starts with an LSN, with the session's `MINLSN`."""
         min_lsn = self.lsn
-        command = [name, b"MINLSN", encode_integer(min_lsn), *arguments]
+        command = (name, b"MINLSN", encode_integer(min_lsn), *self._lag_arguments, *arguments)
+        has_recent_commit = time.monotonic() - self._last_commit_time < FOLLOWER_DELAY_S
+        policy = policy or (_PRIMARY_POLICY if has_recent_commit else _FOLLOWER_POLICY)
         try:
-            reply, node = self.router.execute(Target.READER, command)
+            reply, node = self.router.execute_read(encode_command(command), policy)
         except ServerError as error:
             with self._lock:
                 # The session may already have seen an LSN of the new history.
@@ -42,35 +72,15 @@ class Session:
         self.observe_lsn(reply[0])
         return reply, node
 
-    def execute_commit(self, name: bytes, commit_id: Key | None, arguments: Command) -> int:
+    def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
+        results = self.committer.execute_commits(name, commits)
+        if lsns := [result for result in results if isinstance(result, int)]:
+            self.observe_commit(max(lsns))
+        return results
+
+    def execute_commit(self, name: bytes, commit_id: Key | None, arguments: Sequence[bytes]) -> int:
         """Sends the command `name` under `commit_id`, or a new id, until its outcome is certain."""
-        commit_id = encode_key(secrets.token_hex(16) if commit_id is None else commit_id)
-        if commit_id == b"-":
-            raise ValueError("the commit id - disables deduplication, which makes a resend unsafe")
-        command = [name, commit_id, *arguments]
-        try:
-            return self.observe_lsn(self.execute_on_primary(command))
-        except WaybillError as error:
-            if not error.is_ambiguous:
-                raise
-            if error.is_transient:
-                raise OutcomeUnknownError(commit_id) from error
-            rejection = error
-
-        # An earlier attempt may still be in transit, and could commit after this rejection.
-        lsn = None
-        try:
-            lsn = self.resolve_commit(commit_id)
-            if lsn is not None:
-                # Only a resend shows whether the id has committed with these operations.
-                return self.observe_lsn(self.execute_on_primary(command))
-        except WaybillError as error:
-            if lsn is None or not isinstance(error, ServerError) or error.code != "ERR":
-                raise OutcomeUnknownError(commit_id) from error
-            rejection = error
-        rejection.is_ambiguous = False
-        raise rejection
-
-    def resolve_commit(self, commit_id: Key) -> int | None:
-        lsn = self.execute_on_primary([b"COMMIT.RESOLVE", encode_key(commit_id)])
-        return None if lsn is None else self.observe_lsn(lsn)
+        [result] = self.execute_commits(name, [(commit_id, arguments)])
+        if isinstance(result, WaybillError):
+            raise result
+        return result

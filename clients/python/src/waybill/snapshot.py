@@ -4,12 +4,17 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any
 
-from waybill.errors import WaybillError
+from waybill.connection import encode_command
+from waybill.errors import ServerError, WaybillError
 from waybill.query import Query, ReadReply, Scan, encode_queries
+from waybill.router import ReadPolicy
 from waybill.session import Session
 from waybill.table import Row, T, encode_integer
+
+REPLY_LIMIT_MESSAGE = "the reply exceeds"
 
 
 class Snapshot:
@@ -19,9 +24,11 @@ class Snapshot:
     """
 
     def __init__(self, session: Session) -> None:
-        (lsn, snapshot_id), self._node = session.execute_read(b"SNAPSHOT.OPEN", [])
+        policy = ReadPolicy(needs_current_node=True)
+        (lsn, snapshot_id), self._node = session.execute_read(b"SNAPSHOT.OPEN", [], policy)
         self.lsn: int = lsn
         self._router = session.router
+        self._schemas = session.schemas
         self._id = encode_integer(snapshot_id)
 
     def __enter__(self) -> Snapshot:
@@ -32,18 +39,33 @@ class Snapshot:
 
     def read(self, *queries: Query[Any]) -> ReadReply:
         """Runs `queries` on the snapshot."""
-        command = [b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)]
-        return ReadReply(queries, self._router.execute(self._node, command)[0])
+        if not queries:
+            return ReadReply(queries, (self.lsn, []))
+        request = encode_command((b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)))
+        reply = self._router.execute_on_node(self._node, request)
+        self._schemas.check_queries(queries, self._node)
+        return ReadReply(queries, reply)
 
     def scan_all(self, scan: Scan[T]) -> Iterator[Row[T]]:
-        """Yields all rows in the range of `scan`, which it fetches in pages of `scan.limit`."""
-        while page := self.read(scan)[scan]:
+        """Yields all rows in the range of `scan`, which it fetches in pages of `scan.limit`.
+
+        A page that would exceed the size limit of a reply is fetched with fewer rows.
+        """
+        while True:
+            try:
+                page = self.read(scan)[scan]
+            except ServerError as error:
+                if REPLY_LIMIT_MESSAGE not in str(error) or scan.limit == 1:
+                    raise
+                scan = replace(scan, limit=max(1, scan.limit // 4))
+                continue
             yield from page
-            if len(page) < scan.limit:
+            if len(page) < scan.limit or not page:
                 return
             scan = scan.continue_after(page[-1].key)
 
     def close(self) -> None:
         """Releases the snapshot. If that fails, the node releases it after its timeout."""
         with suppress(WaybillError):
-            self._node.execute_command([b"SNAPSHOT.CLOSE", self._id])
+            request = encode_command((b"SNAPSHOT.CLOSE", self._id))
+            self._router.finish_exchange(self._router.start_on_node(self._node, request))

@@ -4,7 +4,7 @@ import dataclasses
 import operator
 import types
 import typing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -63,11 +63,22 @@ class Row(Generic[T]):
     value: T
 
 
+class VersionWithColumns(int):
+    """The version of a row that has columns which its dataclass lacks.
+
+    It carries them through `Transaction.check_version` to `Transaction.put`, so that a program
+    that predates a column does not erase it.
+    """
+
+    columns: Mapping[bytes, bytes]
+
+
 class Table(Generic[T]):
     """A table whose columns are the fields of the dataclass `row_type`.
 
     A field is `int`, `str` or `bytes`, with `| None` if the column may be null. Reads ignore
-    columns that the dataclass lacks, and `put` sets them to null.
+    columns that the dataclass lacks, and `put` sets them to null unless it follows
+    `check_version` with the version that was read.
 
     Keys that share their first `key_prefix_length` bytes are the fastest to scan together. By
     default the prefix ends at the first `/`.
@@ -83,6 +94,10 @@ class Table(Generic[T]):
         self._columns = {
             field.name: _Column(field.name, annotations[field.name]) for field in fields
         }
+        self.column_names = {column.encoded_name for column in self._columns.values()}
+        self.optional_columns = frozenset(
+            column.encoded_name for column in self._columns.values() if column.is_optional
+        )
 
     def encode_definition(self) -> list[bytes]:
         """Returns the arguments of `TABLE.CREATE`."""
@@ -135,6 +150,9 @@ class Table(Generic[T]):
             except ValueError as error:
                 location = f"column {name} of row {key!r} in table {self.name}"
                 raise ColumnTypeError(f"cannot convert {location}: {error}") from None
+        if not stored.keys() <= self.column_names:
+            version = VersionWithColumns(version)
+            version.columns = stored
         return Row(key, version, self._row_type(**values))
 
     def _get_column(self, name: str) -> _Column:

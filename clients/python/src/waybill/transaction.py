@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from typing import Any, Literal
 
-from waybill.table import Key, T, Table, Value, encode_integer, encode_key
+from waybill.table import Key, T, Table, Value, VersionWithColumns, encode_integer, encode_key
 
 Comparison = Literal["EQ", "NE", "LT", "LE", "GT", "GE"]
 """A comparison by the column's type. A null column or an absent row satisfies only `NE`."""
@@ -20,10 +21,21 @@ class Transaction:
     def __init__(self) -> None:
         self.arguments: list[bytes] = []
         self.operation_count = 0
+        self._preserved_columns: dict[tuple[bytes, bytes], Mapping[bytes, bytes]] = {}
 
     def put(self, table: Table[T], key: Key, row: T) -> Transaction:
-        """Creates or replaces a row."""
-        return self._add_operation(b"PUT", table, key, table.encode_row(row))
+        """Creates or replaces a row.
+
+        After `check_version` with a `Row.version`, it keeps the columns that the dataclass lacks.
+        """
+        arguments = table.encode_row(row)
+        if self._preserved_columns:
+            preserved = self._preserved_columns.get((table.encoded_name, encode_key(key)), {})
+            for name, value in preserved.items():
+                if name not in table.column_names:
+                    arguments += (name, value)
+            arguments[0] = b"%d" % (len(arguments) // 2)
+        return self._add_operation(b"PUT", table, key, arguments)
 
     def insert(self, table: Table[T], key: Key, row: T) -> Transaction:
         """Creates a row. Conflicts if it exists."""
@@ -50,6 +62,8 @@ class Transaction:
     ) -> Transaction:
         """Conflicts unless the row has `version`. 0 means absent, and `"*"` means present."""
         encoded = b"*" if version == "*" else encode_integer(version)
+        if isinstance(version, VersionWithColumns):
+            self._preserved_columns[table.encoded_name, encode_key(key)] = version.columns
         return self._add_operation(b"CHECK", table, key, [encoded])
 
     def require(self, table: Table[Any], key: Key, condition: Condition) -> Transaction:

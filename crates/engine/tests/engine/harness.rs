@@ -137,13 +137,13 @@ impl Primary {
         parser.parse(&request).unwrap();
         let (view, mut batch) = (self.database.get_view(), CommitBatch::default());
         match Command::parse(parser.get_arguments(&request))? {
-            Command::Commit { id, operations } => {
+            Command::Commit { id, operations, .. } => {
                 batch.add_commit(view.get_schema(), id, operations)
             }
-            Command::ResolveCommit { id } => batch.add_resolve(id),
+            Command::ResolveCommit { id, .. } => batch.add_resolve(id),
             Command::CreateTable(definition) => batch.add_create_table(definition),
             Command::AddColumn { table, column } => batch.add_column(table, column),
-            Command::DropTable { id, table } => batch.add_drop_table(id, table),
+            Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
             Command::BeginImport => return Ok(WriteRequest::BeginImport),
             Command::AbortImport { import_id } => return Ok(WriteRequest::AbortImport(import_id)),
             Command::AddImportPart {

@@ -58,7 +58,7 @@ pub fn submit_command(database: &Database, command: &str) -> PendingOutcomes {
     let mut batch = CommitBatch::default();
     match Command::parse(parser.get_arguments(&request)).unwrap() {
         Command::CreateTable(definition) => batch.add_create_table(definition),
-        Command::Commit { id, operations } => batch.add_commit(&catalog, id, operations),
+        Command::Commit { id, operations, .. } => batch.add_commit(&catalog, id, operations),
         Command::BeginImport => return database.submit(WriteRequest::BeginImport),
         Command::AddImportPart {
             import_id,

@@ -102,8 +102,12 @@ impl<'a> Session<'a> {
                 self.reject(&error).await?;
                 return Ok(Disposition::Close);
             }
-            Ok(Command::Commit { id, operations }) => self
-                .commit(id, operations)
+            Ok(Command::Commit {
+                id,
+                after_lsn,
+                operations,
+            }) => self
+                .commit(id, after_lsn, operations)
                 .await
                 .map(|()| Disposition::Continue),
             Ok(Command::Read { options, queries }) => self
@@ -152,9 +156,17 @@ impl<'a> Session<'a> {
     ) -> Result<Disposition, Failure> {
         self.submit_commits().await?;
         match command {
-            Command::Commit { id, operations } => self.commit(id, operations).await?,
+            Command::Commit {
+                id,
+                after_lsn,
+                operations,
+            } => self.commit(id, after_lsn, operations).await?,
             Command::Read { options, queries } => self.read(options, queries).await?,
-            Command::ResolveCommit { id } => self.get_commit_batch()?.1.add_resolve(id),
+            Command::ResolveCommit { id, after_lsn } => {
+                let (_, batch) = self.get_commit_batch()?;
+                batch.add_resolve(id);
+                batch.set_after_lsn(after_lsn);
+            }
             Command::CreateTable(definition) => {
                 self.commit_alone(|_, batch| batch.add_create_table(definition))
                     .await?
@@ -163,11 +175,18 @@ impl<'a> Session<'a> {
                 self.commit_alone(|_, batch| batch.add_column(table, column))
                     .await?
             }
-            Command::DropTable { id, table } => {
+            Command::DropTable {
+                id,
+                after_lsn,
+                table,
+            } => {
                 let client = &self.slot.client;
                 tracing::info!(table = %Quoted(table), %client, "TABLE.DROP requested");
-                self.commit_alone(|_, batch| batch.add_drop_table(id, table))
-                    .await?
+                self.commit_alone(|_, batch| {
+                    batch.add_drop_table(id, table);
+                    batch.set_after_lsn(after_lsn);
+                })
+                .await?
             }
             Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
             Command::AddImportPart {

@@ -30,24 +30,29 @@ impl Session<'_> {
     pub(super) async fn commit(
         &mut self,
         id: Option<&[u8]>,
+        after_lsn: u64,
         operations: Arguments<'_>,
     ) -> Result<(), Failure> {
         let client = &self.slot.client;
         self.context.deletion_log.record_commit(client, &operations);
         if matches!(operations.clone().take_import(), Ok(Some(_))) {
-            return Box::pin(
-                self.commit_alone(|catalog, batch| batch.add_commit(catalog, id, operations)),
-            )
+            return Box::pin(self.commit_alone(|catalog, batch| {
+                batch.add_commit(catalog, id, operations);
+                batch.set_after_lsn(after_lsn);
+            }))
             .await;
         }
         if operations.len() > MAX_INLINE_ARGUMENT_COUNT {
-            return Box::pin(
-                self.commit_on_blocking_thread(id.map(Vec::from), (&operations).into()),
-            )
+            return Box::pin(self.commit_on_blocking_thread(
+                id.map(Vec::from),
+                after_lsn,
+                (&operations).into(),
+            ))
             .await;
         }
         let (database, batch) = self.get_commit_batch()?;
         batch.add_commit(database.load_view().get_schema(), id, operations);
+        batch.set_after_lsn(after_lsn);
         Ok(())
     }
 
@@ -66,12 +71,14 @@ impl Session<'_> {
     async fn commit_on_blocking_thread(
         &mut self,
         id: Option<Vec<u8>>,
+        after_lsn: u64,
         operations: OwnedArguments,
     ) -> Result<(), Failure> {
         self.submit_commits().await?;
         let database = self.context.get_writable()?;
         let bind = move |catalog: &Catalog, batch: &mut CommitBatch| {
-            batch.add_commit(catalog, id.as_deref(), operations.get_arguments())
+            batch.add_commit(catalog, id.as_deref(), operations.get_arguments());
+            batch.set_after_lsn(after_lsn);
         };
         Ok(self
             .submit_from_blocking_thread(

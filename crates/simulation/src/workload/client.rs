@@ -121,13 +121,13 @@ impl Client {
                 false => request.encode(index),
             };
             parse_command(&command, |command| match command {
-                protocol::Command::Commit { id, operations } => {
+                protocol::Command::Commit { id, operations, .. } => {
                     batch.add_commit(view.get_schema(), id, operations)
                 }
-                protocol::Command::ResolveCommit { id } => batch.add_resolve(id),
+                protocol::Command::ResolveCommit { id, .. } => batch.add_resolve(id),
                 protocol::Command::CreateTable(definition) => batch.add_create_table(definition),
                 protocol::Command::AddColumn { table, column } => batch.add_column(table, column),
-                protocol::Command::DropTable { id, table } => batch.add_drop_table(id, table),
+                protocol::Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
                 command => unreachable!("{command:?} is not a commit"),
             });
             attempts.push(Attempt {

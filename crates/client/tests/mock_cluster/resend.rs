@@ -1,90 +1,10 @@
-//! The client's reaction to failures, against nodes that follow a script.
+//! Commits are applied once, and reads and imports survive lost connections.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
-use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use waybill_client::{
-    Client, ClientOptions, Error, ErrorCode, Query, ReplyParser, Row, Transaction, Value,
-};
+use waybill_client::{Client, ClientOptions, Error, ErrorCode, Query, Row, Transaction};
 
-/// In a script, or as a role: close the connection instead of replying.
-const DISCONNECT: &str = "";
-const EMPTY_READ: &str = "*2\r\n:9\r\n*1\r\n$-1";
-
-/// A node that answers `INFO` with its role, and other requests with the next scripted reply.
-#[derive(Clone)]
-struct MockNode {
-    address: String,
-    role: &'static str,
-    reply_delay: Duration,
-    replies: Arc<Mutex<VecDeque<String>>>,
-    requests: Arc<Mutex<Vec<String>>>,
-}
-
-impl MockNode {
-    async fn start(role: &'static str, replies: &[&str]) -> Self {
-        Self::start_with_delay(role, replies, Duration::ZERO).await
-    }
-
-    async fn start_with_delay(role: &'static str, replies: &[&str], reply_delay: Duration) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let node = Self {
-            address: listener.local_addr().unwrap().to_string(),
-            role,
-            reply_delay,
-            replies: Arc::new(Mutex::new(
-                replies.iter().map(|&reply| reply.into()).collect(),
-            )),
-            requests: Arc::default(),
-        };
-        let acceptor = node.clone();
-        tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(acceptor.clone().serve_connection(stream));
-            }
-        });
-        node
-    }
-
-    async fn serve_connection(self, mut stream: TcpStream) -> Option<()> {
-        let (mut parser, mut input) = (ReplyParser::default(), BytesMut::new());
-        while stream.read_buf(&mut input).await.ok()? > 0 {
-            while let Some(request) = parser.parse_reply(&mut input).unwrap() {
-                let reply = self
-                    .get_reply(request)
-                    .filter(|reply| reply != DISCONNECT)?;
-                tokio::time::sleep(self.reply_delay).await;
-                stream.write_all((reply + "\r\n").as_bytes()).await.ok()?;
-            }
-        }
-        None
-    }
-
-    fn get_reply(&self, request: Value) -> Option<String> {
-        let words = request.into_array().unwrap().into_iter();
-        let words: Vec<_> = words.map(|word| word.into_string().unwrap()).collect();
-        if words == ["INFO"] {
-            return (self.role != DISCONNECT).then(|| format!("+role:{}", self.role));
-        }
-        self.requests.lock().push(words.join(" "));
-        self.replies.lock().pop_front()
-    }
-
-    fn get_requests(&self) -> Vec<String> {
-        self.requests.lock().clone()
-    }
-}
-
-fn build_transaction() -> Transaction {
-    let mut transaction = Transaction::new();
-    transaction.increment("t", "k", "n", 1);
-    transaction
-}
+use crate::mock::{DISCONNECT, EMPTY_READ, MockNode, build_transaction};
 
 #[tokio::test]
 async fn commit_is_resent_with_the_same_id() {
@@ -118,7 +38,7 @@ async fn rejection_after_a_lost_attempt_is_resolved() {
         let client = Client::connect([&primary.address]).await.unwrap();
         let result = client.commit_with_id("a", &build_transaction()).await;
         assert_eq!(result.map_err(|error| error.get_code()), expected);
-        assert_eq!(primary.get_requests()[2], "COMMIT.RESOLVE a");
+        assert_eq!(primary.get_requests()[2], "COMMIT.RESOLVE a AFTER 3");
     }
 }
 
@@ -138,15 +58,15 @@ async fn unanswered_commit_has_an_unknown_outcome() {
 #[tokio::test]
 async fn follower_redirects_commits_and_serves_reads_after_them() {
     let primary = MockNode::start("primary", &[":7"]).await;
-    let redirect = format!("-READONLY follower primary={}", primary.address);
-    let follower = MockNode::start("follower", &[&redirect, EMPTY_READ, EMPTY_READ]).await;
+    let follower = MockNode::start("follower", &[EMPTY_READ, EMPTY_READ]).await;
+    follower.set_info("primary_address", &primary.address);
     let client = Client::connect([&follower.address]).await.unwrap();
     assert_eq!(client.commit(&build_transaction()).await.unwrap(), 7);
     for _ in 0..2 {
         assert_eq!(client.get::<Row>("t", "k").await.unwrap(), None);
     }
     let expected = ["READ MINLSN 7 GET t k", "READ MINLSN 9 GET t k"];
-    assert_eq!(follower.get_requests()[1..], expected);
+    assert_eq!(follower.get_requests(), expected);
 }
 
 #[tokio::test]
@@ -162,15 +82,16 @@ async fn read_falls_back_to_the_primary() {
 #[tokio::test]
 async fn reads_return_to_a_failed_follower_only_once_it_answers_a_probe() {
     let primary = MockNode::start("primary", &[EMPTY_READ; 10_000]).await;
-    let silent = MockNode::start(DISCONNECT, &[]).await;
+    let silent = MockNode::start("follower", &[]).await;
     let recovered = MockNode::start("follower", &[DISCONNECT, EMPTY_READ]).await;
     let addresses = [&primary.address, &silent.address, &recovered.address];
     let client = Client::connect(addresses).await.unwrap();
+    silent.set_info("role", DISCONNECT);
     while recovered.get_requests().len() < 4 {
         client.get::<Row>("t", "k").await.unwrap();
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    assert_eq!(silent.get_requests().len(), 1);
+    assert_eq!(silent.get_requests().len(), 0);
 }
 
 #[tokio::test]
@@ -187,8 +108,8 @@ async fn snapshot_read_is_resent_to_the_same_node() {
 
 #[tokio::test]
 async fn tables_come_from_a_primary_that_answers_later_than_its_follower() {
-    let delay = Duration::from_millis(150);
-    let primary = MockNode::start_with_delay("primary", &["*2\r\n:9\r\n*0"], delay).await;
+    let primary = MockNode::start("primary", &["*2\r\n:9\r\n*0"]).await;
+    primary.set_reply_delay(Duration::from_millis(150));
     let follower = MockNode::start("follower", &["*2\r\n:5\r\n*0"]).await;
     let options = ClientOptions {
         connect_timeout: Duration::from_secs(60),
@@ -225,7 +146,7 @@ async fn import_resends_unacknowledged_parts_in_order() {
         "IMPORT.PART 5 0 PUT t a 1 c ",
         "IMPORT.PART 5 0 PUT t a 1 c ",
         "IMPORT.PART 5 1 PUT t b 1 c ",
-        "COMMIT id IMPORT 5 2",
+        "COMMIT id AFTER 3 IMPORT 5 2",
     ];
     assert_eq!(requests, expected);
 }
@@ -240,4 +161,33 @@ async fn import_cannot_commit_after_a_rejected_part() {
     assert_eq!(error.get_code(), Some(ErrorCode::Invalid));
     let result = import.commit().await;
     assert!(matches!(result, Err(Error::InvalidArgument(_))));
+}
+
+#[tokio::test]
+async fn later_calls_keep_the_lsn_from_before_the_first_attempt() {
+    const EXPIRED: &str = "-EXPIRED id";
+    let primary = MockNode::start("primary", &[DISCONNECT, ":900", EXPIRED, EXPIRED]).await;
+    let options = ClientOptions {
+        retry_timeout: Duration::ZERO,
+        ..ClientOptions::default()
+    };
+    let client = Client::connect_with_options([&primary.address], options)
+        .await
+        .unwrap();
+    let transaction = build_transaction();
+    client.commit_with_id("a", &transaction).await.unwrap_err();
+    client.commit_with_id("b", &transaction).await.unwrap();
+
+    let errors = [
+        client.commit_with_id("a", &transaction).await.unwrap_err(),
+        client.resolve_commit("a").await.unwrap_err(),
+    ];
+
+    assert!(
+        errors
+            .iter()
+            .all(|error| matches!(error, Error::OutcomeUnknown { .. }))
+    );
+    let expected = ["COMMIT a AFTER 3 INCR t k n 1", "COMMIT.RESOLVE a AFTER 3"];
+    assert_eq!(primary.get_requests()[2..], expected);
 }

@@ -1,0 +1,164 @@
+"""The change feed: committed transactions, in order."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from datetime import datetime, timedelta, timezone
+from typing import Any
+
+from waybill.connection import encode_command
+from waybill.errors import ServerError, WaybillError
+from waybill.router import ReadPolicy, Router
+from waybill.table import Row, T, Table
+
+CHANGE_LIMIT = 10_000
+"""The server also limits the bytes of a page."""
+MAX_WAIT_PER_REQUEST_S = 0.25
+"""A waiting request looks like one on a frozen or isolated node, so a long wait takes several."""
+UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+
+@dataclass(slots=True)
+class Put:
+    """Creates or replaces a row. `columns` holds all that are not null, as stored."""
+
+    table: str
+    key: bytes
+    version: int
+    columns: Mapping[bytes, bytes]
+
+    def decode_row(self, table: Table[T]) -> Row[T]:
+        """Returns the row with the types of `table`."""
+        if table.name != self.table:
+            raise ValueError(f"the change is in table {self.table}, not in {table.name}")
+        return table.decode_row((self.key, self.version, self.columns))
+
+
+@dataclass(slots=True)
+class Delete:
+    """Deletes a row, which may be absent."""
+
+    table: str
+    key: bytes
+
+
+@dataclass(slots=True)
+class DeleteRange:
+    """Deletes the rows with `start_at <= key < end_before`."""
+
+    table: str
+    start_at: bytes
+    end_before: bytes
+
+
+@dataclass(slots=True)
+class CreateTable:
+    """Creates a table. `columns` maps each name to `INT`, `TEXT` or `BYTES`."""
+
+    table: str
+    columns: Mapping[str, str]
+    key_prefix_length: int | None
+
+
+@dataclass(slots=True)
+class AddColumn:
+    """Adds a column."""
+
+    table: str
+    column: str
+    column_type: str
+
+
+@dataclass(slots=True)
+class DropTable:
+    """Drops a table with its rows."""
+
+    table: str
+
+
+Change = Put | Delete | DeleteRange | CreateTable | AddColumn | DropTable
+"""One effect of a transaction. Applying the changes in order reproduces the database."""
+
+
+@dataclass(slots=True)
+class FeedTransaction:
+    """A committed transaction, or a part of a large one."""
+
+    lsn: int
+    time: datetime
+    """The primary's wall time at the commit."""
+    commit_id: bytes | None
+    changes: list[Change]
+    is_complete: bool
+    """`False` if more changes of this transaction start the next page."""
+
+
+def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
+    table = encoded_table.decode()
+    match kind:
+        case b"put":
+            return Put(table, *fields)
+        case b"delete":
+            return Delete(table, *fields)
+        case b"delete_range":
+            return DeleteRange(table, *fields)
+        case b"create_table":
+            columns = {name.decode(): keyword.decode() for name, keyword in fields[0].items()}
+            return CreateTable(table, columns, fields[1])
+        case b"add_column":
+            return AddColumn(table, fields[0].decode(), fields[1].decode())
+        case b"drop_table":
+            return DropTable(table)
+    raise WaybillError(f"the feed has the unknown change {kind!r}; upgrade the client")
+
+
+def _decode_transaction(reply: Any) -> FeedTransaction:
+    lsn, unix_time_us, commit_id, changes, is_complete = reply
+    commit_time = UNIX_EPOCH + timedelta(microseconds=unix_time_us)
+    changes = [_decode_change(*change) for change in changes]
+    return FeedTransaction(lsn, commit_time, commit_id, changes, bool(is_complete))
+
+
+class ChangeFeed:
+    """A reader of the change feed, for one thread. It continues on another node when one fails."""
+
+    def __init__(self, router: Router, cursor: int | str) -> None:
+        self.cursor = str(cursor)
+        """The position after the last page. Store it together with the effects of that page."""
+        self._router = router
+
+    def read_page(self, timeout: float = 5.0) -> list[FeedTransaction]:
+        """Returns the next transactions. If there are none, waits for up to `timeout` seconds.
+
+        The page may be empty, but not merely because the node is isolated: without another node,
+        that raises `IneligibleNodeError` after the retry timeout. A `ServerError` with the code
+        `TRUNCATED` or `DIVERGED` means that the feed cannot continue.
+        """
+        deadline = time.monotonic() + timeout
+        max_wait = min(MAX_WAIT_PER_REQUEST_S, self._router.monitor.options.request_timeout / 2)
+        # An isolated node may serve what it has. Only its lack of further commits means nothing.
+        needs_current_node = False
+        while True:
+            wait_timeout = max(0, min(max_wait, deadline - time.monotonic()))
+            cursor, replies = self._request_page(ReadPolicy(wait_timeout, needs_current_node))
+            transactions = [_decode_transaction(reply) for reply in replies]
+            self.cursor = cursor.decode()
+            if transactions or (needs_current_node and time.monotonic() >= deadline):
+                return transactions
+            needs_current_node = True
+
+    def _request_page(self, policy: ReadPolicy) -> Any:
+        options = (b"LIMIT", b"%d" % CHANGE_LIMIT, b"WAIT", b"%d" % (policy.wait_timeout * 1000))
+        request = encode_command((b"FEED.READ", self.cursor.encode(), *options))
+        try:
+            return self._router.execute_read(request, policy)[0]
+        except ServerError as error:
+            if error.code != "TRUNCATED":
+                raise
+            # A follower that was seeded recently holds less log than the primary.
+            try:
+                return self._router.execute_on_primary(request)
+            except WaybillError as cause:
+                raise error if cause.is_transient else cause from None

@@ -1,0 +1,176 @@
+"""The client leaves nodes that are foreign, deposed, isolated, slow or hard to resolve."""
+
+import re
+import socket
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+
+import pytest
+import redis
+from conftest import Shipment
+from proxy import Proxy
+
+from waybill import Client, ConnectError, IneligibleNodeError, Transaction, WaybillError, session
+from waybill.topology import Status, Topology
+
+NO_TIMEOUT = {"connect_timeout": 3600, "request_timeout": 3600}
+
+
+class ObservedNode(Proxy):
+    """Records the commands for a node, replaces fields of its `INFO`, and can ignore requests."""
+
+    def __init__(self, target_address: str, **fields: object) -> None:
+        super().__init__(target_address)
+        self.fields = fields
+        self.commands: list[bytes] = []
+        self.ignored_pattern = b"(?!)"
+        self.intercept_request = self._intercept_request
+
+    def _intercept_request(self, chunk: bytes) -> bytes | None:
+        name = chunk.split(b"\r\n")[2]
+        if re.match(self.ignored_pattern, name):
+            return b""
+        if name not in (b"HELLO", b"CLIENT", b"INFO"):
+            self.commands.append(name)
+        if name != b"INFO" or not self.fields:
+            return None
+        with redis.Redis.from_url(f"redis://{self.target_address}") as node:
+            node.set_response_callback("INFO", bytes)
+            info = node.execute_command("INFO")
+        for field, value in self.fields.items():
+            info = re.sub(rf"(?m)^{field}:[^\r]*".encode(), f"{field}:{value}".encode(), info)
+        return b"$%d\r\n%s\r\n" % (len(info), info)
+
+
+@pytest.fixture
+def nodes(cluster) -> Iterator[list[ObservedNode]]:
+    with ExitStack() as stack:
+        yield [stack.enter_context(ObservedNode(address)) for address in cluster.addresses]
+
+
+def list_addresses(nodes: list[ObservedNode]) -> list[str]:
+    return [node.address for node in nodes]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"database_id": "other"}, "belongs to database other"),
+        ({"database_id": ""}, "has no database yet"),
+        ({"term": 0}, "is in term 0, but this client has seen term 1"),
+    ],
+)
+def test_no_request_reaches_another_database_or_an_earlier_term(nodes, shipments, fields, expected):
+    node = nodes[0]
+    with Client(node.address, retry_timeout=0.2) as client:
+        node.fields = fields
+        node.close_connections()
+        for request in [
+            lambda: client.get(shipments, "a"),
+            lambda: client.commit(Transaction().delete(shipments, "a")),
+            client.begin_import,
+            client.open_snapshot,
+            lambda: client.open_feed(0).read_page(0),
+        ]:
+            with pytest.raises(IneligibleNodeError, match=expected):
+                request()
+    assert node.commands == []
+
+
+def test_majority_decides_the_database_and_a_tie_is_an_error(nodes, shipments):
+    nodes[1].fields = {"database_id": "other", "term": 9, "role": "primary"}
+    with pytest.raises(IneligibleNodeError, match="different databases"):
+        Client(list_addresses(nodes[:2]))
+    with Client(list_addresses(nodes)) as client:
+        for _ in range(5):
+            client.commit(Transaction().delete(shipments, "a"))
+            client.start_session().get(shipments, "a")
+    assert nodes[1].commands == []
+
+
+def test_client_does_not_return_to_a_deposed_primary(cluster, nodes, shipments):
+    successor = nodes[0]
+    with ObservedNode(cluster.addresses[0], term=0) as deposed:
+        addresses = list_addresses([deposed, successor])
+        with Client(addresses, retry_timeout=0.5) as client:
+            client.commit(Transaction().delete(shipments, "a"))
+            successor.intercept_request = lambda chunk: b"-LOADING test\r\n"
+            with pytest.raises(WaybillError, match=r"LOADING|term 0"):
+                client.commit(Transaction().delete(shipments, "a"))
+            with pytest.raises(WaybillError, match=r"LOADING|term 0"):
+                client.get(shipments, "a")
+    assert deposed.commands == []
+
+
+def test_reads_use_the_primary_only_just_after_a_commit(nodes, shipments, monkeypatch):
+    monkeypatch.setattr(session, "FOLLOWER_DELAY_S", 3600)
+    monkeypatch.setattr("waybill.topology.LATENESS_MARGIN_S", 3600)
+    with Client(list_addresses(nodes)) as client:
+        client.commit(Transaction().delete(shipments, "a"))
+        for reader in [client] * 3 + [client.start_session()] * 10:
+            reader.get(shipments, "a")
+    assert [node.commands.count(b"READ") for node in nodes] == [3, 5, 5]
+
+
+@pytest.mark.parametrize("ignored_pattern", [b"", b"READ"])
+def test_reads_leave_followers_that_do_not_answer(client, nodes, shipments, ignored_pattern):
+    with Client(list_addresses(nodes), **NO_TIMEOUT) as reader:
+        reader.observe_lsn(client.session_lsn)
+        nodes[1].ignored_pattern = nodes[2].ignored_pattern = ignored_pattern
+        for _ in range(10):
+            assert reader.get(shipments, "a") is None
+
+
+def test_hedges_of_late_reads_are_bounded():
+    topology = Topology(["a:1", "b:1", "c:1"], None)
+    for node in topology.nodes:
+        topology.record_status(node, Status("own", is_serving=True), now=0)
+    topology.finish_survey(now=0)
+    hedges = [topology.choose_hedge([topology.choose_reader(False, 0)], 0) for _ in range(10_000)]
+    assert 1000 <= len(list(filter(None, hedges))) <= 1100
+
+
+def test_feed_and_snapshot_do_not_stay_on_an_isolated_follower(client, nodes, shipments):
+    isolated = nodes[1]
+    isolated.fields = {"lag_ms": 60_000, "applied_lsn": 1}
+    with Client(isolated.address, retry_timeout=0.2) as reader:
+        for request in [reader.open_snapshot, lambda: reader.open_feed().read_page(0)]:
+            with pytest.raises(IneligibleNodeError, match="lag of 60000 ms"):
+                request()
+    with Client(isolated.address, max_lag=3600) as reader:
+        reader.open_snapshot().close()
+    isolated.commands.clear()
+    with Client(list_addresses(nodes[:2])) as reader:
+        reader.open_snapshot().close()
+        assert reader.open_feed(client.session_lsn).read_page(0) == []
+    assert b"SNAPSHOT.OPEN" not in isolated.commands
+
+
+@contextmanager
+def listen_silently(host: str, port: int) -> Iterator[None]:
+    """Fills the queue of a listener, so that the kernel ignores further handshakes."""
+    with ExitStack() as stack:
+        stack.enter_context(socket.create_server((host, port), backlog=0))
+        stack.enter_context(closing(socket.create_connection((host, port))))
+        yield
+
+
+def test_name_with_a_silent_server_and_a_dead_address_connects(nodes, shipments, monkeypatch):
+    port, look_up = nodes[0].server_address[1], socket.getaddrinfo
+    answers = threading.Semaphore(0)
+
+    def look_up_mock_name(host, *arguments, **options):
+        if host != "db.invalid":
+            return look_up(host, *arguments, **options)
+        answers.acquire()
+        return [look_up(f"127.0.0.{index}", *arguments, **options)[0] for index in (2, 1)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up_mock_name)
+    with pytest.raises(ConnectError, match=r"name resolution timed out after 0\.1 s"):
+        Client(f"db.invalid:{port}", request_timeout=0.1)
+    answers.release(2)
+    with listen_silently("127.0.0.2", port), Client(f"db.invalid:{port}", **NO_TIMEOUT) as client:
+        nodes[0].close_connections()
+        assert client.commit(Transaction().put(shipments, "a", Shipment())) > 0
+    answers.release()

@@ -1,0 +1,605 @@
+//! What the client knows about the nodes, and which of them it should use. Performs no I/O.
+//!
+//! Invariants:
+//! - The database id is set once. A node with another id is never eligible and raises no term.
+//! - `highest_term` never decreases. A node with a lower term is not eligible.
+//! - Nodes are only added, so an index remains valid.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::{Connection, Error, Info, Lsn, Result};
+
+/// While the client sends requests, it probes each node at least this often.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A read or a probe is late after this time plus two of the node's round trips.
+const LATENESS_MARGIN: Duration = Duration::from_millis(20);
+/// How long reads avoid a node that has failed one, or has lost to a hedged one.
+const SUSPENSION: Duration = Duration::from_secs(1);
+/// The lag that a healthy follower stays below.
+const DEFAULT_MAX_LAG: Duration = Duration::from_secs(1);
+/// One in this many reads may be hedged merely because it is late.
+const READS_PER_HEDGE: u32 = 10;
+const MAX_HEDGE_BURST: u32 = 100;
+
+pub type NodeIndex = usize;
+
+/// The fields of `INFO` that routing depends on.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    database_id: String,
+    term: u64,
+    is_primary: bool,
+    is_serving: bool,
+    is_synchronous: bool,
+    applied_lsn: Lsn,
+    lag: Duration,
+    primary_address: String,
+}
+
+impl From<Info> for Status {
+    fn from(info: Info) -> Self {
+        let get_text = |name| info.get(name).unwrap_or_default().to_owned();
+        let get_number = |name| info.get_u64(name).unwrap_or(0);
+        Self {
+            database_id: get_text("database_id"),
+            term: get_number("term"),
+            is_primary: info.is_primary(),
+            is_serving: info.is_serving(),
+            is_synchronous: get_number("sync_followers") > 0,
+            applied_lsn: get_number("applied_lsn"),
+            lag: Duration::from_millis(get_number("lag_ms")),
+            primary_address: get_text("primary_address"),
+        }
+    }
+}
+
+/// How suitable a node is for reads, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum ReadRank {
+    Follower,
+    Primary,
+    /// It answers probes, but is isolated, slow, or has recently failed a read.
+    Degraded,
+    /// Its probe is late. Unlike an unavailable node, it may still answer.
+    Unresponsive,
+    Unavailable,
+}
+
+#[derive(Debug)]
+struct Node {
+    address: Arc<str>,
+    /// The newest answer to `INFO`, from a probe or a new connection.
+    status: Status,
+    status_time: Option<Instant>,
+    /// Whether the applied LSN has advanced between two recent answers.
+    has_progress: bool,
+    /// Set if the last probe has failed.
+    probe_error: Option<Error>,
+    probe_start_time: Option<Instant>,
+    is_probe_pending: bool,
+    /// A probe has its own connection, where it waits behind no request.
+    probe_connection: Option<Connection>,
+    min_round_trip: Option<Duration>,
+    /// Set from a failed write until the next answer.
+    has_failed_write: bool,
+    suspension_end: Option<Instant>,
+}
+
+/// A probe that the caller must run, and report with [`Topology::finish_probe`].
+pub struct Probe {
+    pub node: NodeIndex,
+    pub address: Arc<str>,
+    pub connection: Option<Connection>,
+}
+
+#[derive(Debug)]
+pub struct Topology {
+    nodes: Vec<Node>,
+    max_lag: Duration,
+    /// Set once the first probes have ended. Until then, no answer decides the database id.
+    is_surveyed: bool,
+    database_id: Option<String>,
+    highest_term: u64,
+    presumed_primary: NodeIndex,
+    /// An LSN that a primary has reported, and the time of that report.
+    primary_lsn: Option<(Lsn, Instant)>,
+    last_commit_time: Option<Instant>,
+    /// A node that has lost to a hedged read, and until when. There is at most one, so that
+    /// overload cannot move the reads of all followers to the primary.
+    slow_node: Option<(NodeIndex, Instant)>,
+    read_count: usize,
+    /// A read adds 1, and a hedge takes `READS_PER_HEDGE`.
+    hedge_budget: u32,
+}
+
+impl Topology {
+    pub fn new(addresses: &[String], max_lag: Option<Duration>) -> Self {
+        let mut topology = Self {
+            nodes: Vec::new(),
+            max_lag: max_lag.unwrap_or(DEFAULT_MAX_LAG),
+            is_surveyed: false,
+            database_id: None,
+            highest_term: 0,
+            presumed_primary: 0,
+            primary_lsn: None,
+            last_commit_time: None,
+            slow_node: None,
+            read_count: 0,
+            hedge_budget: MAX_HEDGE_BURST * READS_PER_HEDGE,
+        };
+        for address in addresses {
+            topology.find_or_add_node(address);
+        }
+        topology
+    }
+
+    pub fn get_address(&self, node: NodeIndex) -> &Arc<str> {
+        &self.nodes[node].address
+    }
+
+    /// Returns the probes of those `nodes` whose last one has ended, and began `interval` ago.
+    pub fn start_probes(
+        &mut self,
+        nodes: Option<&[NodeIndex]>,
+        interval: Duration,
+        now: Instant,
+    ) -> Vec<Probe> {
+        let mut probes = Vec::new();
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            if !node.is_probe_pending
+                && (node.probe_start_time).is_none_or(|time| time + interval <= now)
+                && nodes.is_none_or(|nodes| nodes.contains(&index))
+            {
+                node.is_probe_pending = true;
+                node.probe_start_time = Some(now);
+                probes.push(Probe {
+                    node: index,
+                    address: node.address.clone(),
+                    connection: node.probe_connection.take(),
+                });
+            }
+        }
+        probes
+    }
+
+    pub fn finish_probe(
+        &mut self,
+        index: NodeIndex,
+        result: Result<Status>,
+        connection: Option<Connection>,
+        now: Instant,
+    ) {
+        let node = &mut self.nodes[index];
+        node.is_probe_pending = false;
+        node.probe_connection = connection;
+        match result {
+            Ok(status) => {
+                let round_trip = node.probe_start_time.map(|time| now - time);
+                node.min_round_trip = node.min_round_trip.into_iter().chain(round_trip).min();
+                self.record_status(index, status, now);
+            }
+            Err(error) => node.probe_error = Some(error),
+        }
+    }
+
+    pub fn is_probe_pending(&self, node: NodeIndex) -> bool {
+        self.nodes[node].is_probe_pending
+    }
+
+    pub fn has_pending_probes(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_probe_pending)
+    }
+
+    pub fn record_status(&mut self, index: NodeIndex, status: Status, now: Instant) {
+        let node = &mut self.nodes[index];
+        node.has_progress = status.applied_lsn > node.status.applied_lsn
+            && (node.status_time).is_some_and(|time| now - time < 2 * PROBE_INTERVAL);
+        node.status = status;
+        node.status_time = Some(now);
+        node.probe_error = None;
+        node.has_failed_write = false;
+        if self.is_surveyed {
+            self.adopt_status(index, now);
+        }
+    }
+
+    /// Returns whether more than half of the nodes have reported one database id.
+    pub fn has_database_majority(&self) -> bool {
+        (self.nodes.iter()).any(|node| 2 * self.count_database_nodes(node) > self.nodes.len())
+    }
+
+    /// Pins the database that most nodes have reported. Fails after a tie, or without any answer.
+    pub fn finish_survey(&mut self, now: Instant) -> Result<()> {
+        let answered = self.nodes.iter().filter(|node| node.status_time.is_some());
+        let Some(best) = (answered.clone()).max_by_key(|node| self.count_database_nodes(node))
+        else {
+            let errors = self
+                .nodes
+                .iter()
+                .filter_map(|node| node.probe_error.as_ref());
+            // A reply, such as `WRONGPASS`, says more than another node's refused connection.
+            let error = errors.min_by_key(|error| !matches!(error, Error::Server(_)));
+            return Err(error.map_or(Error::InvalidArgument("addresses is empty"), Error::clone));
+        };
+        let database_id = &best.status.database_id;
+        let is_tied = |node: &&Node| {
+            node.status.database_id != *database_id
+                && self.count_database_nodes(node) == self.count_database_nodes(best)
+        };
+        if let Some(other) = answered.clone().find(is_tied) {
+            return Err(other.reject(format!(
+                "it belongs to database {}, but {} belongs to database {database_id}",
+                other.status.database_id, best.address
+            )));
+        }
+        self.database_id = (!database_id.is_empty()).then(|| database_id.clone());
+        self.is_surveyed = true;
+        (0..self.nodes.len()).for_each(|index| self.adopt_status(index, now));
+        Ok(())
+    }
+
+    /// Fails unless the node's last answer has named the client's database.
+    pub fn check_database(&self, index: NodeIndex) -> Result<()> {
+        let node = &self.nodes[index];
+        match (&*node.status.database_id, self.database_id.as_deref()) {
+            ("", _) | (_, None) => Err(node.reject("it has no database yet".to_owned())),
+            (found, Some(expected)) if found != expected => Err(node.reject(format!(
+                "it belongs to database {found}, expected {expected}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the node's last answer has named a term below that of another answer.
+    pub fn check_term(&self, index: NodeIndex) -> Result<()> {
+        let node = &self.nodes[index];
+        if node.status.term >= self.highest_term {
+            return Ok(());
+        }
+        Err(node.reject(format!(
+            "it is in term {}, but this client has seen term {}",
+            node.status.term, self.highest_term
+        )))
+    }
+
+    /// Fails unless the node's last probe has shown a serving primary that the client may use.
+    pub fn check_primary(&self, index: NodeIndex) -> Result<()> {
+        self.check_probe(index)?;
+        let node = &self.nodes[index];
+        if self.is_serving_primary(node) {
+            return Ok(());
+        }
+        Err(node.reject("it is not a serving primary".to_owned()))
+    }
+
+    /// Fails if the node's last probe has failed, or has shown it to be isolated.
+    pub fn check_isolation(&self, index: NodeIndex) -> Result<()> {
+        self.check_probe(index)?;
+        let node = &self.nodes[index];
+        if !self.is_isolated(node) {
+            return Ok(());
+        }
+        Err(node.reject(format!(
+            "it receives no commits, and its lag of {} ms is above the max_lag of {} ms",
+            node.status.lag.as_millis(),
+            self.max_lag.as_millis()
+        )))
+    }
+
+    /// Returns a node that has answered as a serving primary, and has failed nothing since.
+    pub fn get_confirmed_primary(&self) -> Option<NodeIndex> {
+        self.find_node(|node| self.is_serving_primary(node) && !node.has_failed_write)
+    }
+
+    /// Returns the node that is most likely the primary.
+    pub fn choose_primary(&mut self) -> NodeIndex {
+        self.presumed_primary = (self.get_confirmed_primary())
+            .or_else(|| self.find_claimed_primary())
+            .or_else(|| self.add_named_primary())
+            .unwrap_or(self.presumed_primary);
+        self.presumed_primary
+    }
+
+    /// Unless a known node claims to be the primary, adds and returns the one that followers name.
+    pub fn add_named_primary(&mut self) -> Option<NodeIndex> {
+        if self.find_claimed_primary().is_some() {
+            return None;
+        }
+        let follower = self
+            .find_node(|node| self.is_eligible(node) && !node.status.primary_address.is_empty())?;
+        Some(self.find_or_add_node(&self.nodes[follower].status.primary_address.clone()))
+    }
+
+    pub fn record_failed_write(&mut self, node: NodeIndex) {
+        self.nodes[node].has_failed_write = true;
+    }
+
+    /// Takes the LSN of an acknowledged commit.
+    pub fn record_commit(&mut self, lsn: Lsn, now: Instant) {
+        self.last_commit_time = Some(now);
+        // A lower LSN, as from a repeated id, does not show that the known one is recent.
+        if self
+            .primary_lsn
+            .is_none_or(|(known_lsn, _)| lsn > known_lsn)
+        {
+            self.primary_lsn = Some((lsn, now));
+        }
+    }
+
+    pub fn get_last_commit_time(&self) -> Option<Instant> {
+        self.last_commit_time
+    }
+
+    pub fn get_primary_lsn(&self) -> Option<(Lsn, Instant)> {
+        self.primary_lsn
+    }
+
+    /// Returns the nodes of the best rank.
+    pub fn list_readers(&self, now: Instant) -> impl Iterator<Item = NodeIndex> + Clone {
+        self.list_best_nodes(&[], now)
+    }
+
+    /// Returns the node for the first attempt of a read. The nodes of the best rank take turns.
+    pub fn choose_reader(&mut self, now: Instant) -> NodeIndex {
+        self.hedge_budget = (self.hedge_budget + 1).min(MAX_HEDGE_BURST * READS_PER_HEDGE);
+        self.read_count = self.read_count.wrapping_add(1);
+        let readers = self.list_readers(now);
+        let position = self.read_count % readers.clone().count();
+        readers
+            .clone()
+            .nth(position)
+            .expect("one node has the best rank")
+    }
+
+    /// Returns a further node for a read that is late on all of `tried`. The hedge is free of the
+    /// budget if new reads have left those nodes, because it then moves load instead of adding any.
+    pub fn choose_hedge(&mut self, tried: &[NodeIndex], now: Instant) -> Option<NodeIndex> {
+        let candidates: Vec<_> = self.list_best_nodes(tried, now).collect();
+        let candidate = *candidates.get(rand::random_range(0..candidates.len().max(1)))?;
+        let rank = self.get_read_rank(candidate, now);
+        let tried_rank = tried
+            .iter()
+            .map(|&node| self.get_read_rank(node, now))
+            .min()?;
+        if tried_rank >= ReadRank::Degraded && rank < tried_rank {
+            return Some(candidate);
+        }
+        if rank >= ReadRank::Degraded {
+            return None;
+        }
+        self.hedge_budget = self.hedge_budget.checked_sub(READS_PER_HEDGE)?;
+        Some(candidate)
+    }
+
+    /// Returns the time after which a read or a probe of the node is late.
+    pub fn get_lateness_threshold(&self, node: NodeIndex) -> Duration {
+        LATENESS_MARGIN + 2 * self.nodes[node].min_round_trip.unwrap_or_default()
+    }
+
+    pub fn record_failed_read(&mut self, node: NodeIndex, now: Instant) {
+        self.nodes[node].suspension_end = Some(now + SUSPENSION);
+    }
+
+    pub fn record_slow_read(&mut self, node: NodeIndex, now: Instant) {
+        if self.slow_node.is_none_or(|(_, end)| end <= now) {
+            self.slow_node = Some((node, now + SUSPENSION));
+        }
+    }
+
+    fn find_or_add_node(&mut self, address: &str) -> NodeIndex {
+        let index = self.nodes.iter().position(|node| *node.address == *address);
+        index.unwrap_or_else(|| {
+            self.nodes.push(Node::new(address));
+            self.nodes.len() - 1
+        })
+    }
+
+    /// Prefers the presumed primary, because one node can have several addresses.
+    fn find_node(&self, is_match: impl Fn(&Node) -> bool) -> Option<NodeIndex> {
+        (std::iter::once(self.presumed_primary).chain(0..self.nodes.len()))
+            .find(|&index| is_match(&self.nodes[index]))
+    }
+
+    fn find_claimed_primary(&self) -> Option<NodeIndex> {
+        self.find_node(|node| self.is_eligible(node) && node.status.is_primary)
+    }
+
+    fn adopt_status(&mut self, index: NodeIndex, now: Instant) {
+        let node = &self.nodes[index];
+        let status = &node.status;
+        if status.database_id.is_empty()
+            || *(self.database_id).get_or_insert_with(|| status.database_id.clone())
+                != status.database_id
+        {
+            return;
+        }
+        self.highest_term = self.highest_term.max(status.term);
+        if self.is_serving_primary(node) {
+            self.primary_lsn = Some((status.applied_lsn, now));
+        }
+    }
+
+    /// Returns how many nodes have reported the database id that `node` has.
+    fn count_database_nodes(&self, node: &Node) -> usize {
+        let database_id = &node.status.database_id;
+        (self.nodes.iter())
+            .filter(|other| !database_id.is_empty() && other.status.database_id == *database_id)
+            .count()
+    }
+
+    fn check_probe(&self, index: NodeIndex) -> Result<()> {
+        (self.nodes[index].probe_error.clone()).map_or(Ok(()), Err)?;
+        self.check_database(index)?;
+        self.check_term(index)
+    }
+
+    /// Equals the success of [`Self::check_probe`], without the cost of a message.
+    fn is_eligible(&self, node: &Node) -> bool {
+        node.probe_error.is_none()
+            && self.database_id.as_ref() == Some(&node.status.database_id)
+            && node.status.term >= self.highest_term
+    }
+
+    fn is_serving_primary(&self, node: &Node) -> bool {
+        self.is_eligible(node) && node.status.is_primary && node.status.is_serving
+    }
+
+    /// An asynchronous primary commits also without followers, so only a later term excludes it.
+    fn is_isolated(&self, node: &Node) -> bool {
+        let status = &node.status;
+        status.lag > self.max_lag
+            && !node.has_progress
+            && (status.is_synchronous || !status.is_primary)
+    }
+
+    fn list_best_nodes(
+        &self,
+        excluded: &[NodeIndex],
+        now: Instant,
+    ) -> impl Iterator<Item = NodeIndex> + Clone {
+        let candidates = (0..self.nodes.len()).filter(|node| !excluded.contains(node));
+        let ranks = candidates.map(move |node| (self.get_read_rank(node, now), node));
+        let best_rank = ranks.clone().map(|(rank, _)| rank).min();
+        ranks.filter_map(move |(rank, node)| (Some(rank) == best_rank).then_some(node))
+    }
+
+    fn get_read_rank(&self, index: NodeIndex, now: Instant) -> ReadRank {
+        let node = &self.nodes[index];
+        let is_late = |start_time| start_time + self.get_lateness_threshold(index) <= now;
+        if !self.is_eligible(node) || !node.status.is_serving {
+            ReadRank::Unavailable
+        } else if node.is_probe_pending && node.probe_start_time.is_some_and(is_late) {
+            ReadRank::Unresponsive
+        } else if self.is_isolated(node)
+            || node.suspension_end.is_some_and(|end| now < end)
+            || (self.slow_node).is_some_and(|(slow, end)| slow == index && now < end)
+        {
+            ReadRank::Degraded
+        } else if node.status.is_primary {
+            ReadRank::Primary
+        } else {
+            ReadRank::Follower
+        }
+    }
+}
+
+impl Node {
+    fn new(address: &str) -> Self {
+        Self {
+            address: address.into(),
+            status: Status::default(),
+            status_time: None,
+            has_progress: false,
+            probe_error: None,
+            probe_start_time: None,
+            is_probe_pending: false,
+            probe_connection: None,
+            min_round_trip: None,
+            has_failed_write: false,
+            suspension_end: None,
+        }
+    }
+
+    fn reject(&self, reason: String) -> Error {
+        Error::Ineligible {
+            address: self.address.to_string(),
+            reason,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PRIMARY: NodeIndex = 0;
+
+    fn create_status(database_id: &str, term: u64, is_primary: bool) -> Status {
+        Status {
+            database_id: database_id.to_owned(),
+            term,
+            is_primary,
+            is_serving: true,
+            ..Status::default()
+        }
+    }
+
+    fn survey_nodes(database_ids: &[&str], now: Instant) -> Result<Topology> {
+        let addresses: Vec<_> = (0..database_ids.len())
+            .map(|node| format!("n:{node}"))
+            .collect();
+        let mut topology = Topology::new(&addresses, None);
+        for Probe { node, .. } in topology.start_probes(None, PROBE_INTERVAL, now) {
+            let status = create_status(database_ids[node], 1, node == PRIMARY);
+            topology.finish_probe(node, Ok(status), None, now);
+        }
+        topology.finish_survey(now).map(|()| topology)
+    }
+
+    fn list_readers(topology: &Topology, now: Instant) -> Vec<NodeIndex> {
+        topology.list_readers(now).collect()
+    }
+
+    #[test]
+    fn majority_decides_the_database_and_a_tie_is_an_error() {
+        let now = Instant::now();
+        let mut topology = survey_nodes(&["other", "own", "", "own"], now).unwrap();
+        assert_eq!(topology.get_confirmed_primary(), None);
+        topology.record_status(PRIMARY, create_status("other", 9, true), now);
+        assert_eq!(list_readers(&topology, now), [1, 3]);
+        let error = survey_nodes(&["other", "own"], now).unwrap_err();
+        let expected =
+            "cannot use n:0: it belongs to database other, but n:1 belongs to database own";
+        assert_eq!(error.to_string(), expected);
+    }
+
+    #[test]
+    fn lagging_follower_is_avoided_only_without_progress() {
+        let now = Instant::now();
+        let mut topology = survey_nodes(&["a"; 3], now).unwrap();
+        let status = Status {
+            lag: Duration::from_secs(60),
+            applied_lsn: 7,
+            ..create_status("a", 1, false)
+        };
+        topology.record_status(1, status.clone(), now);
+        assert_eq!(list_readers(&topology, now), [1, 2]);
+        topology.record_status(1, status, now);
+        assert_eq!(list_readers(&topology, now), [2]);
+    }
+
+    #[test]
+    fn hedges_of_late_reads_are_bounded() {
+        let now = Instant::now();
+        let mut topology = survey_nodes(&["a"; 4], now).unwrap();
+        let mut hedge_read = || {
+            let node = topology.choose_reader(now);
+            topology.choose_hedge(&[node], now)
+        };
+        let hedge_count = (0..10_000).filter_map(|_| hedge_read()).count();
+        assert!((1000..=1100).contains(&hedge_count), "{hedge_count}");
+    }
+
+    #[test]
+    fn all_reads_leave_a_node_whose_probe_is_late() {
+        let start_time = Instant::now();
+        let mut topology = survey_nodes(&["a"; 3], start_time).unwrap();
+        topology.start_probes(Some(&[1]), Duration::ZERO, start_time);
+        let now = start_time + LATENESS_MARGIN;
+        assert_eq!(list_readers(&topology, now), [2]);
+        assert!((0..10_000).all(|_| topology.choose_hedge(&[1], now) == Some(2)));
+    }
+
+    #[test]
+    fn only_one_node_at_a_time_counts_as_slow() {
+        let now = Instant::now();
+        let mut topology = survey_nodes(&["a"; 3], now).unwrap();
+        topology.record_slow_read(1, now);
+        topology.record_slow_read(2, now);
+        assert_eq!(list_readers(&topology, now), [2]);
+        assert_eq!(list_readers(&topology, now + SUSPENSION), [1, 2]);
+    }
+}
