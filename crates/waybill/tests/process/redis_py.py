@@ -50,10 +50,12 @@ assert str(get_error(primary, "COMMIT", "-", "INSERT", "t", key, 0)).startswith(
 assert isinstance(get_error(follower, *commit), redis.ReadOnlyError)
 
 # The default pipeline sends MULTI, which Waybill lacks: one COMMIT is the transaction.
+error_message = ""
 try:
     primary.pipeline().execute_command("COMMIT", "-", "INCR", "t", "counter", "n", 1).execute()
 except redis.ResponseError as error:
-    assert "without MULTI" in str(error), error
+    error_message = str(error)
+assert "without MULTI" in error_message, error_message
 assert primary.execute_command("READ", "GET", "t", "counter") == [lsn, [None]]
 pipeline = primary.pipeline(transaction=False)
 for index in range(100):
