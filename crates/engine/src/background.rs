@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,8 +46,6 @@ pub(crate) struct Background {
     pub corruption: Mutex<Option<StorageError>>,
     /// The error of each stage that has not succeeded since.
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
-    /// Whether the last frames came from upstream.
-    pub is_following: AtomicBool,
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
     checkpoint_scale_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
@@ -70,7 +67,6 @@ impl Background {
             checkpoint: watch::Sender::default(),
             corruption: Mutex::default(),
             errors: Mutex::default(),
-            is_following: AtomicBool::new(false),
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
@@ -89,9 +85,6 @@ impl Database {
         })?;
         if has_worked {
             self.update_checkpoint_status()?;
-            self.signals.compact.notify();
-            self.signals.maintain.notify();
-            self.signals.apply.notify();
         }
         Ok(has_worked)
     }
@@ -118,11 +111,7 @@ impl Database {
         let is_disk_low = self.get_disk_level() > DiskLevel::Normal;
         self.store
             .set_write_load(if is_disk_low { WriteLoad::Idle } else { load });
-        let has_worked = self.store.run_compaction()?;
-        if has_worked {
-            self.signals.apply.notify();
-        }
-        Ok(has_worked)
+        self.store.run_compaction()
     }
 
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {
@@ -176,10 +165,7 @@ impl Database {
 
     /// A member of a synchronous cluster can become the primary at any moment, so it gets no scale.
     fn get_checkpoint_scale(&self) -> f64 {
-        if !self.background.is_following.load(Relaxed)
-            || self.is_synchronous()
-            || !self.options.has_large_memory_limit()
-        {
+        if !self.is_follower() || self.is_synchronous() || !self.options.has_large_memory_limit() {
             return 1.0;
         }
         (self.options.follower_checkpoint_scale * self.background.checkpoint_scale_factor).max(1.0)

@@ -14,14 +14,14 @@ use waybill_wal::{DatabaseId, FrameBatch, Log, LogPosition, Lsn};
 use crate::background::Background;
 use crate::commit::Submission;
 use crate::disk_space::DiskSpace;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, Role};
 use crate::progress::PublishedLsn;
 use crate::recovery::{Recovered, recover};
 use crate::replay::CheckpointMetadata;
-use crate::signal::Signals;
+use crate::runtime::signal::Signals;
 use crate::{
     Catalog, Clock, CommitBatch, DatabaseOptions, DiskLevel, Epoch, PendingOutcomes,
-    STORE_DIRECTORY_NAME, View, WriteRequest,
+    STORE_DIRECTORY_NAME, Stage, View, WriteRequest,
 };
 
 /// A durable checkpoint whose files stay on disk while this value exists.
@@ -244,7 +244,7 @@ impl Database {
         self.background
             .checkpoint
             .send_modify(|status| status.error = None);
-        self.signals.flush.notify();
+        self.signals.wake_stage(Stage::Flush);
         let mut status = self.background.checkpoint.subscribe();
         self.schedule_checkpoint();
         async move {
@@ -266,7 +266,7 @@ impl Database {
     /// Makes the next apply step begin a checkpoint.
     pub(crate) fn schedule_checkpoint(&self) {
         self.pipeline.is_checkpoint_requested.store(true, SeqCst);
-        self.signals.apply.notify();
+        self.signals.wake_stage(Stage::Apply);
     }
 
     /// Pins the newest durable checkpoint.
@@ -298,7 +298,7 @@ impl Database {
     /// Queues frames from upstream, which must continue [`Self::get_appended_position`].
     pub fn append_frames(&self, batch: FrameBatch) {
         if !batch.is_empty() {
-            self.background.is_following.store(true, SeqCst);
+            self.change_role(&[Role::Undecided], Role::AsynchronousFollower);
             self.enqueue_frames(batch);
         }
     }
@@ -306,7 +306,7 @@ impl Database {
     pub(crate) fn enqueue_frames(&self, batch: FrameBatch) {
         self.pipeline.gate.lock().record_frames(&batch);
         self.pipeline.append(batch);
-        self.signals.write.notify();
+        self.signals.wake_stage(Stage::Write);
     }
 
     /// Returns whether memory and disk space allow another [`Self::append_frames`].
@@ -355,7 +355,7 @@ impl Database {
         let is_first = submissions.len() == 1;
         drop(submissions);
         if is_first {
-            self.signals.sequence.notify();
+            self.signals.wake_stage(Stage::Sequence);
         }
         outcomes
     }

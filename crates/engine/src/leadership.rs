@@ -11,7 +11,8 @@ use waybill_wal::{BatchBuilder, Lsn};
 
 use crate::commit::Sequencer;
 use crate::format::payload::{EpochHeader, Payload};
-use crate::{Database, LoggedMembership, Membership};
+use crate::pipeline::Role;
+use crate::{Database, LoggedMembership, Membership, Stage};
 
 /// The contents of an epoch frame.
 #[derive(Clone, Debug, Default)]
@@ -51,29 +52,12 @@ impl Database {
         let mut gate = self.pipeline.gate.lock();
         gate.advance(lsn);
         if gate.has_unstored_membership(lsn) {
-            self.signals.witness.notify();
+            self.signals.wake_stage(Stage::Witness);
         }
         if self.pipeline.release_frames(&mut gate) {
             drop(gate);
-            self.signals.apply.notify();
+            self.signals.wake_stage(Stage::Apply);
         }
-    }
-
-    pub(crate) fn is_primary(&self) -> bool {
-        self.pipeline.is_primary.load(SeqCst)
-    }
-
-    /// Returns whether a client's reply waits for the next sync of this node.
-    pub(crate) fn is_sync_awaited(&self) -> bool {
-        self.is_primary() || self.pipeline.is_awaited_by_primary.load(SeqCst)
-    }
-
-    /// Sets whether commits of the primary wait for this follower's syncs, which then must not be
-    /// delayed.
-    pub fn set_awaited_by_primary(&self, is_awaited: bool) {
-        self.pipeline
-            .is_awaited_by_primary
-            .store(is_awaited, SeqCst);
     }
 }
 
@@ -129,8 +113,7 @@ impl Database {
             "replay is at LSN {applied_lsn}, before {epoch:?}"
         );
         self.pipeline.is_paused.store(false, SeqCst);
-        self.pipeline.is_primary.store(true, SeqCst);
-        self.background.is_following.store(false, SeqCst);
+        *self.pipeline.role.lock() = Role::Primary;
         *sequencer = Some(Sequencer::new(
             &state,
             self.get_appended_position(),
@@ -143,14 +126,14 @@ impl Database {
     pub fn set_writes_paused(&self, is_paused: bool) {
         let _sequencer = self.pipeline.sequencer.lock();
         self.pipeline.is_paused.store(is_paused, SeqCst);
-        self.signals.sequence.notify();
+        self.signals.wake_stage(Stage::Sequence);
     }
 
     /// Refuses writes from now on. Those already sequenced still complete.
     pub fn end_epoch(&self) {
         *self.pipeline.sequencer.lock() = None;
-        self.pipeline.is_primary.store(false, SeqCst);
-        self.signals.sequence.notify();
+        self.change_role(&[Role::Primary], Role::Undecided);
+        self.signals.wake_stage(Stage::Sequence);
     }
 
     /// As [`Self::end_epoch`], but reports the outcome of all unanswered writes as unknown.

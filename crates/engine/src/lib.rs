@@ -11,7 +11,6 @@
 //! with frames that the durable witness covers. Each [`Stage`] is a step function:
 //! [`Database::start_threads`] runs them on threads, and a simulator runs them in any order.
 
-mod apply;
 mod background;
 mod catalog;
 mod clock;
@@ -30,10 +29,8 @@ mod quorum_gate;
 mod recovery;
 mod replay;
 mod rewind;
-mod scheduling;
-mod signal;
+mod runtime;
 mod stage;
-mod workers;
 mod write_load;
 
 pub use catalog::{Catalog, Table};
@@ -52,9 +49,9 @@ pub use options::DatabaseOptions;
 pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
 pub use replay::Epoch;
 pub use rewind::rewind_database;
-pub use scheduling::ThreadClass;
-pub use stage::Stage;
-pub use workers::Workers;
+pub use runtime::scheduling::ThreadClass;
+pub use runtime::workers::Workers;
+pub use stage::{Stage, StepResult};
 
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::StorageError;

@@ -7,7 +7,7 @@ use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{CursorError, DatabaseId, LogPosition, Lsn, create_log, cut_log, open_log};
 
 use crate::replay::CheckpointMetadata;
-use crate::{Database, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
+use crate::{Database, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, Stage};
 
 const COPY_BATCH_BYTES: usize = 4 << 20;
 
@@ -27,7 +27,7 @@ impl Database {
         );
         (self.pipeline.rewind(&self.log, position)).inspect_err(|error| self.fail(error))?;
         self.durable_lsn.send_replace(position.lsn);
-        self.signals.apply.notify();
+        self.signals.wake_stage(Stage::Apply);
         Ok(())
     }
 

@@ -128,6 +128,14 @@ impl Sequencer {
         frames
     }
 
+    /// Aborts the imports that have reached a limit. Returns whether there were any.
+    pub fn abort_expired_imports(&mut self, input: &SequencerInput<'_>) -> bool {
+        let initial_position = self.builder.get_last();
+        self.imports
+            .abort_expired(&mut self.builder, input.options, input.now, self.log_offset);
+        self.builder.get_last() != initial_position
+    }
+
     /// Sequences `submissions` in order, and leaves those after a step's worth of work. Returns
     /// the completions, in ascending LSN order.
     pub fn sequence(
@@ -139,8 +147,6 @@ impl Sequencer {
         self.uptime_ms = self
             .uptime_clock
             .advance_uptime(input.now, input.applied_lsn, next_lsn);
-        self.imports
-            .abort_expired(&mut self.builder, input.options, input.now, self.log_offset);
         submissions.iter().for_each(Submission::load_into_cache);
         let mut completions = Vec::with_capacity(submissions.len());
         for submission in std::mem::take(&mut self.deferred) {

@@ -90,7 +90,7 @@ impl Preemptor {
                     let result = run_stage(&node, stage);
                     results.extend(
                         result
-                            .map(|has_worked| has_worked.then_some(()))
+                            .map(|result| result.has_worked.then_some(()))
                             .transpose(),
                     );
                 }

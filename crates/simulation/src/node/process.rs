@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
-use waybill_engine::{Clock, Database, Stage};
+use waybill_engine::{Clock, Database, Stage, StepResult};
 use waybill_replication::{NodeError, NodeState, Sender, SenderStep, StageDriver};
 use waybill_store::IoMode;
 use waybill_vfs::{SharedFileSystem, StorageError};
@@ -133,7 +133,7 @@ impl Process {
             self.preemptor.enable(&self.node, task, &mut world.random);
         }
         let result = match (task, &mut self.phase) {
-            (Task::Stage(stage), _) => run_stage(&self.node, stage),
+            (Task::Stage(stage), _) => self.run_stage_and_check_wake_up(stage),
             (Task::Supervisor, _) => self
                 .run_supervisor(world)
                 .map(|()| true)
@@ -170,6 +170,18 @@ impl Process {
                 .transpose(),
         );
         results
+    }
+
+    fn run_stage_and_check_wake_up(&self, stage: Stage) -> Result<bool, StepError> {
+        let database = self.node.get_database();
+        let was_idle = database.is_some_and(|database| database.is_stage_idle(stage));
+        let result = run_stage(&self.node, stage)?;
+        assert!(
+            !(was_idle && result.has_taken_input),
+            "node {} gave input to stage {stage:?} without waking it",
+            self.index
+        );
+        Ok(result.has_worked)
     }
 
     fn run_supervisor(&mut self, world: &mut World) -> Result<(), NodeError> {
@@ -215,12 +227,12 @@ impl Process {
     }
 }
 
-/// Runs one step of `stage` if the node has a database. Returns whether it did any work.
-pub fn run_stage(node: &NodeState, stage: Stage) -> Result<bool, StepError> {
+/// Runs one step of `stage` if the node has a database.
+pub fn run_stage(node: &NodeState, stage: Stage) -> Result<StepResult, StepError> {
     let Some(database) = node.get_database() else {
-        return Ok(false);
+        return Ok(StepResult::default());
     };
-    database.run_stage(stage).map_err(|error| {
+    database.run_step(stage).map_err(|error| {
         match database.subscribe_failure().borrow().is_some() {
             true => StepError::Fatal(error.into()),
             false => StepError::Transient(error),

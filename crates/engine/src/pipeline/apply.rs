@@ -12,7 +12,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::{FRAME_HEADER_BYTES, FrameBatch, Lsn, MAX_PAYLOAD_BYTES};
 
 use crate::replay::Replayer;
-use crate::{Database, DiskLevel, View};
+use crate::{Database, DiskLevel, Stage, StepResult, View};
 
 /// An apply step replays about half of the pipeline's frames, within these bounds. Small steps
 /// release replies early; large ones are applied in parallel.
@@ -46,25 +46,29 @@ impl Applier {
 }
 
 impl Database {
-    pub(crate) fn run_apply(&self) -> Result<bool, StorageError> {
+    pub(crate) fn run_apply(&self) -> Result<StepResult, StorageError> {
         let applier = &mut *self.pipeline.applier.lock();
         let has_replayed = applier.unpublished_step.is_none() && self.replay_frames(applier)?;
         let has_published = self.publish_replayed_frames(applier);
+        let mut result = StepResult::from_input(has_replayed || has_published);
+        if result.has_worked && self.pipeline.is_sequencer_waiting.load(SeqCst) {
+            result = result.with_wake_up(Stage::Sequence);
+        }
         if applier.unpublished_step.is_some() {
-            return Ok(has_replayed);
+            return Ok(result);
         }
         let replayer = &mut applier.replayer;
-        let has_worked = replayer.cover_gaps() || has_published;
-        if has_worked {
+        result.has_worked |= replayer.cover_gaps();
+        if result.has_worked {
             replayer.begin_checkpoint_if_due(self.get_checkpoint_interval_bytes());
         }
         if self.pipeline.is_checkpoint_requested.swap(false, SeqCst) {
             replayer.begin_checkpoint();
         }
         if replayer.take_background_work_flag() {
-            self.signals.flush.notify();
+            result = result.with_wake_up(Stage::Flush);
         }
-        Ok(has_worked)
+        Ok(result)
     }
 
     /// Returns whether there were any frames.
@@ -116,9 +120,6 @@ impl Database {
         for (_, sender) in skipped_request.into_iter().chain(reached_requests) {
             // An error means that the client has disconnected.
             let _ = sender.send(self.store.get_view());
-        }
-        if pipeline.is_sequencer_waiting.load(SeqCst) {
-            self.signals.sequence.notify();
         }
         true
     }

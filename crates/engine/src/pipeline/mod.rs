@@ -1,0 +1,191 @@
+//! The stages that a frame passes: sequence, write, witness and apply.
+//!
+//! Each stage owns its state behind a mutex and hands over through a queue, so group `n + 1` is
+//! written while group `n` is witnessed and replayed. A step takes whatever has arrived since the
+//! last one, and returns the stages that it has given work.
+
+mod apply;
+mod role;
+mod sequence;
+mod witness;
+mod write;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use waybill_vfs::StorageError;
+use waybill_wal::{FrameBatch, Log, LogPosition, LogWriter, OpenedLog, SyncedGroup, WitnessWriter};
+
+use self::apply::Applier;
+pub(crate) use self::role::Role;
+use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
+use crate::quorum_gate::QuorumGate;
+use crate::replay::{Replayer, StagedImports};
+use crate::{Database, DatabaseOptions};
+
+/// Frames that wait for the log writer.
+pub(crate) struct AppendQueue {
+    batches: Vec<FrameBatch>,
+    /// The last frame ever appended.
+    pub position: LogPosition,
+}
+
+/// The stages' states and the queues between them, in the order in which they may be locked.
+pub(crate) struct Pipeline {
+    /// `None` unless this node is the primary.
+    pub sequencer: Mutex<Option<Sequencer>>,
+    writer: Mutex<LogWriter>,
+    /// With the time of its last write.
+    witness: Mutex<(WitnessWriter, Duration)>,
+    pub applier: Mutex<Applier>,
+
+    pub submissions: Mutex<VecDeque<Submission>>,
+    load_request: Mutex<Option<LoadRequest>>,
+    pub appended: Mutex<AppendQueue>,
+    synced: Mutex<Vec<SyncedGroup>>,
+    pub gate: Mutex<QuorumGate>,
+    /// Synced, and committed once they are witnessed.
+    committed: Mutex<VecDeque<FrameBatch>>,
+    /// By ascending LSN.
+    pub completions: Mutex<VecDeque<Completion>>,
+
+    pub prefetch_pins: PrefetchPins,
+    pub read_set_budget: Arc<ReadSetBudget>,
+    pub staged_imports: ArcSwap<StagedImports>,
+    commit_id_expiry_lsn: AtomicU64,
+    /// The LSN of the last witness whose write has begun.
+    next_witness_lsn: AtomicU64,
+    /// The length of all frames appended since the start, and of those that are not yet applied.
+    appended_bytes: AtomicU64,
+    unapplied_bytes: AtomicU64,
+    /// It is [`Role::Primary`] while `sequencer` is set.
+    pub role: Mutex<Role>,
+    /// Whether the sequencer has work that the next apply step may unblock.
+    is_sequencer_waiting: AtomicBool,
+    /// Whether submissions are left in their queue. Changes only under the lock of `sequencer`.
+    pub is_paused: AtomicBool,
+    pub is_checkpoint_requested: AtomicBool,
+    /// Whether the stages have stopped permanently.
+    pub is_abandoned: AtomicBool,
+}
+
+impl Pipeline {
+    pub fn new(
+        log: OpenedLog,
+        replayer: Replayer,
+        gate: QuorumGate,
+        options: &DatabaseOptions,
+    ) -> Self {
+        let state = replayer.get_state();
+        let appended = AppendQueue {
+            batches: Vec::new(),
+            position: log.report.last,
+        };
+        Self {
+            commit_id_expiry_lsn: state.commit_ids.expiry_lsn.into(),
+            sequencer: Mutex::default(),
+            writer: Mutex::new(log.writer),
+            witness: Mutex::new((log.witness, Duration::ZERO)),
+            applier: Mutex::new(Applier::new(replayer)),
+            submissions: Mutex::default(),
+            load_request: Mutex::default(),
+            read_set_budget: ReadSetBudget::new(options.get_read_set_budget_bytes()),
+            appended: Mutex::new(appended),
+            synced: Mutex::default(),
+            committed: Mutex::default(),
+            next_witness_lsn: AtomicU64::new(0),
+            completions: Mutex::default(),
+            prefetch_pins: PrefetchPins::default(),
+            staged_imports: ArcSwap::default(),
+            appended_bytes: AtomicU64::new(0),
+            role: Mutex::default(),
+            unapplied_bytes: gate.get_held_bytes().into(),
+            gate: Mutex::new(gate),
+            is_paused: AtomicBool::new(false),
+            is_sequencer_waiting: AtomicBool::new(false),
+            is_checkpoint_requested: AtomicBool::new(false),
+            is_abandoned: AtomicBool::new(false),
+        }
+    }
+
+    /// Queues `batch` for the log writer. It must continue the appended frames.
+    pub fn append(&self, batch: FrameBatch) {
+        let mut queue = self.appended.lock();
+        assert_eq!(
+            batch.get_previous(),
+            queue.position,
+            "the batch must continue the log"
+        );
+        queue.position = batch.get_last();
+        self.unapplied_bytes
+            .fetch_add(batch.get_length() as u64, SeqCst);
+        self.appended_bytes
+            .fetch_add(batch.get_length() as u64, SeqCst);
+        queue.batches.push(batch);
+    }
+
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.appended_bytes.load(SeqCst)
+    }
+
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.unapplied_bytes.load(SeqCst)
+    }
+
+    /// Hands the frames that `gate` releases to the apply stage. Returns whether there were any.
+    pub fn release_frames(&self, gate: &mut QuorumGate) -> bool {
+        let mut committed = self.committed.lock();
+        let initial_count = committed.len();
+        committed.extend(std::iter::from_fn(|| gate.release()));
+        committed.len() > initial_count
+    }
+
+    /// Makes `position` the end of `log` and of all queues. See [`Database::discard_frames`].
+    pub fn rewind(&self, log: &Arc<Log>, position: LogPosition) -> Result<(), StorageError> {
+        let (mut writer, mut witness) = (self.writer.lock(), self.witness.lock());
+        log.cut(position, &mut writer, &mut witness.0)?;
+        let applier = self.applier.lock();
+        self.appended.lock().position = position;
+        self.next_witness_lsn.store(position.lsn, SeqCst);
+        let mut gate = self.gate.lock();
+        let released = std::mem::take(&mut *self.committed.lock());
+        *gate = gate.rewind(applier.replayer.get_state(), &released, position.lsn);
+        self.unapplied_bytes.store(gate.get_held_bytes(), SeqCst);
+        self.release_frames(&mut gate);
+        Ok(())
+    }
+
+    /// Drops all unanswered and future requests, which reports their outcome as unknown.
+    pub fn abandon_requests(&self) {
+        self.is_abandoned.store(true, SeqCst);
+        self.submissions.lock().clear();
+        *self.load_request.lock() = None;
+        self.completions.lock().clear();
+    }
+}
+
+impl Database {
+    /// Returns whether the frames that are not yet applied fit in their memory budget.
+    pub(crate) fn has_pipeline_capacity(&self) -> bool {
+        self.pipeline.get_unapplied_bytes() < self.options.get_pipeline_budget_bytes()
+    }
+
+    /// Returns whether all appended frames are durable, and applied if they are committed.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.log.get_durable_position() == self.get_appended_position()
+            && self.get_applied_lsn() >= self.get_quorum_lsn()
+    }
+
+    pub(crate) fn send_completions(&self) {
+        let mut queue = self.pipeline.completions.lock();
+        let applied_lsn = self.get_applied_lsn();
+        let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);
+        let completions: Vec<Completion> = queue.drain(..count).collect();
+        drop(queue);
+        completions.into_iter().for_each(Completion::send);
+    }
+}

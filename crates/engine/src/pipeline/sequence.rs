@@ -1,0 +1,126 @@
+//! The sequence stage, which turns submissions into frames, and the load stage that serves it.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::SeqCst;
+
+use waybill_protocol::{Error, ErrorCode};
+
+use super::Pipeline;
+use crate::commit::{SequencerInput, Submission};
+use crate::runtime::policy::{MAX_INLINE_BYTES, get_sequencer_delay};
+use crate::{Database, Stage, StepResult, WriteRequest};
+
+/// The commits of one sequencer step take about this much memory. A whole backlog in one step
+/// would pass the later stages as one group, and leave all but one of them idle.
+const SEQUENCE_STEP_BYTES: usize = 256 << 10;
+
+impl Pipeline {
+    /// Returns the submissions for one step of the sequencer, and whether more are queued.
+    fn take_submissions(&self) -> (VecDeque<Submission>, bool) {
+        let mut queue = self.submissions.lock();
+        let mut total_bytes = 0;
+        let is_within_step = |submission: &&Submission| {
+            let has_room = total_bytes < SEQUENCE_STEP_BYTES;
+            // The part of an import is only queued, which takes no time.
+            if matches!(submission.request, WriteRequest::Commits(_)) {
+                total_bytes += submission.request.get_size_bytes();
+            }
+            has_room
+        };
+        let count = queue.iter().take_while(is_within_step).count();
+        (queue.drain(..count).collect(), !queue.is_empty())
+    }
+
+    /// Makes `submissions` the first of the next step.
+    fn restore_submissions(&self, mut submissions: VecDeque<Submission>) {
+        if !submissions.is_empty() {
+            let mut queue = self.submissions.lock();
+            submissions.append(&mut queue);
+            *queue = submissions;
+        }
+    }
+}
+
+impl Database {
+    pub(crate) fn run_sequence(&self) -> StepResult {
+        let pipeline = &self.pipeline;
+        let mut sequencer = pipeline.sequencer.lock();
+        let Some(sequencer) = sequencer.as_mut() else {
+            let submissions = std::mem::take(&mut *pipeline.submissions.lock());
+            let has_work = !submissions.is_empty();
+            for submission in submissions {
+                submission.reject(Error::new(
+                    ErrorCode::TryAgain,
+                    "the node has stopped accepting writes",
+                ));
+            }
+            return StepResult::from_input(has_work);
+        };
+        // Set before the progress of the apply stage is read, so that no wake-up is lost.
+        pipeline.is_sequencer_waiting.store(true, SeqCst);
+        if !self.has_pipeline_capacity() || pipeline.is_paused.load(SeqCst) {
+            return StepResult::default();
+        }
+        let (mut submissions, mut has_backlog) = pipeline.take_submissions();
+        let mut result = StepResult::from_input(!submissions.is_empty());
+        let input = SequencerInput {
+            now: self.clock.get_monotonic_time(),
+            unix_time: self.clock.get_unix_time(),
+            applied_lsn: self.get_applied_lsn(),
+            commit_id_expiry_lsn: pipeline.commit_id_expiry_lsn.load(SeqCst),
+            unapplied_bytes: pipeline.get_unapplied_bytes() as usize,
+            disk_refusal: self.get_disk_refusal(),
+            staged_imports: &pipeline.staged_imports.load(),
+            prefetch_pins: &pipeline.prefetch_pins,
+            options: &self.options,
+        };
+        let has_timed_out = sequencer.abort_expired_imports(&input);
+        let mut completions = sequencer.sequence(&input, &mut submissions);
+        has_backlog |= !submissions.is_empty();
+        pipeline.restore_submissions(submissions);
+        if let Some(request) = sequencer.take_load_request(input.applied_lsn) {
+            *pipeline.load_request.lock() = Some(request);
+            result = StepResult::from_input(true).with_wake_up(Stage::Load);
+        }
+        if self.is_synchronous() {
+            sequencer.require_new_frame(self.get_appended_position().lsn, &mut completions);
+        }
+        pipeline
+            .is_sequencer_waiting
+            .store(sequencer.is_waiting_for_apply(), SeqCst);
+        let frames = sequencer.take_frames();
+        let appended_bytes = frames.get_length() as u64;
+        result.has_taken_input |= !completions.is_empty() && !has_timed_out;
+        result.has_worked = result.has_taken_input || appended_bytes > 0;
+        let first_lsn = completions.first().map(|completion| completion.lsn);
+        pipeline.completions.lock().extend(completions);
+        if appended_bytes > 0 {
+            pipeline.append(frames);
+            result = result.with_wake_up(Stage::Write);
+        }
+        // Rejections and duplicates may rest only on frames that are already applied.
+        if first_lsn.is_some_and(|lsn| lsn <= self.get_applied_lsn()) {
+            self.send_completions();
+        }
+        result.is_inline = input.unapplied_bytes == 0 && appended_bytes <= MAX_INLINE_BYTES;
+        if result.has_worked && !result.is_inline {
+            let pressure = self.store.get_pressure();
+            result.delay = get_sequencer_delay(appended_bytes, pressure, has_backlog);
+        }
+        result
+    }
+
+    pub(crate) fn run_load(&self) -> StepResult {
+        let Some(mut request) = self.pipeline.load_request.lock().take() else {
+            return StepResult::default();
+        };
+        let submission = &mut request.submission;
+        if let WriteRequest::Commits(batch) = &mut submission.request {
+            let pin = self.pipeline.prefetch_pins.load_full();
+            batch.load_turn(submission.outcomes.len(), pin, &self.get_view());
+        }
+        // An error means that the epoch has ended, and the outcome is reported as unknown.
+        let _ = request.sender.send(request.submission);
+        StepResult::from_input(true).with_wake_up(Stage::Sequence)
+    }
+}

@@ -1,0 +1,54 @@
+//! The witness stage: records which frames are synced, and which of them are committed.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use waybill_vfs::StorageError;
+use waybill_wal::SyncedGroup;
+
+use crate::{Database, Stage, StepResult};
+
+/// The quorum LSN is stored with each group. Without groups, it is stored after this delay, or
+/// at once if it covers a new membership: elections need the earlier one until then.
+const QUORUM_RECORD_DELAY: Duration = Duration::from_millis(100);
+
+impl Database {
+    pub(crate) fn run_witness(&self) -> Result<StepResult, StorageError> {
+        let (witness, recorded_at) = &mut *self.pipeline.witness.lock();
+        let groups = std::mem::take(&mut *self.pipeline.synced.lock());
+        let (now, quorum_lsn) = (
+            self.clock.get_monotonic_time(),
+            self.pipeline.gate.lock().quorum_lsn,
+        );
+        let is_quorum_due = || {
+            let recorded_lsn = witness.get_quorum_lsn();
+            let durable_lsn = self.log.get_durable_position().lsn;
+            self.is_synchronous()
+                && recorded_lsn < self.get_quorum_lsn()
+                && (now >= *recorded_at + QUORUM_RECORD_DELAY
+                    || self
+                        .pipeline
+                        .gate
+                        .lock()
+                        .has_unstored_membership(durable_lsn))
+        };
+        if groups.is_empty() && !is_quorum_due() {
+            return Ok(StepResult::default());
+        }
+        *recorded_at = now;
+        if let Some(batch) = groups.iter().flat_map(SyncedGroup::get_batches).last() {
+            self.pipeline
+                .next_witness_lsn
+                .store(batch.get_last().lsn, SeqCst);
+        }
+        let position = witness.record_with_quorum(&groups, quorum_lsn)?;
+        self.durable_lsn.send_replace(position.lsn);
+        let mut gate = self.pipeline.gate.lock();
+        gate.record_stored_quorum(witness.get_quorum_lsn());
+        // Retiring the last synchronous membership opens the gate.
+        self.pipeline.release_frames(&mut gate);
+        let mut result = StepResult::from_work(true).with_wake_up(Stage::Apply);
+        result.has_taken_input = !groups.is_empty();
+        Ok(result)
+    }
+}

@@ -1,0 +1,86 @@
+//! Pure functions from measurements to delays. All tuning values of the pipeline's timing are here.
+
+use std::time::Duration;
+
+/// A step that sequences at most this much into an empty pipeline is carried through by its thread,
+/// because waking a thread on an idle core takes a third as long as a sync.
+pub const MAX_INLINE_BYTES: u64 = 1536;
+/// While a group is being written, the sequencer polls at this interval. Being woken by every
+/// submission would cost the connections more than the sequencing does.
+const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
+/// The rate to which a primary is slowed at a pressure of 0.8. It falls to zero as that nears 1.
+const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
+const MAX_THROTTLE_SECONDS: f64 = 0.5;
+/// The time between a follower's groups is this multiple of a group's write time, within the
+/// bounds. No reply waits for them, and each takes six requests from a device that may be shared.
+const FOLLOWER_GROUP_INTERVAL_RATIO: u32 = 10;
+const MIN_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
+/// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
+/// a time is too slow even without idle time.
+const UNPACED_PRESSURE: f64 = 0.25;
+/// The idle time shrinks once a restart would replay more than this fraction of the checkpoint
+/// interval, and is zero one interval later.
+const REGULAR_REPLAY_FRACTION: f64 = 0.75;
+
+/// Returns the pause after a sequencer step that logged `appended_bytes`. From a store `pressure`
+/// of 0.5, it slows admission, so that writes never hit a full stop.
+pub fn get_sequencer_delay(appended_bytes: u64, pressure: f64, has_backlog: bool) -> Duration {
+    let excess = (2.0 * pressure - 1.0).clamp(0.0, 1.0);
+    let slowdown = excess.powi(2) / (1.0 - excess).max(f64::EPSILON);
+    let delay_seconds = slowdown * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND;
+    let delay = Duration::from_secs_f64(delay_seconds.min(MAX_THROTTLE_SECONDS));
+    if has_backlog {
+        delay
+    } else {
+        delay.max(SEQUENCER_POLL_INTERVAL)
+    }
+}
+
+/// Returns the pause after a group that no reply waits for, and whose write took `write_time`.
+pub fn get_follower_group_delay(write_time: Duration) -> Duration {
+    (FOLLOWER_GROUP_INTERVAL_RATIO * write_time)
+        .clamp(MIN_FOLLOWER_GROUP_INTERVAL, MAX_FOLLOWER_GROUP_INTERVAL)
+        .saturating_sub(write_time)
+}
+
+/// Returns the idle time after each bulk request as a multiple of its duration, or `None` if bulk
+/// requests must not be paced. A restart would replay `replay_fraction` of a checkpoint interval.
+pub fn get_bulk_idle_ratio(replay_fraction: f64, pressure: f64) -> Option<f32> {
+    let urgency = (replay_fraction - REGULAR_REPLAY_FRACTION).max(2.0 * pressure);
+    (pressure < UNPACED_PRESSURE).then_some((1.0 - urgency).max(0.0) as f32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sequencer_slows_with_the_pressure() {
+        for (pressure, has_backlog, expected_us) in [
+            (0.0, true, 0),
+            (0.5, false, 100),
+            (0.75, true, 5000),
+            (1.0, true, 500_000),
+        ] {
+            let delay = get_sequencer_delay(300_000, pressure, has_backlog);
+            assert_eq!(delay.as_micros(), expected_us, "pressure={pressure}");
+        }
+    }
+
+    #[test]
+    fn follower_group_interval_is_bounded() {
+        for (write_us, expected_us) in [(100, 9900), (1500, 13_500), (5000, 15_000), (30_000, 0)] {
+            let delay = get_follower_group_delay(Duration::from_micros(write_us));
+            assert_eq!(delay.as_micros(), expected_us, "write_us={write_us}");
+        }
+    }
+
+    #[test]
+    fn bulk_requests_speed_up_with_a_backlog() {
+        assert_eq!(get_bulk_idle_ratio(0.5, 0.0), Some(1.0));
+        assert_eq!(get_bulk_idle_ratio(1.25, 0.0), Some(0.5));
+        assert_eq!(get_bulk_idle_ratio(0.5, 0.125), Some(0.75));
+        assert_eq!(get_bulk_idle_ratio(0.5, 0.25), None);
+    }
+}

@@ -1,0 +1,180 @@
+//! Runs the stages of a database on threads.
+//!
+//! Under load each stage of the pipeline has its own thread, so that they overlap. A lone commit
+//! instead passes all of them on the sequencer's thread.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use waybill_store::prepare_spare_page;
+use waybill_vfs::{StorageError, prioritize_bulk_requests, set_bulk_idle_ratio};
+
+use super::policy::get_bulk_idle_ratio;
+use crate::ThreadClass::{Background, Foreground, Pipeline};
+use crate::{Database, Stage, ThreadClass};
+
+/// An idle worker runs a step this often, for timeouts and for releasing memory and files.
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// While the log grows, segments are prepared and disk space is checked this often.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a stop waits for appended frames to be applied.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The nice value of threads that no reply waits for.
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// The threads of a database.
+pub struct Workers {
+    database: Arc<Database>,
+    is_stopping: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// Runs a step of a stage, and returns how long to wait for a wake-up before the next call.
+type Step = fn(&Database, Stage) -> Result<Duration, StorageError>;
+
+impl Database {
+    /// Starts the threads that run all stages.
+    pub fn start_threads(self: &Arc<Self>) -> Workers {
+        let mut workers = Workers {
+            database: self.clone(),
+            is_stopping: Arc::default(),
+            threads: Vec::new(),
+        };
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let (flush_count, compact_count) = (core_count.min(4), (core_count / 2).clamp(2, 4));
+        let (urgent, deferrable) = (
+            Background(BACKGROUND_NICENESS / 2),
+            Background(BACKGROUND_NICENESS),
+        );
+        #[rustfmt::skip]
+        let groups: [(&str, usize, ThreadClass, Stage, Step); _] = [
+            ("sequence", 1, Pipeline, Stage::Sequence, run_step),
+            ("load", 1, Foreground, Stage::Load, run_step),
+            ("write", 1, Pipeline, Stage::Write, run_step),
+            ("witness", 1, Pipeline, Stage::Witness, run_step),
+            ("apply", 1, Pipeline, Stage::Apply, run_step),
+            ("maintain", 1, Foreground, Stage::Maintain, run_maintenance_step),
+            ("check-disk", 1, Foreground, Stage::CheckDisk, run_disk_check_step),
+            ("pace", 1, Foreground, Stage::Maintain, run_pacing_step),
+            ("flush", flush_count, urgent, Stage::Flush, run_flush_step),
+            ("compact", compact_count, deferrable, Stage::Compact, run_step),
+            ("scrub", 1, deferrable, Stage::Scrub, run_step),
+        ];
+        for (name, count, class, stage, step) in groups {
+            (0..count).for_each(|_| workers.spawn(name, class, stage, step));
+        }
+        workers
+    }
+}
+
+impl Workers {
+    /// Refuses further writes, lets the accepted ones complete, and joins the threads.
+    pub fn stop(self) {
+        let database = &self.database;
+        database.end_epoch();
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        while !database.is_drained() && !database.has_failed() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
+        self.is_stopping.store(true, SeqCst);
+        database.store.interrupt();
+        set_bulk_idle_ratio(None);
+        database.signals.wake_stages(Stage::ALL);
+        for thread in self.threads {
+            thread.join().expect("a worker thread has panicked");
+        }
+        database.pipeline.abandon_requests();
+    }
+
+    fn spawn(&mut self, name: &str, class: ThreadClass, stage: Stage, step: Step) {
+        let (database, is_stopping) = (self.database.clone(), self.is_stopping.clone());
+        let run = move || {
+            class.apply();
+            let signal = database.signals.get_event_count(stage);
+            loop {
+                let seen_count = signal.get_count();
+                if is_stopping.load(SeqCst) {
+                    return;
+                }
+                // The step has reported the error.
+                match step(&database, stage).unwrap_or(RETRY_DELAY) {
+                    Duration::ZERO => {}
+                    timeout => signal.wait_for_change(seen_count, timeout),
+                }
+            }
+        };
+        self.threads.push(
+            thread::Builder::new()
+                .name(name.into())
+                .spawn(run)
+                .expect("cannot start a thread"),
+        );
+    }
+}
+
+fn get_wait_time(has_worked: bool) -> Duration {
+    if has_worked {
+        Duration::ZERO
+    } else {
+        IDLE_INTERVAL
+    }
+}
+
+fn run_step(database: &Database, stage: Stage) -> Result<Duration, StorageError> {
+    let mut result = database.run_step_without_wake_ups(stage)?;
+    while let Some(stage) = result.wake_ups.next() {
+        if result.is_inline && matches!(stage, Stage::Write | Stage::Witness | Stage::Apply) {
+            let inline_result = database.run_step_without_wake_ups(stage)?;
+            result.wake_ups.extend(inline_result.wake_ups);
+            result
+                .wake_ups
+                .extend(inline_result.has_taken_input.then_some(stage));
+        } else {
+            database.signals.wake_stage(stage);
+        }
+    }
+    thread::sleep(result.delay);
+    Ok(get_wait_time(result.has_worked))
+}
+
+/// A late flush stops commits, whereas a late compaction only slows reads.
+fn run_flush_step(database: &Database, stage: Stage) -> Result<Duration, StorageError> {
+    prioritize_bulk_requests();
+    run_step(database, stage)
+}
+
+fn run_maintenance_step(database: &Database, stage: Stage) -> Result<Duration, StorageError> {
+    if database.run_stage(stage)? {
+        return Ok(Duration::ZERO);
+    }
+    Ok(get_wait_time(observe_log_activity(database)))
+}
+
+fn run_disk_check_step(database: &Database, stage: Stage) -> Result<Duration, StorageError> {
+    // A missing file is reported, and must not delay the next measurement.
+    let _ = database.run_stage(stage);
+    Ok(get_wait_time(observe_log_activity(database)))
+}
+
+/// Takes work off the commit path that must not wait behind the disk: it paces bulk I/O while the
+/// log is active and the store keeps up, and faults in the memory of future memtables.
+fn run_pacing_step(database: &Database, _: Stage) -> Result<Duration, StorageError> {
+    while prepare_spare_page(database.options.get_page_reserve_bytes()) {}
+    let is_active = observe_log_activity(database);
+    let replay_bytes = database.log.get_bytes_after(database.get_checkpoint_lsn()) as f64;
+    let replay_fraction = replay_bytes / database.get_checkpoint_interval_bytes() as f64;
+    let idle_ratio = get_bulk_idle_ratio(replay_fraction, database.store.get_pressure());
+    // An idle follower is paced too: its log also stops while a primary on the same disk recovers.
+    set_bulk_idle_ratio(idle_ratio.filter(|_| is_active || database.is_follower()));
+    Ok(get_wait_time(is_active))
+}
+
+/// Sleeps for one maintenance interval, and returns whether the log grew meanwhile.
+fn observe_log_activity(database: &Database) -> bool {
+    let initial_bytes = database.pipeline.get_appended_bytes();
+    thread::sleep(MAINTENANCE_INTERVAL);
+    database.pipeline.get_appended_bytes() != initial_bytes
+}
