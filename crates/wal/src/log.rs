@@ -193,19 +193,32 @@ impl Log {
     /// Fails as corruption if the witness, or a segment that holds or will hold a frame after
     /// `after_lsn`, was deleted. The writers check only the files that they write.
     pub fn verify_files_exist(&self, after_lsn: Lsn) -> Result<()> {
-        // Only a truncation or a cut removes files.
-        let _truncation = self.truncated_segments.lock();
-        let mut paths = vec![self.directory.join(WITNESS_FILE_NAME)];
-        for segment in self.state.lock().segments.iter().rev() {
-            paths.push(segment.path.clone());
+        let exists = |path: &Path| self.file_system.exists(path).context("access", path);
+        let create_error = |path: &Path| {
+            StorageError::corrupt(
+                path,
+                0,
+                "the file was deleted or moved while the log was open",
+            )
+        };
+        let witness_path = self.directory.join(WITNESS_FILE_NAME);
+        if !exists(&witness_path)? {
+            return Err(create_error(&witness_path));
+        }
+        // A truncation or a cut removes files under this lock, and must not delay the caller.
+        let is_required = |segment| {
+            self.truncated_segments.try_lock().is_some_and(|_guard| {
+                let segments = &self.state.lock().segments;
+                segments.iter().any(|other| Arc::ptr_eq(other, segment))
+            })
+        };
+        let segments = self.state.lock().segments.clone();
+        for segment in segments.iter().rev() {
+            if !exists(&segment.path)? && is_required(segment) {
+                return Err(create_error(&segment.path));
+            }
             if segment.header.previous.lsn <= after_lsn {
                 break;
-            }
-        }
-        for path in &paths {
-            if !self.file_system.exists(path).context("access", path)? {
-                let reason = "the file was deleted or moved while the log was open";
-                return Err(StorageError::corrupt(path, 0, reason));
             }
         }
         Ok(())
