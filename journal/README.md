@@ -26,6 +26,7 @@ current ones.
 | Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
 | | [Scaling](scaling.md) | What broke with little memory and on separate machines? |
+| | [Runs on one machine](performance-runs.md), [at scale](scaling-runs.md) | What did release 0.1.0 measure, run by run? |
 | | [Stream compression](stream-compression.md) | When is it worth compressing the log for a follower? |
 | | [Backup](backup.md) | How are backup, restore and repair built on the log? |
 | Product | [Change feed](change-feed.md) | How does a feed page through an import? |
