@@ -104,7 +104,7 @@ impl Ledger {
         if self.writer.is_checkpoint_due() {
             self.writer.begin_checkpoint(Vec::new());
         }
-        if self.writer.take_background_work_flag() {
+        if self.writer.take_background_work_flag() || self.store.get_pressure() > 0.0 {
             let (store, stopwatch) = (&self.store, &mut self.write_stopwatch);
             while stopwatch.measure("flush", || store.run_flush())? {}
             while stopwatch.measure("compaction", || store.run_compaction())? {}
@@ -114,7 +114,7 @@ impl Ledger {
 
     fn import_shipments(&mut self) -> Result {
         let shipment_count = self.event_counts.len() as u64;
-        let mut staging = self.writer.begin_staging();
+        let mut staging = self.store.begin_staging();
         for start in (0..shipment_count).step_by(300) {
             let indexes = start..shipment_count.min(start + 300);
             let keys: Vec<_> = indexes.map(format_tracking_number).collect();
@@ -123,7 +123,7 @@ impl Ledger {
                 .map(|key| create_row(SHIPMENTS, key.as_bytes(), 190, 1));
             let rows: Vec<_> = rows.collect();
             self.write_stopwatch
-                .measure("stage", || self.writer.stage_rows(&mut staging, &rows));
+                .measure("stage", || self.store.stage_rows(&mut staging, &rows));
             self.run_background_steps()?;
         }
         self.lsn += 1;

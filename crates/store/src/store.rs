@@ -24,6 +24,7 @@ use crate::run::Run;
 use crate::run::directory::{Directory, parse_file_name};
 use crate::state::{DurableTable, DurableTables, State};
 use crate::write::flush::{FlushQueue, QueuedBytes};
+use crate::write::staging::StagingContext;
 use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, TableId, View};
 
 /// Counters since the store was opened, and its current shape.
@@ -78,6 +79,7 @@ pub struct Store<S> {
     pub(crate) state: Mutex<State>,
     pub(crate) manifest_lock: Mutex<ManifestLock>,
     pub(crate) flush_queue: FlushQueue,
+    pub(crate) stagings: StagingContext,
     pub(crate) compactor: Compactor,
     pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) result_cache: Arc<ResultCache>,
@@ -138,6 +140,7 @@ impl<S> Store<S> {
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
             flush_queue: FlushQueue::default(),
+            stagings: StagingContext::default(),
             compactor,
             span_queue,
             result_cache,

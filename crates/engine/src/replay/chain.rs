@@ -1,6 +1,6 @@
 //! Chains whose commit frame has not been replayed yet.
 
-use waybill_store::{RowWrite, Staging, StoreWriter};
+use waybill_store::{RowWrite, Staging, Store};
 use waybill_wal::{Frame, LogPosition, Lsn};
 
 use crate::catalog::Catalog;
@@ -75,14 +75,14 @@ impl StagedImport {
         }
     }
 
-    /// Stages the rows that end in `chunk`, the record bytes of `frame`.
+    /// Stages the rows that end in `chunk`, the record bytes of `frame`. Returns whether a flush is due.
     pub fn stage_chunk(
         &mut self,
         frame: &Frame<'_>,
         chunk: &[u8],
         catalog: &Catalog,
-        writer: &mut StoreWriter<Catalog>,
-    ) -> Result<(), FormatError> {
+        store: &Store<Catalog>,
+    ) -> Result<bool, FormatError> {
         self.chain.summary.add_frame(frame.get_position());
         let mut records = self.reader.read_chunk(chunk);
         let mut rows = Vec::new();
@@ -104,8 +104,7 @@ impl StagedImport {
                 }
             }
         }
-        writer.stage_rows(&mut self.staging, &rows);
-        Ok(())
+        Ok(store.stage_rows(&mut self.staging, &rows))
     }
 
     /// Returns the staged rows, unless the last record is incomplete.

@@ -69,6 +69,7 @@ pub struct Replayer {
     checkpoint_imports: Vec<Lsn>,
     imports: BTreeMap<Lsn, StagedImport>,
     has_changed_imports: bool,
+    has_spilled_import: bool,
     large_commit: Option<LargeCommit>,
     bytes_since_checkpoint: u64,
     /// Names the log in errors.
@@ -89,6 +90,7 @@ impl Replayer {
             checkpoint_imports: metadata.open_imports,
             imports: BTreeMap::new(),
             has_changed_imports: false,
+            has_spilled_import: false,
             large_commit: None,
             bytes_since_checkpoint: 0,
             log_directory,
@@ -188,7 +190,7 @@ impl Replayer {
 
     /// Returns whether the store has new data to flush since the last call.
     pub fn take_background_work_flag(&mut self) -> bool {
-        self.writer.take_background_work_flag()
+        self.writer.take_background_work_flag() | std::mem::take(&mut self.has_spilled_import)
     }
 
     /// Handles a frame that the checkpoint covers: only the imports that it lists are staged.
@@ -264,7 +266,11 @@ impl Replayer {
     }
 
     fn begin_import(&mut self, frame: &Frame<'_>) {
-        let import = StagedImport::new(self.position, frame, self.writer.begin_staging());
+        let import = StagedImport::new(
+            self.position,
+            frame,
+            self.writer.get_store().begin_staging(),
+        );
         self.imports.insert(frame.lsn, import);
         self.has_changed_imports = true;
     }
@@ -278,7 +284,9 @@ impl Replayer {
         self.has_changed_imports = true;
         let import = self.imports.get_mut(&import_id);
         let import = import.ok_or_else(|| reject_unknown_import(import_id))?;
-        import.stage_chunk(frame, chunk, &self.state.catalog, &mut self.writer)
+        self.has_spilled_import |=
+            import.stage_chunk(frame, chunk, &self.state.catalog, self.writer.get_store())?;
+        Ok(())
     }
 
     fn close_import(&mut self, import_id: u64) -> Result<StagedImport, FormatError> {

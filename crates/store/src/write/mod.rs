@@ -23,7 +23,6 @@ use self::active_layer::ActiveLayer;
 use self::checkpoint_backlog::CheckpointBacklog;
 use self::flush::OpenMemtable;
 use self::parallel_insert::{InsertThreads, is_worth_parallel_insert};
-use self::staging::StagingBudget;
 use crate::read::prefix_versions::PrefixId;
 use crate::state::Edit;
 use crate::{KeyPrefix, SequenceNumber, Store, TableId, TableOptions};
@@ -65,7 +64,6 @@ impl WriterTable {
 pub struct StoreWriter<S> {
     store: Arc<Store<S>>,
     tables: BTreeMap<TableId, WriterTable>,
-    staging_budget: StagingBudget,
     insert_threads: InsertThreads,
     sequence: SequenceNumber,
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
@@ -86,10 +84,13 @@ impl<S> StoreWriter<S> {
             .tables
             .iter()
             .map(|(&id, table)| (id, WriterTable::new(table.options)));
+        let key_prefixes = tables
+            .clone()
+            .map(|(id, table)| (id, table.options.key_prefix));
+        store.stagings.key_prefixes.lock().extend(key_prefixes);
         Self {
             store,
             tables: tables.collect(),
-            staging_budget: StagingBudget::default(),
             insert_threads: InsertThreads::default(),
             sequence: SequenceNumber::ZERO,
             sequence_lsn: None,
@@ -101,10 +102,17 @@ impl<S> StoreWriter<S> {
         }
     }
 
+    /// Returns the store that this writer changes.
+    pub fn get_store(&self) -> &Arc<Store<S>> {
+        &self.store
+    }
+
     /// Creates an empty table. Panics if `id` was used before.
     pub fn create_table(&mut self, id: TableId, options: TableOptions) {
         let previous = self.tables.insert(id, WriterTable::new(options));
         assert!(previous.is_none(), "table {id} exists");
+        let key_prefixes = &self.store.stagings.key_prefixes;
+        key_prefixes.lock().insert(id, options.key_prefix);
         self.unpublished_edits.push(Edit::CreateTable(id, options));
     }
 
@@ -113,6 +121,7 @@ impl<S> StoreWriter<S> {
         // A pending checkpoint never holds the active layer, so that one needs no flush.
         let previous = self.tables.remove(&id);
         assert!(previous.is_some(), "table {id} does not exist");
+        self.store.stagings.key_prefixes.lock().remove(&id);
         self.range_deleted_tables.remove(&id);
         self.unpublished_edits.push(Edit::DropTable(id));
         self.backlog.has_dropped_table = true;

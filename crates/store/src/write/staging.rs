@@ -17,7 +17,7 @@ use crate::layer::LayerSlot;
 use crate::read::lookup::find_entry;
 use crate::state::Edit;
 use crate::write::flush::OpenMemtable;
-use crate::{SequenceNumber, TableId};
+use crate::{KeyPrefix, SequenceNumber, Store, TableId};
 
 /// The memtable of each table that a staging currently fills. [`StagingBudget`] also refers to these.
 type StagedMemtables = Mutex<BTreeMap<TableId, OpenMemtable>>;
@@ -85,9 +85,17 @@ impl StagedView {
     }
 }
 
+/// What the stagings of a store share. It lets any thread stage rows without the writer.
+#[derive(Default)]
+pub(crate) struct StagingContext {
+    budget: Mutex<StagingBudget>,
+    /// The writer's tables, which include the unpublished ones.
+    pub(super) key_prefixes: Mutex<BTreeMap<TableId, KeyPrefix>>,
+}
+
 /// Tracks the open memtables of all stagings, which share one budget.
 #[derive(Default)]
-pub(super) struct StagingBudget {
+struct StagingBudget {
     stagings: Vec<Weak<StagedMemtables>>,
     /// At least the memory of their open memtables, which is summed only when this exceeds the budget.
     max_staged_bytes: u64,
@@ -119,51 +127,53 @@ impl StagingBudget {
     }
 }
 
-impl<S> StoreWriter<S> {
+impl<S> Store<S> {
     /// Begins an empty staging.
-    pub fn begin_staging(&mut self) -> Staging {
+    pub fn begin_staging(&self) -> Staging {
         let staging = Staging {
-            origin: self.store.directory.allocate_number(),
+            origin: self.directory.allocate_number(),
             memtables: Arc::default(),
             view: StagedView {
                 slots: Arc::default(),
-                operator: self.store.operator,
+                operator: self.operator,
             },
         };
-        self.staging_budget.add_staging(&staging);
+        self.stagings.budget.lock().add_staging(&staging);
         staging
     }
 
     /// Adds `rows` to `staging`. The last write of a key wins. Ignores `commit_lsn`, and the rows of
-    /// tables that do not exist.
-    pub fn stage_rows(&mut self, staging: &mut Staging, rows: &[RowWrite<'_>]) {
+    /// tables that do not exist. Returns whether [`Store::run_flush`] has got new work.
+    pub fn stage_rows(&self, staging: &mut Staging, rows: &[RowWrite<'_>]) -> bool {
+        let mut added_bytes = 0;
         for (id, entries) in group_by_table(rows, |_| SequenceNumber::ZERO) {
-            let Some(table) = self.tables.get(&id) else {
+            let Some(key_prefix) = self.stagings.key_prefixes.lock().get(&id).copied() else {
                 continue;
             };
             let mut memtables = staging.memtables.lock();
             let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
             let memtable = memtables.entry(id).or_insert_with(|| {
-                let queue = &self.store.flush_queue;
-                let memtable = queue.create_memtable(
-                    id,
-                    table.options.key_prefix,
-                    Some(staging.origin),
-                    self.store.operator,
-                );
+                let queue = &self.flush_queue;
+                let memtable =
+                    queue.create_memtable(id, key_prefix, Some(staging.origin), self.operator);
                 staging.view.add_slot(memtable.slot.clone());
                 memtable
             });
             memtable.writer.insert_batch(&entries);
-            self.staging_budget.max_staged_bytes +=
-                memtable.get_memory_bytes().saturating_sub(initial_bytes);
+            added_bytes += memtable.get_memory_bytes().saturating_sub(initial_bytes);
         }
-        let budget_bytes = self.store.options.staging_bytes;
-        while let Some(memtable) = self.staging_budget.take_excess_memtable(budget_bytes) {
-            self.seal_memtable(memtable);
+        let mut budget = self.stagings.budget.lock();
+        budget.max_staged_bytes += added_bytes;
+        let mut has_sealed = false;
+        while let Some(memtable) = budget.take_excess_memtable(self.options.staging_bytes) {
+            self.flush_queue.seal(memtable);
+            has_sealed = true;
         }
+        has_sealed
     }
+}
 
+impl<S> StoreWriter<S> {
     /// Applies the rows of `staging` above all earlier writes and below all later ones, also those
     /// with the same `commit_lsn`. The cost does not depend on the number of rows beyond
     /// `staging_copy_bytes`.

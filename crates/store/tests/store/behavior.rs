@@ -12,7 +12,9 @@ use waybill_vfs::{FileSystem, replace_file};
 
 use crate::fixture::*;
 
-fn stage_rows(fixture: &mut Fixture, staging: &mut Staging, indexes: std::ops::Range<u64>) {
+/// Returns whether a flush is due.
+fn stage_rows(fixture: &mut Fixture, staging: &mut Staging, indexes: std::ops::Range<u64>) -> bool {
+    let mut is_flush_due = false;
     for index in indexes {
         let row = RowWrite {
             table: TABLE,
@@ -21,8 +23,9 @@ fn stage_rows(fixture: &mut Fixture, staging: &mut Staging, indexes: std::ops::R
             version: 0,
             commit_lsn: 0,
         };
-        fixture.writer.stage_rows(staging, &[row]);
+        is_flush_due |= fixture.store.stage_rows(staging, &[row]);
     }
+    is_flush_due
 }
 
 fn list_versions(fixture: &Fixture) -> Vec<u64> {
@@ -38,7 +41,7 @@ fn range_delete_hides_staging_but_not_rows_of_its_own_commit() {
             ..create_options()
         };
         let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
-        let mut staging = fixture.writer.begin_staging();
+        let mut staging = fixture.store.begin_staging();
         stage_rows(&mut fixture, &mut staging, 0..4);
         fixture.put_rows(0..5);
 
@@ -58,11 +61,10 @@ fn range_delete_hides_staging_but_not_rows_of_its_own_commit() {
 #[test]
 fn stagings_share_memory_budget_and_are_discarded_on_drop() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
-    let mut stagings: Vec<_> = (0..4).map(|_| fixture.writer.begin_staging()).collect();
+    let mut stagings: Vec<_> = (0..4).map(|_| fixture.store.begin_staging()).collect();
     for round in 0..100 {
         for staging in &mut stagings {
-            stage_rows(&mut fixture, staging, round * 200..(round + 1) * 200);
-            if fixture.writer.take_background_work_flag() {
+            if stage_rows(&mut fixture, staging, round * 200..(round + 1) * 200) {
                 while fixture.store.run_flush().unwrap() {}
             }
             let memtable_bytes = fixture.store.get_statistics().memtable_bytes;
@@ -86,7 +88,7 @@ fn staging_with_many_spills_causes_no_pressure_and_is_merged() {
         ..create_options()
     };
     let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
-    let mut staging = fixture.writer.begin_staging();
+    let mut staging = fixture.store.begin_staging();
     let staged_view = staging.get_view();
     stage_rows(&mut fixture, &mut staging, 0..20_000);
     fixture.lsn += 1;
@@ -241,7 +243,7 @@ fn span_does_not_hide_row_that_was_written_after_its_scan() {
             fixture.begin_checkpoint();
         },
         |fixture| {
-            let mut staging = fixture.writer.begin_staging();
+            let mut staging = fixture.store.begin_staging();
             // Too large to be copied into the active memtable.
             stage_rows(fixture, &mut staging, 20_000..25_000);
             stage_rows(fixture, &mut staging, 5000..5001);

@@ -307,7 +307,7 @@ impl Workload {
         let index = self.random.random_range(0..3).min(self.stagings.len());
         if index == self.stagings.len() {
             self.stagings.push(OpenStaging {
-                staging: self.fixture.writer.begin_staging(),
+                staging: self.fixture.store.begin_staging(),
                 rows: BTreeMap::new(),
             });
         }
@@ -322,7 +322,7 @@ impl Workload {
         });
         let open = &mut self.stagings[index];
         let writes: Vec<_> = writes.collect();
-        self.fixture.writer.stage_rows(&mut open.staging, &writes);
+        self.fixture.store.stage_rows(&mut open.staging, &writes);
         for (key, value) in rows {
             let value = match (open.rows.remove(&(table, key.clone())), value) {
                 (Some((_, EntryValue::Delete)), EntryValue::Merge(operand)) => {
