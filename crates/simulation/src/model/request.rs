@@ -43,6 +43,14 @@ pub enum Value {
 /// Column names with their values.
 pub type Columns = Vec<(String, Value)>;
 
+/// The columns that an `UPDATE` or a `MERGE` changes.
+#[derive(Clone, Debug)]
+pub struct Assignments {
+    pub columns: Columns,
+    /// The names of the columns that become null. None of them is in `columns`.
+    pub null_columns: Vec<&'static str>,
+}
+
 /// An operation of a commit or an import.
 #[derive(Clone, Debug)]
 pub struct Operation {
@@ -56,7 +64,9 @@ pub struct Operation {
 pub enum Action {
     Put(Columns),
     Insert(Columns),
-    Update(Columns),
+    PutIfAbsent(Columns),
+    Update(Assignments),
+    Merge(Assignments),
     Increment(i64),
     Delete,
     DeleteRange {
@@ -133,7 +143,9 @@ impl Command {
             let (keyword, rest): (_, &[&dyn ToString]) = match action {
                 Action::Put(_) => ("PUT", &[]),
                 Action::Insert(_) => ("INSERT", &[]),
+                Action::PutIfAbsent(_) => ("PUTIFABSENT", &[]),
                 Action::Update(_) => ("UPDATE", &[]),
+                Action::Merge(_) => ("MERGE", &[]),
                 Action::Increment(delta) => ("INCR", &[&NUMBER_COLUMN, delta]),
                 Action::Delete => ("DELETE", &[]),
                 Action::DeleteRange { before } => ("DELETERANGE", &[before]),
@@ -147,6 +159,11 @@ impl Command {
             if let Some(columns) = action.get_columns() {
                 self.push_columns(columns);
             }
+            let null_columns = action.get_null_columns();
+            if !null_columns.is_empty() {
+                self.push_arguments(&[&"NULL", &null_columns.len()]);
+                self.0.extend(null_columns.iter().copied().map(Bytes::from));
+            }
         }
     }
 }
@@ -154,8 +171,18 @@ impl Command {
 impl Action {
     pub fn get_columns(&self) -> Option<&Columns> {
         match self {
-            Self::Put(columns) | Self::Insert(columns) | Self::Update(columns) => Some(columns),
+            Self::Put(columns) | Self::Insert(columns) | Self::PutIfAbsent(columns) => {
+                Some(columns)
+            }
+            Self::Update(assignments) | Self::Merge(assignments) => Some(&assignments.columns),
             _ => None,
+        }
+    }
+
+    pub fn get_null_columns(&self) -> &[&'static str] {
+        match self {
+            Self::Update(assignments) | Self::Merge(assignments) => &assignments.null_columns,
+            _ => &[],
         }
     }
 }

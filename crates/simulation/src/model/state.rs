@@ -114,6 +114,7 @@ impl State {
             let mut write_row = |base: Option<&Rc<Row>>, patch: &Columns| {
                 let mut columns = base.map(|row| row.columns.clone()).unwrap_or_default();
                 columns.extend(patch.iter().cloned());
+                columns.retain(|name, _| !action.get_null_columns().contains(&name.as_str()));
                 rows.insert(
                     key.clone(),
                     Rc::new(Row {
@@ -128,10 +129,13 @@ impl State {
                     require(row.is_none())?;
                     write_row(None, columns);
                 }
-                Action::Update(columns) => {
+                Action::PutIfAbsent(_) if row.is_some() => {}
+                Action::PutIfAbsent(columns) => write_row(None, columns),
+                Action::Update(assignments) => {
                     require(row.is_some())?;
-                    write_row(row.as_ref(), columns);
+                    write_row(row.as_ref(), &assignments.columns);
                 }
+                Action::Merge(assignments) => write_row(row.as_ref(), &assignments.columns),
                 Action::Increment(delta) => {
                     let sum = Value::Integer(number.unwrap_or(0) + delta);
                     write_row(row.as_ref(), &vec![(NUMBER_COLUMN.to_owned(), sum)]);

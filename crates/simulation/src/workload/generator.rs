@@ -7,7 +7,7 @@ use waybill_engine::View;
 use waybill_wal::MAX_PAYLOAD_BYTES;
 
 use crate::model::request::{
-    Action, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, Value, format_tag,
+    Action, Assignments, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, Value, format_tag,
 };
 use crate::reads::read_version;
 use crate::world::World;
@@ -99,9 +99,9 @@ pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operati
     let operation_count = world.choose_size(1..count_limit) as usize;
     for index in 0..operation_count {
         let (table, key) = (choose_table(world), generate_key(world));
-        let action = match world.random.random_range(0..40) {
+        let action = match world.random.random_range(0..48) {
             0..2 => Action::Insert(generate_columns(world, &table)),
-            2..5 => Action::Update(generate_columns(world, &table)),
+            2..5 => Action::Update(generate_assignments(world, &table)),
             5..13 => Action::Increment(world.random.random_range(-20..50)),
             13..17 => Action::Delete,
             17 => Action::DeleteRange {
@@ -113,6 +113,8 @@ pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operati
             22..26 if index + 1 < operation_count => {
                 Action::IfBelow(world.random.random_range(-50..50))
             }
+            40..46 => Action::Merge(generate_assignments(world, &table)),
+            46.. => Action::PutIfAbsent(generate_columns(world, &table)),
             _ => Action::Put(generate_columns(world, &table)),
         };
         operations.push(Operation { table, key, action });
@@ -137,9 +139,11 @@ pub fn generate_import_parts(world: &mut World) -> Vec<Vec<Operation>> {
 
 fn generate_import_operation(world: &mut World) -> Operation {
     let (table, key) = (choose_table(world), generate_key(world));
-    let action = match world.choose_one_in(5) {
-        true => Action::Delete,
-        false => Action::Put(generate_columns(world, &table)),
+    let action = match world.random.random_range(0..10) {
+        0..2 => Action::Delete,
+        2..5 => Action::Merge(generate_assignments(world, &table)),
+        5 => Action::PutIfAbsent(generate_columns(world, &table)),
+        _ => Action::Put(generate_columns(world, &table)),
     };
     Operation { table, key, action }
 }
@@ -182,6 +186,24 @@ fn generate_columns(world: &mut World, table: &str) -> Columns {
         ));
     }
     columns
+}
+
+/// Most assignments keep the data column, so that a small change meets a long row.
+fn generate_assignments(world: &mut World, table: &str) -> Assignments {
+    let mut columns = generate_columns(world, table);
+    if !world.choose_one_in(4) {
+        columns.retain(|(name, _)| name != DATA_COLUMN);
+    }
+    let mut null_columns = vec![NUMBER_COLUMN, DATA_COLUMN];
+    null_columns
+        .retain(|name| columns.iter().all(|column| column.0 != *name) && world.choose_one_in(6));
+    if columns.is_empty() && null_columns.is_empty() {
+        null_columns.push(NUMBER_COLUMN);
+    }
+    Assignments {
+        columns,
+        null_columns,
+    }
 }
 
 fn generate_data_column(world: &mut World, length: usize) -> (String, Value) {
