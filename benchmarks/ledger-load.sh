@@ -9,6 +9,9 @@
 #   SERVE_OPTIONS   further options for every node
 #   BASE_PORT       default 7400
 #   TMPDIR          holds the data, which is removed afterwards
+#   FOLLOWER_TMPDIR holds the followers' data instead, such as /dev/shm
+#   NODE_MEMORY     a cgroup limit for each node, page cache included, such as 1300M; needs root
+#   CGROUP_PARENT   holds those cgroups (default: this process's memory cgroup of version 1)
 set -euo pipefail
 
 waybill=${WAYBILL:-target/release/waybill}
@@ -19,15 +22,31 @@ read -ra cpu_lists <<<"${CPU_LISTS:-}"
 read -ra serve_options <<<"${SERVE_OPTIONS:-}"
 all_cpus=$(awk '/Cpus_allowed_list/ { print $2 }' /proc/self/status)
 directory=$(mktemp -d)
+follower_directory=$(mktemp -d -p "${FOLLOWER_TMPDIR:-$directory}")
+cgroup_parent=${CGROUP_PARENT:-/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)}
 pids=()
-trap 'kill -KILL "${pids[@]}"; wait 2>/dev/null; rm -rf "$directory"' EXIT
+addresses=()
+cgroups=()
+
+remove_cluster() {
+    kill -KILL "${pids[@]}" || true
+    wait
+    rm -rf "$directory" "$follower_directory"
+    ((${#cgroups[@]} == 0)) || rmdir "${cgroups[@]}"
+}
+trap 'remove_cluster 2>/dev/null' EXIT
 
 "$waybill" init --data-dir "$directory/0" >/dev/null
 for ((index = 0; index <= follower_count; index++)); do
-    follow=()
-    ((index == 0)) || follow=(--follow "127.0.0.1:$base_port")
-    taskset -c "${cpu_lists[index]:-$all_cpus}" "$waybill" serve --data-dir "$directory/$index" \
-        --listen "127.0.0.1:$((base_port + index))" "${follow[@]}" "${serve_options[@]}" \
+    addresses+=("127.0.0.1:$((base_port + index))")
+    role=(--data-dir "$directory/0")
+    ((index == 0)) || role=(--data-dir "$follower_directory/$index" --follow "${addresses[0]}")
+    launcher=(taskset -c "${cpu_lists[index]:-$all_cpus}")
+    if [[ -n ${NODE_MEMORY:-} ]]; then
+        cgroups+=("$cgroup_parent/waybill-$$-$index")
+        launcher+=("$(dirname "$0")/scale/limit-memory.sh" "${cgroups[index]}" "$NODE_MEMORY")
+    fi
+    "${launcher[@]}" "$waybill" serve --listen "${addresses[index]}" "${role[@]}" "${serve_options[@]}" \
         >"$directory/$index.log" 2>&1 &
     pids+=($!)
 done
@@ -36,7 +55,7 @@ for ((index = 0; index <= follower_count; index++)); do
 done
 
 status=0
-WAYBILL_ADDRESS=127.0.0.1:$base_port NODE_PIDS=${pids[*]} \
+WAYBILL_ADDRESS=127.0.0.1:$base_port NODE_PIDS=${pids[*]} NODE_ADDRESSES=${addresses[*]} \
     taskset -c "${cpu_lists[follower_count + 1]:-$all_cpus}" "${generator[@]}" "$@" || status=$?
 
 for index in "${!pids[@]}"; do

@@ -51,3 +51,19 @@ share of the latency as `send_delay_ms`.
 To time the first commit after the kill, the demo deleted a row that it took to be unimportant: the
 lag monitor's heartbeat. On 2 cores the delete landed between a heartbeat and its read, and the check
 of `MINLSN` reported a stale answer. The demo now deletes a key that never exists.
+
+## Other shapes
+
+The default load has one row size, incompressible text, empty histories, a fixed hot set, and a commit
+id that repeats the event's key. A storage format could gain from each of these by accident, so each
+has an option that removes it.
+
+- Histories are loaded in passes of one event per shipment. A single pass would put each history into
+  one file and hide the cost of a scan across runs.
+- Drift shifts the ranks by the wall clock, so commits, reads and separate generators agree without
+  shared state. Replacing the whole hot set at intervals would measure a few cold starts instead.
+- The text of a wide row starts with its revision, so a reader can check it without knowing the
+  commits. That detects text in a wrong row or column, but not an old revision; the counters detect lost commits.
+
+The generator stopped working against release 0.1.0 when the client began to send `AFTER` with each
+commit. Its heartbeats and imports now omit it, as its load does.

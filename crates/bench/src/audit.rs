@@ -3,15 +3,15 @@
 use anyhow::{Context, Result, ensure};
 use waybill_client::{Client, Row, Scan};
 
-use crate::EventSet;
 use crate::ledger::{EventId, TrackingNumber};
+use crate::{EventSet, RowStyle};
 
 const PAGE_ROW_COUNT: usize = 5000;
 
-/// Returns the number of scan commits that the depot counters record.
-pub async fn sum_depot_counters(client: &Client) -> Result<u64> {
+/// Returns the number of commits that the counters of `table` record.
+pub async fn sum_counters(client: &Client, table: &str) -> Result<u64> {
     let mut sum = 0;
-    visit_rows(client, "depots", |row| {
+    visit_rows(client, table, |row| {
         sum += row.get::<u64>("scan_count")?;
         Ok(())
     })
@@ -20,12 +20,12 @@ pub async fn sum_depot_counters(client: &Client) -> Result<u64> {
 }
 
 /// Returns the set of all events, after checking the text of each.
-pub async fn summarize_events(client: &Client) -> Result<EventSet> {
+pub async fn summarize_events(client: &Client, style: RowStyle) -> Result<EventSet> {
     let mut events = EventSet::default();
     visit_rows(client, "events", |row| {
         let id = EventId::from_key(&row.key).context("the key has no event id")?;
         let detail: Vec<u8> = row.get("detail")?;
-        ensure!(detail == id.generate_event_detail(), "wrong detail");
+        ensure!(detail == *id.generate_event_detail(style), "wrong detail");
         events.add_event(id);
         Ok(())
     })
@@ -34,12 +34,12 @@ pub async fn summarize_events(client: &Client) -> Result<EventSet> {
 }
 
 /// Returns the number of shipments, after checking the text of each.
-pub async fn count_shipments(client: &Client) -> Result<u64> {
+pub async fn count_shipments(client: &Client, style: RowStyle) -> Result<u64> {
     let mut row_count = 0;
     visit_rows(client, "shipments", |row| {
         let key = TrackingNumber(row.key[..].try_into().context("wrong key length")?);
         let parties: Vec<u8> = row.get("parties")?;
-        ensure!(parties == key.generate_parties(), "wrong parties");
+        ensure!(parties == *key.generate_parties(style), "wrong parties");
         row_count += 1;
         Ok(())
     })

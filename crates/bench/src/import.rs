@@ -7,14 +7,59 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::Serialize;
-use waybill_client::{Client, Lsn, Query};
+use waybill_client::{Client, Import, Lsn, Query, Row};
 
-use crate::ledger::{TrackingNumber, put_shipments};
-use crate::{Failures, Topology};
+use crate::ledger::{TrackingNumber, append_rows, put_shipments};
+use crate::plain_commit::commit_import;
+use crate::text::{Text, format_hex};
+use crate::{Failures, RowStyle, Topology};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// A probe reads this many rows, evenly spaced from the import's first to its last.
 const PROBE_ROW_COUNT: u64 = 9;
+
+/// What an import does to its shipments.
+#[derive(Clone, Copy, Debug)]
+pub enum ImportMode {
+    /// Creates them.
+    Create,
+    /// Sets only their column `parties`.
+    Merge {
+        /// Starts the text, so that a probe recognizes it.
+        revision: u64,
+    },
+}
+
+impl ImportMode {
+    async fn send_rows(
+        self,
+        import: &mut Import,
+        indexes: Range<u64>,
+        style: RowStyle,
+    ) -> waybill_client::Result<()> {
+        let Self::Merge { revision } = self else {
+            return put_shipments(import, indexes, style).await;
+        };
+        let prefix: [u8; 16] = format_hex(revision);
+        append_rows(import, indexes, |rows, index| {
+            let parties = Text::generate(&prefix, style, revision + index, 160);
+            rows.merge(
+                "shipments",
+                TrackingNumber::from_index(index).0,
+                &[("parties", parties[..].into())],
+            );
+        })
+        .await
+    }
+
+    fn is_applied_to(self, row: &Row) -> bool {
+        match self {
+            Self::Create => true,
+            Self::Merge { revision } => (row.get::<Vec<u8>>("parties"))
+                .is_ok_and(|text| text.starts_with(&format_hex(revision))),
+        }
+    }
+}
 
 /// The result of an import.
 #[derive(Clone, Debug, Serialize)]
@@ -65,9 +110,14 @@ impl Observations {
     }
 }
 
-/// Imports the new shipments that have `indexes`, which must not be empty, while probing every
+/// Imports the shipments that have `indexes`, which must not be empty, while probing every
 /// node. Returns when every node has applied the import.
-pub async fn run_checked_import(topology: &Topology, indexes: Range<u64>) -> Result<ImportReport> {
+pub async fn run_checked_import(
+    topology: &Topology,
+    indexes: Range<u64>,
+    style: RowStyle,
+    mode: ImportMode,
+) -> Result<ImportReport> {
     let nodes = topology.get_addresses();
     let nodes = try_join_all(nodes.map(|address| topology.connect_client(address))).await?;
     let row_count = indexes.end - indexes.start;
@@ -82,13 +132,13 @@ pub async fn run_checked_import(topology: &Topology, indexes: Range<u64>) -> Res
         let primary = topology.connect_client(&topology.primary).await?;
         let start = Instant::now();
         let mut import = primary.begin_import().await?;
-        put_shipments(&mut import, indexes.clone()).await?;
-        let lsn = import.commit().await?;
+        mode.send_rows(&mut import, indexes.clone(), style).await?;
+        let lsn = commit_import(&primary, import).await?;
         commit_lsn.set(Some(lsn));
         Ok((lsn, start.elapsed()))
     };
     let probes = nodes.iter();
-    let probes = try_join_all(probes.map(|node| probe_node(node, &queries, &commit_lsn)));
+    let probes = try_join_all(probes.map(|node| probe_node(node, &queries, mode, &commit_lsn)));
     let ((lsn, duration), observations) = tokio::try_join!(send_import, probes)?;
 
     let mut wrong_answers = Failures::default();
@@ -110,12 +160,18 @@ pub async fn run_checked_import(topology: &Topology, indexes: Range<u64>) -> Res
 async fn probe_node(
     node: &Client,
     queries: &[Query],
+    mode: ImportMode,
     commit_lsn: &Cell<Option<Lsn>>,
 ) -> waybill_client::Result<Observations> {
     let mut observations = Observations::default();
     loop {
         let reply = node.read(queries).await?;
-        observations.record_probe(reply.lsn, reply.results.iter().flatten().count() as u64);
+        let rows = reply
+            .results
+            .iter()
+            .flatten()
+            .filter(|row| mode.is_applied_to(row));
+        observations.record_probe(reply.lsn, rows.count() as u64);
         match commit_lsn.get() {
             Some(lsn) if reply.lsn >= lsn => return Ok(observations),
             Some(lsn) => node.observe_lsn(lsn),

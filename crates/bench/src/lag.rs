@@ -8,9 +8,10 @@ use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::time::{MissedTickBehavior, interval};
-use waybill_client::{Client, Lsn, Row, Transaction};
+use waybill_client::{Client, Lsn, Row};
 
 use crate::ledger::get_unix_micros;
+use crate::plain_commit::commit_operations;
 use crate::{Statistics, Topology};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
@@ -53,9 +54,11 @@ async fn write_heartbeats(
     while sender.receiver_count() > 0 && !is_stopped.load(Ordering::Relaxed) {
         timer.tick().await;
         sequence += 1;
-        let mut transaction = Transaction::new();
-        transaction.put("heartbeat", "0", &[("sequence", sequence.into())]);
-        let lsn = primary.commit(&transaction).await?;
+        let lsn = commit_operations(primary, |command| {
+            command.add("PUT").add("heartbeat").add("0");
+            command.add("1").add("sequence").add_integer(sequence);
+        })
+        .await?;
         // This fails only if every follower has been given up, which ends the loop.
         let _ = sender.send(Heartbeat {
             sequence,

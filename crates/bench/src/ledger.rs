@@ -14,14 +14,16 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use waybill_client::ColumnType::{self, Int, Text};
-use waybill_client::{Client, Import, Result, Row};
+use waybill_client::{Import, Result, Transaction};
+
+use crate::RowStyle;
+use crate::text::{self, format_hex, parse_hex, scramble_bits};
 
 /// The size of a shipment's key and column values.
 pub const SHIPMENT_SIZE_BYTES: u64 = 200;
 pub(crate) const DEPOT_COUNT: u32 = 300;
-const PRELOAD_IMPORT_ROW_COUNT: u64 = 250_000;
 
-const TABLES: [(&str, &[(&str, ColumnType)]); 5] = [
+pub(crate) const TABLES: [(&str, &[(&str, ColumnType)]); 5] = [
     (
         "shipments",
         &[
@@ -41,25 +43,6 @@ const TABLES: [(&str, &[(&str, ColumnType)]); 5] = [
 pub(crate) fn get_unix_micros() -> u64 {
     let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
     elapsed.unwrap_or_default().as_micros() as u64
-}
-
-/// The SplitMix64 finalizer, which is a bijection.
-pub(crate) fn scramble_bits(mut bits: u64) -> u64 {
-    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ (bits >> 31)
-}
-
-/// Returns `N` characters with 6 random bits each, which LZ4 and Snappy cannot compress.
-fn generate_text<const N: usize>(seed: u64) -> [u8; N] {
-    let mut text = [0; N];
-    let mut state = scramble_bits(seed);
-    for chunk in text.chunks_mut(8) {
-        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let characters = (scramble_bits(state) & 0x3f3f_3f3f_3f3f_3f3f) + 0x3030_3030_3030_3030;
-        chunk.copy_from_slice(&characters.to_le_bytes()[..chunk.len()]);
-    }
-    text
 }
 
 /// The key of a shipment.
@@ -85,11 +68,15 @@ impl TrackingNumber {
     }
 
     /// Returns the text of the column `parties`.
-    pub fn generate_parties(&self) -> [u8; 158] {
+    pub fn generate_parties(&self, style: RowStyle) -> text::Text {
+        text::Text::generate(b"", style, self.get_seed(), 158)
+    }
+
+    pub fn get_seed(&self) -> u64 {
         let words = self.0[2..].as_chunks::<8>().0.iter();
-        generate_text(words.fold(0, |seed, word| {
+        words.fold(0, |seed, word| {
             scramble_bits(seed ^ u64::from_le_bytes(*word))
-        }))
+        })
     }
 }
 
@@ -104,75 +91,71 @@ impl EventId {
     }
 
     pub fn from_key(key: &[u8]) -> Option<Self> {
-        let digits = str::from_utf8(key.get(19..)?).ok()?;
-        u64::from_str_radix(digits, 16).ok().map(Self)
+        parse_hex(key.get(19..)?).map(Self)
     }
 
     pub fn get_key(self, shipment: &TrackingNumber) -> [u8; 35] {
         let mut key = [0; 35];
         key[..19].copy_from_slice(&shipment.get_event_prefix());
-        for (position, digit) in key[19..].iter_mut().rev().enumerate() {
-            *digit = b"0123456789abcdef"[(self.0 >> (4 * position)) as usize % 16];
-        }
+        key[19..].copy_from_slice(&format_hex(self.0));
         key
     }
 
-    pub fn generate_event_detail(self) -> [u8; 100] {
-        generate_text(self.0)
+    pub fn generate_event_detail(self, style: RowStyle) -> text::Text {
+        text::Text::generate(b"", style, self.0, 100)
     }
 
-    pub fn generate_inventory_detail(self) -> [u8; 30] {
-        generate_text(!self.0)
+    pub fn generate_inventory_detail(self, style: RowStyle) -> text::Text {
+        text::Text::generate(b"", style, !self.0, 30)
     }
 }
 
 /// Adds the new shipments that have `indexes` to `import`.
-pub async fn put_shipments(import: &mut Import, indexes: Range<u64>) -> Result<()> {
-    let updated_at = get_unix_micros() as i64;
+pub async fn put_shipments(
+    import: &mut Import,
+    indexes: Range<u64>,
+    style: RowStyle,
+) -> Result<()> {
+    let updated_at: u64 = get_unix_micros();
+    append_rows(import, indexes, |rows, index| {
+        put_shipment(rows, index, 0, updated_at, style)
+    })
+    .await
+}
+
+pub(crate) fn put_shipment(
+    rows: &mut Transaction,
+    index: u64,
+    scan_count: u64,
+    updated_at: u64,
+    style: RowStyle,
+) {
+    let key = TrackingNumber::from_index(index);
+    let parties = key.generate_parties(style);
+    let depot = (index % u64::from(DEPOT_COUNT)) as i64;
+    let columns = [
+        ("scan_count", (scan_count as i64).into()),
+        ("status", 0.into()),
+        ("depot", depot.into()),
+        ("updated_at", (updated_at as i64).into()),
+        ("parties", parties[..].into()),
+    ];
+    rows.put("shipments", key.0, &columns);
+}
+
+/// Adds to `import` what `put_row` writes for each of `indexes`.
+pub(crate) async fn append_rows(
+    import: &mut Import,
+    indexes: Range<u64>,
+    put_row: impl Fn(&mut Transaction, u64),
+) -> Result<()> {
+    let mut rows = Transaction::new();
     for index in indexes {
-        let key = TrackingNumber::from_index(index);
-        let parties = key.generate_parties();
-        let depot = (index % u64::from(DEPOT_COUNT)) as i64;
-        let columns = [
-            ("scan_count", 0.into()),
-            ("status", 0.into()),
-            ("depot", depot.into()),
-            ("updated_at", updated_at.into()),
-            ("parties", (&parties).into()),
-        ];
-        import.put("shipments", key.0, &columns).await?;
+        rows.clear();
+        put_row(&mut rows, index);
+        import.append(&rows).await?;
     }
     Ok(())
-}
-
-/// Creates the tables, and those of the shipments `0..shipment_count` that do not exist.
-/// Returns the number of shipments created.
-pub async fn prepare_ledger(client: &Client, shipment_count: u64) -> Result<u64> {
-    for (table, columns) in TABLES {
-        client.create_table(table, columns, None).await?;
-    }
-    let first_index = find_first_missing_shipment(client, shipment_count).await?;
-    for start in (first_index..shipment_count).step_by(PRELOAD_IMPORT_ROW_COUNT as usize) {
-        let end = shipment_count.min(start + PRELOAD_IMPORT_ROW_COUNT);
-        let mut import = client.begin_import().await?;
-        put_shipments(&mut import, start..end).await?;
-        import.commit().await?;
-    }
-    Ok(shipment_count - first_index)
-}
-
-/// Shipments are created in index order, so the existing ones form a prefix.
-async fn find_first_missing_shipment(client: &Client, shipment_count: u64) -> Result<u64> {
-    let mut candidates = 0..shipment_count;
-    while !candidates.is_empty() {
-        let index = candidates.start.midpoint(candidates.end);
-        let key = TrackingNumber::from_index(index);
-        match client.get::<Row>("shipments", key.0).await? {
-            Some(_) => candidates.start = index + 1,
-            None => candidates.end = index,
-        }
-    }
-    Ok(candidates.start)
 }
 
 #[cfg(test)]
@@ -187,12 +170,5 @@ mod tests {
         assert!(keys.is_sorted());
         assert_eq!(keys.map(|key| EventId::from_key(&key).unwrap()), ids);
         assert_eq!(&keys[1], b"SP5E50B001D1612965/0000000000000010");
-    }
-
-    #[test]
-    fn text_is_printable_and_depends_on_the_key() {
-        let texts = [1, 2].map(|index| TrackingNumber::from_index(index).generate_parties());
-        assert!(texts.as_flattened().iter().all(u8::is_ascii_graphic));
-        assert_ne!(texts[0], texts[1]);
     }
 }

@@ -36,6 +36,40 @@ pub enum Mix {
     Recent,
 }
 
+/// What a commit writes, and with that what a read returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Shape {
+    /// Update a shipment and add its event. Read a shipment and its newest events.
+    Scan,
+    /// Increment the counter of a 1 KiB row with 17 columns. Read such a row.
+    HotColumn,
+    /// As hot-column, and also set a random one of the 16 text columns.
+    AnyColumn,
+    /// Replace a whole 1 KiB row. Read such a row.
+    Replace,
+    /// Move money between two of 8 accounts and add a posting. Read all balances.
+    Transfer,
+}
+
+impl Shape {
+    /// Returns the table whose column `scan_count` every commit increments once.
+    pub fn get_counter_table(self) -> &'static str {
+        match self {
+            Self::HotColumn | Self::AnyColumn => "wide_rows",
+            Self::Scan | Self::Replace | Self::Transfer => "depots",
+        }
+    }
+}
+
+/// The contents of text columns and commit ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum RowStyle {
+    /// Random characters, of one length per column. A commit's id is the key of its event.
+    Fixed,
+    /// Compressible words and numbers, from empty to three times that length. Ids are random.
+    Varied,
+}
+
 /// The shape of the commits and reads. The defaults are the ledger load at 40,000 commits/s.
 #[derive(Clone, Debug, Parser)]
 pub struct LoadOptions {
@@ -66,6 +100,18 @@ pub struct LoadOptions {
     /// Shipments that commits and reads address. Missing ones are created first.
     #[arg(long, default_value_t = 2_000_000, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 31))]
     pub shipments: u64,
+    /// The mean number of events with which a missing shipment is created.
+    #[arg(long, default_value_t = 0, value_name = "N", value_parser = value_parser!(u64).range(..=1000))]
+    pub history_events: u64,
+    /// What a commit writes, and with that what a read returns.
+    #[arg(long, default_value = "scan")]
+    pub shape: Shape,
+    /// The contents of text columns and commit ids. All runs on one database need the same value.
+    #[arg(long, default_value = "fixed")]
+    pub rows: RowStyle,
+    /// The number of cold shipments per second that become the most popular, and then cool down.
+    #[arg(long, default_value_t = 0, value_name = "RATE")]
+    pub drift: u32,
     /// The distribution of requests over shipments and depots.
     #[arg(long, default_value = "skewed")]
     pub mix: Mix,
@@ -104,6 +150,9 @@ pub struct BenchOptions {
     /// Shipments of 200 bytes per import.
     #[arg(long, default_value_t = 1_000_000, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 31))]
     pub import_rows: u64,
+    /// Let imports set the text of existing shipments, while commits update their other columns.
+    #[arg(long, conflicts_with = "shape")]
+    pub merge_imports: bool,
     /// Measured seconds. The run continues while an import is open.
     #[arg(long, default_value_t = 60, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub duration: u32,

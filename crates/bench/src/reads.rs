@@ -1,4 +1,4 @@
-//! Tracking reads: a shipment and its 10 newest events, from one state.
+//! The reads of every shape. A tracking read returns a shipment and its 10 newest events, from one state.
 
 use anyhow::Result;
 use rand::Rng;
@@ -8,12 +8,14 @@ use crate::distribution::ShipmentDistribution;
 use crate::ledger::{EventId, TrackingNumber};
 use crate::pipeline::Traffic;
 use crate::reply::{ReplyError, ReplyReader, ReplyResult, require_that};
-use crate::{LoadOptions, Statistics};
+use crate::{LoadOptions, RowStyle, Shape, Statistics, transfers, wide_rows};
 
 const EVENT_LIMIT: u64 = 10;
 
 #[derive(Clone)]
 pub(crate) struct ReadTraffic {
+    shape: Shape,
+    style: RowStyle,
     shipments: ShipmentDistribution,
     /// Older events may come from another generator, whose text cannot be checked.
     first_event_id: EventId,
@@ -22,6 +24,8 @@ pub(crate) struct ReadTraffic {
 impl ReadTraffic {
     pub fn new(options: &LoadOptions, first_event_id: EventId) -> Result<Self> {
         Ok(Self {
+            shape: options.shape,
+            style: options.rows,
             shipments: ShipmentDistribution::new(options, options.read_skew)?,
             first_event_id,
         })
@@ -45,7 +49,7 @@ impl ReadTraffic {
             if index == 0
                 && let Some(id) = EventId::from_key(key).filter(|&id| id >= self.first_event_id)
             {
-                let is_intact = detail == id.generate_event_detail();
+                let is_intact = *detail == *id.generate_event_detail(self.style);
                 require_that(is_intact, "an event has a wrong detail")?;
             }
         }
@@ -68,25 +72,33 @@ fn read_scan_count(shipment: &TrackingNumber, reply: &mut ReplyReader) -> ReplyR
 }
 
 impl Traffic for ReadTraffic {
-    type Request = TrackingNumber;
+    type Request = (Shape, TrackingNumber);
 
-    fn generate_request(&self, rng: &mut impl Rng, _connection_index: u32) -> TrackingNumber {
-        self.shipments.sample_shipment(rng)
+    fn generate_request(&self, rng: &mut impl Rng, _connection_index: u32) -> Self::Request {
+        (self.shape, self.shipments.sample_shipment(rng))
     }
 
-    fn encode_request(shipment: &TrackingNumber, output: &mut Vec<u8>) {
-        #[rustfmt::skip]
-        encode_command(output, &[
-            b"READ",
-            b"GET", b"shipments", &shipment.0,
-            b"SCAN", b"events", b"PREFIX", &shipment.get_event_prefix(), b"REV",
-                b"LIMIT", itoa::Buffer::new().format(EVENT_LIMIT).as_bytes(),
-        ]);
+    fn encode_request((shape, shipment): &Self::Request, output: &mut Vec<u8>) {
+        match shape {
+            #[rustfmt::skip]
+            Shape::Scan => encode_command(output, &[
+                b"READ",
+                b"GET", b"shipments", &shipment.0,
+                b"SCAN", b"events", b"PREFIX", &shipment.get_event_prefix(), b"REV",
+                    b"LIMIT", itoa::Buffer::new().format(EVENT_LIMIT).as_bytes(),
+            ]),
+            Shape::HotColumn | Shape::AnyColumn | Shape::Replace => {
+                encode_command(output, &[b"READ", b"GET", b"wide_rows", &shipment.0]);
+            }
+            Shape::Transfer => {
+                encode_command(output, &[b"READ", b"SCAN", b"accounts", b"LIMIT", b"100"]);
+            }
+        }
     }
 
     fn check_reply(
         &self,
-        shipment: &TrackingNumber,
+        (shape, shipment): &Self::Request,
         previous_lsn: Lsn,
         reply: &mut ReplyReader,
         statistics: &mut Statistics,
@@ -97,14 +109,26 @@ impl Traffic for ReadTraffic {
             lsn >= previous_lsn,
             "the read's LSN is below that of the connection's previous read",
         )?;
-        require_that(reply.read_array_length()? == 2, "expected two results")?;
-        let scan_count = read_scan_count(shipment, reply)?;
-        let event_count = self.check_events(shipment, reply)?;
+        let query_count: u64 = if *shape == Shape::Scan { 2 } else { 1 };
         require_that(
-            event_count == scan_count.min(EVENT_LIMIT),
-            "the number of events contradicts scan_count",
+            reply.read_array_length()? == query_count,
+            "expected one result per query",
         )?;
-        statistics.returned_event_count += event_count;
+        match shape {
+            Shape::Scan => {
+                let scan_count = read_scan_count(shipment, reply)?;
+                let event_count = self.check_events(shipment, reply)?;
+                require_that(
+                    event_count == scan_count.min(EVENT_LIMIT),
+                    "the number of events contradicts scan_count",
+                )?;
+                statistics.returned_event_count += event_count;
+            }
+            Shape::HotColumn | Shape::AnyColumn | Shape::Replace => {
+                wide_rows::check_row(shipment, self.style, reply)?;
+            }
+            Shape::Transfer => transfers::check_balances(reply)?,
+        }
         Ok(lsn)
     }
 }
@@ -112,12 +136,7 @@ impl Traffic for ReadTraffic {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn encode_row(output: &mut Vec<u8>, key: &[u8], columns: &[&[u8]]) {
-        output.extend_from_slice(format!("*3\r\n${}\r\n", key.len()).as_bytes());
-        output.extend_from_slice(&[key, b"\r\n:5\r\n"].concat());
-        encode_command(output, columns);
-    }
+    use crate::reply::encode_row;
 
     /// Returns a reply at LSN 7 with events of the shipment that has `event_shipment_index`.
     fn encode_reply(scan_count: &str, event_shipment_index: u64, event_ids: &[u64]) -> Vec<u8> {
@@ -128,7 +147,11 @@ mod tests {
         reply.extend_from_slice(format!("*{}\r\n", event_ids.len()).as_bytes());
         for id in event_ids.iter().copied().map(EventId) {
             let key = id.get_key(&TrackingNumber::from_index(event_shipment_index));
-            encode_row(&mut reply, &key, &[b"detail", &id.generate_event_detail()]);
+            encode_row(
+                &mut reply,
+                &key,
+                &[b"detail", &id.generate_event_detail(RowStyle::Fixed)],
+            );
         }
         reply
     }
@@ -137,7 +160,12 @@ mod tests {
         let traffic = ReadTraffic::new(&LoadOptions::default(), EventId(0)).unwrap();
         let (shipment, mut reader) = (TrackingNumber::from_index(1), ReplyReader::new(reply));
         let mut statistics = Statistics::default();
-        traffic.check_reply(&shipment, previous_lsn, &mut reader, &mut statistics)
+        traffic.check_reply(
+            &(Shape::Scan, shipment),
+            previous_lsn,
+            &mut reader,
+            &mut statistics,
+        )
     }
 
     #[test]

@@ -109,6 +109,13 @@ impl<'a> ReplyReader<'a> {
 }
 
 #[cfg(test)]
+pub(crate) fn encode_row(output: &mut Vec<u8>, key: &[u8], columns: &[&[u8]]) {
+    output.extend_from_slice(format!("*3\r\n${}\r\n", key.len()).as_bytes());
+    output.extend_from_slice(&[key, b"\r\n:5\r\n"].concat());
+    waybill_client::encode_command(output, columns);
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -12,8 +12,8 @@ use crate::background::BackgroundThread;
 use crate::ledger::get_unix_micros;
 use crate::report::{PeriodReport, Record, Summary, TABLE_HEADER};
 use crate::{
-    BenchOptions, Failures, ImportReport, Load, LoadStatistics, Topology, Verdict, prepare_ledger,
-    run_checked_import, sum_depot_counters,
+    BenchOptions, Failures, ImportMode, ImportReport, Load, LoadStatistics, Topology, Verdict,
+    prepare_ledger, run_checked_import, sum_counters,
 };
 
 const WINDOW_DURATION: Duration = Duration::from_secs(10);
@@ -24,21 +24,28 @@ const FIRST_IMPORT_DELAY: Duration = Duration::from_secs(3);
 pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Result<Verdict> {
     let primary = topology.connect_client(&topology.primary).await?;
     let start = Instant::now();
-    let created_count = prepare_ledger(&primary, options.load.shipments).await;
+    let created_count = prepare_ledger(&primary, &options.load).await;
     let created_count = created_count.context("cannot prepare the ledger")?;
     if created_count > 0 {
         let duration = start.elapsed();
         eprintln!("created {created_count} shipments in {duration:.1?}");
     }
+    let table: &str = if options.merge_imports {
+        // An update that an import has overwritten is missing from this sum.
+        "shipments"
+    } else {
+        options.load.shape.get_counter_table()
+    };
     // This also waits until every follower has the shipments.
-    let initial_sums = sum_counters_by_node(topology, &primary).await?;
-    if !options.json {
-        writeln!(std::io::stdout(), "{TABLE_HEADER}")?;
-    }
+    let initial_sums = sum_counters_by_node(topology, &primary, table).await?;
 
     let load = Load::start(topology, &options.load)?;
     sleep(Duration::from_secs(options.warm_up.into())).await;
     let mut total = load.take_statistics();
+    eprintln!("measuring for {} s", options.duration);
+    if !options.json {
+        writeln!(std::io::stdout(), "{TABLE_HEADER}")?;
+    }
     let initial_cpu_time = get_cpu_time();
     let measurement = Measurement::new(options).run(topology, load).await?;
     let duration = measurement.duration;
@@ -53,7 +60,7 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
     let commit_count = total.commits.success_count;
     if !options.load.read_only {
         let expected_sum = initial_sums[0] + commit_count;
-        wrong_answers.merge(check_counters(topology, &primary, expected_sum).await?);
+        wrong_answers.merge(check_counters(topology, &primary, table, expected_sum).await?);
     }
 
     let import_durations = measurement.imports.iter().map(|import| import.duration_s);
@@ -127,7 +134,7 @@ impl<'a> Measurement<'a> {
                         && running_import.is_none()
                         && self.start.elapsed() < planned_duration =>
                 {
-                    running_import = Some(start_import(topology, self.options.import_rows)?);
+                    running_import = Some(start_import(topology, self.options)?);
                 }
                 Some(result) = async { Some(running_import.as_mut()?.join().await) } => {
                     let report = result.context("an import failed")?;
@@ -160,34 +167,57 @@ impl<'a> Measurement<'a> {
     }
 }
 
-fn start_import(topology: &Topology, row_count: u64) -> Result<BackgroundThread<ImportReport>> {
-    // The clock provides indexes that neither the preload nor an earlier import has used.
-    let first_index = get_unix_micros() << 10;
+fn start_import(
+    topology: &Topology,
+    options: &BenchOptions,
+) -> Result<BackgroundThread<ImportReport>> {
+    let (row_count, style) = (options.import_rows, options.load.rows);
+    // The clock provides indexes and revisions that no preload or earlier import has used.
+    let unused_number: u64 = get_unix_micros() << 10;
+    let (indexes, mode) = if options.merge_imports {
+        (
+            0..row_count.min(options.load.shipments),
+            ImportMode::Merge {
+                revision: unused_number,
+            },
+        )
+    } else {
+        (unused_number..unused_number + row_count, ImportMode::Create)
+    };
     let topology = topology.clone();
     BackgroundThread::spawn_async("bench-import", async move || {
-        run_checked_import(&topology, first_index..first_index + row_count).await
+        run_checked_import(&topology, indexes, style, mode).await
     })
 }
 
-/// Returns the sum of the depot counters of each node, once it has the primary's current state.
-async fn sum_counters_by_node(topology: &Topology, primary: &Client) -> Result<Vec<u64>> {
-    let mut sums = vec![sum_depot_counters(primary).await?];
+/// Returns the sum of the counters of each node, once it has the primary's current state.
+async fn sum_counters_by_node(
+    topology: &Topology,
+    primary: &Client,
+    table: &str,
+) -> Result<Vec<u64>> {
+    let mut sums = vec![sum_counters(primary, table).await?];
     for address in &topology.followers {
         let follower = topology.connect_client(address).await?;
         follower.observe_lsn(primary.get_session_lsn());
-        let sum = sum_depot_counters(&follower).await;
+        let sum = sum_counters(&follower, table).await;
         sums.push(sum.with_context(|| format!("cannot read the counters of {address}"))?);
     }
     Ok(sums)
 }
 
-async fn check_counters(topology: &Topology, primary: &Client, expected: u64) -> Result<Failures> {
+async fn check_counters(
+    topology: &Topology,
+    primary: &Client,
+    table: &str,
+    expected: u64,
+) -> Result<Failures> {
     let mut mismatches = Failures::default();
-    let sums = sum_counters_by_node(topology, primary).await?;
+    let sums = sum_counters_by_node(topology, primary, table).await?;
     for (address, sum) in topology.get_addresses().zip(sums) {
         if sum != expected {
             mismatches.record(format!(
-                "the depot counters of {address} sum to {sum}, expected {expected}"
+                "the counters of {address} sum to {sum}, expected {expected}"
             ));
         }
     }

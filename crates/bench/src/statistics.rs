@@ -5,7 +5,8 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use crate::ledger::{EventId, scramble_bits};
+use crate::ledger::EventId;
+use crate::text::scramble_bits;
 
 const MAX_LATENCY_MICROS: u64 = 3_600_000_000;
 

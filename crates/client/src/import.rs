@@ -55,6 +55,16 @@ impl Client {
 }
 
 impl Import {
+    /// Returns the id that the primary assigned.
+    pub fn get_id(&self) -> &[u8] {
+        &self.id
+    }
+
+    /// Returns the number of parts sent.
+    pub fn get_part_count(&self) -> u64 {
+        self.part_count
+    }
+
     /// Creates or replaces a row. Keys may come in any order; the last write to a key wins.
     pub async fn put(
         &mut self,

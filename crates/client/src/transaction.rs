@@ -73,6 +73,11 @@ impl Transaction {
         self
     }
 
+    /// Sets these columns of a row, and creates it if it is absent.
+    pub fn merge(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
+        self.add_operation("MERGE", table, key).add_columns(columns)
+    }
+
     /// Deletes a row if it exists.
     pub fn delete(&mut self, table: &str, key: impl AsRef<[u8]>) -> &mut Self {
         self.add_operation("DELETE", table, key)

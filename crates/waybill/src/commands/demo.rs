@@ -12,9 +12,9 @@ use clap::{Args, value_parser};
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
 use waybill_bench::{
-    Load, LoadOptions, LoadStatistics, Rate, SHIPMENT_SIZE_BYTES, Statistics, Topology,
-    count_shipments, prepare_ledger, put_shipments, run_checked_import, sum_depot_counters,
-    summarize_events,
+    ImportMode, Load, LoadOptions, LoadStatistics, Rate, RowStyle, SHIPMENT_SIZE_BYTES, Shape,
+    Statistics, Topology, count_shipments, prepare_ledger, put_shipments, run_checked_import,
+    sum_counters, summarize_events,
 };
 use waybill_client::{Client, ErrorCode, Lsn, Transaction};
 
@@ -108,10 +108,6 @@ impl Demo<'_> {
             self.topology.primary
         ))?;
         let primary = self.topology.connect_client(&self.topology.primary).await?;
-        prepare_ledger(&primary, PRELOADED_SHIPMENT_COUNT).await?;
-        self.read_every_node(primary.get_session_lsn(), sum_depot_counters)
-            .await?;
-
         let read_rate = (f64::from(commit_rate) * READS_PER_COMMIT) as u32;
         let load_options = LoadOptions {
             commit_rate: Rate::PerSecond(commit_rate),
@@ -119,6 +115,10 @@ impl Demo<'_> {
             shipments: PRELOADED_SHIPMENT_COUNT,
             ..LoadOptions::default()
         };
+        prepare_ledger(&primary, &load_options).await?;
+        self.read_every_node(primary.get_session_lsn(), sum_depot_counters)
+            .await?;
+
         let load = Load::start(&self.topology, &load_options)?;
         self.print_step(format_args!(
             "Sending {commit_rate} commits/s to the primary and {read_rate} reads/s to the followers."
@@ -145,7 +145,7 @@ impl Demo<'_> {
         let Range { start, end } = self.import_indexes;
         let middle = start.midpoint(end);
         let mut import = primary.begin_import().await?;
-        put_shipments(&mut import, start..middle).await?;
+        put_shipments(&mut import, start..middle, RowStyle::Fixed).await?;
         import.flush().await?;
         self.print_step(format_args!(
             "The primary has accepted {} of a {} import. Killing it with SIGKILL.",
@@ -161,7 +161,10 @@ impl Demo<'_> {
                 .await?;
             anyhow::Ok((lsn, kill_time.elapsed()))
         };
-        let (restart, upload) = tokio::join!(restart, put_shipments(&mut import, middle..end));
+        let (restart, upload) = tokio::join!(
+            restart,
+            put_shipments(&mut import, middle..end, RowStyle::Fixed)
+        );
         let (lsn, outage) = restart.context("the primary did not restart")?;
         self.print_step(format_args!(
             "It committed again {outage:.2?} after the kill. Clients resent their unanswered commits."
@@ -172,7 +175,8 @@ impl Demo<'_> {
             Err(error) => Err(error),
         };
         let is_refused = outcome.is_err_and(|error| error.get_code() == Some(ErrorCode::Invalid));
-        let counts = self.read_every_node(lsn, count_shipments).await?;
+        let count_rows = async |node: &Client| count_shipments(node, RowStyle::Fixed).await;
+        let counts = self.read_every_node(lsn, count_rows).await?;
         self.record_check(
             is_refused
                 && counts
@@ -187,7 +191,13 @@ impl Demo<'_> {
     }
 
     async fn repeat_import(&mut self) -> Result<()> {
-        let report = run_checked_import(&self.topology, self.import_indexes.clone()).await?;
+        let report = run_checked_import(
+            &self.topology,
+            self.import_indexes.clone(),
+            RowStyle::Fixed,
+            ImportMode::Create,
+        )
+        .await?;
         self.print_step(format_args!(
             "Sent the import again: {} committed in {:.2} s at LSN {}.",
             format_size(report.row_count),
@@ -204,8 +214,10 @@ impl Demo<'_> {
     }
 
     async fn check_final_state(&mut self, primary: &Client, load: &LoadStatistics) -> Result<()> {
-        let (shipment_count, expected_count) =
-            (count_shipments(primary).await?, self.import_indexes.end);
+        let (shipment_count, expected_count) = (
+            count_shipments(primary, RowStyle::Fixed).await?,
+            self.import_indexes.end,
+        );
         self.record_check(
             shipment_count == expected_count,
             format_args!(
@@ -214,7 +226,7 @@ impl Demo<'_> {
         );
 
         let (stored, acknowledged) = (
-            summarize_events(primary).await?,
+            summarize_events(primary, RowStyle::Fixed).await?,
             load.commits.committed_events,
         );
         self.record_check(
@@ -312,4 +324,8 @@ fn format_latency(statistics: &Statistics) -> String {
 
 fn format_size(shipment_count: u64) -> String {
     format!("{} MB", shipment_count * SHIPMENT_SIZE_BYTES / 1_000_000)
+}
+
+async fn sum_depot_counters(client: &Client) -> Result<u64> {
+    sum_counters(client, Shape::Scan.get_counter_table()).await
 }

@@ -35,6 +35,41 @@ fn bench_gets_right_answers_while_verify_compares_the_nodes() {
     assert!(summary["mean_events_per_read"].as_f64() > Some(0.0));
 }
 
+#[test]
+fn bench_gets_right_answers_for_every_shape_with_varied_rows_and_histories() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    let options = "--duration 1 --rows varied --history-events 6 --drift 20";
+    for shape in ["scan", "hot-column", "any-column", "replace", "transfer"] {
+        let output = cluster.run_client_command(&format!("{SMALL_LOAD} {options} --shape {shape}"));
+        assert!(
+            matches!(output.status, Some(0 | 4)),
+            "{shape}: {}{}",
+            output.stdout,
+            output.stderr
+        );
+        let summary = output.parse_json_lines().pop().unwrap();
+        assert_eq!(summary["errors"]["count"], 0, "{shape}: {summary}");
+        assert!(summary["acknowledged_commit_count"].as_u64() > Some(0));
+        assert!(summary["reads"]["rate"].as_u64() > Some(0));
+    }
+}
+
+#[test]
+fn merging_import_loses_no_update_of_the_load() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    let output = cluster.run_client_command(&format!("{SMALL_LOAD} --duration 4 --merge-imports"));
+    assert!(
+        matches!(output.status, Some(0 | 4)),
+        "{}{}",
+        output.stdout,
+        output.stderr
+    );
+    let summary = output.parse_json_lines().pop().unwrap();
+    assert_eq!(summary["import_count"], 1, "{summary}");
+}
+
 #[tokio::test]
 async fn bench_reports_missing_events() {
     let directory = tempdir().unwrap();

@@ -357,8 +357,8 @@ fn export_and_tail_refuse_an_isolated_follower_and_avoid_it_beside_the_primary()
             .expect_status(0)
             .stdout;
         assert!(stale.contains("old") && !stale.contains("new"), "{stale}");
+        assert_contains(&run(command, "").expect_status(0).stdout, "new");
     }
-    assert_contains(&run("export t", "").expect_status(0).stdout, "new");
 }
 
 #[test]
