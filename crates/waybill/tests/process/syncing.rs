@@ -126,7 +126,13 @@ fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
     let Some(mut primary) = Node::create_faulty_primary("--disk-reserve 0") else {
         return;
     };
-    for stage in ["frame", "rotation", "checkpoint", "partial_checkpoint"] {
+    for stage in [
+        "frame",
+        "refusal",
+        "rotation",
+        "checkpoint",
+        "partial_checkpoint",
+    ] {
         let mut client = primary.connect();
         let mut row_count = 500;
         client.put_rows(&format!("{stage}/"), row_count);
@@ -134,7 +140,14 @@ fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
         match stage {
             // Segments are allocated ahead, so this occurs only on a copy-on-write file system.
             "frame" => file_system.inject_fault(Fault::new(Operation::Write, ".wal")),
-            "rotation" => file_system.set_capacity(Some(file_system.get_used_bytes() + (64 << 10))),
+            // The space check precedes a rotation, so only a concurrent writer makes one fail.
+            "rotation" => file_system.inject_fault(Fault::new(Operation::Rename, ".wal")),
+            "refusal" => {
+                file_system.set_capacity(Some(file_system.get_used_bytes() + (64 << 10)));
+                wait_until("the node has measured the space", || {
+                    primary.read_stderr().contains("the disk is almost full")
+                });
+            }
             // Any higher capacity could suffice, because background steps are still freeing space.
             "checkpoint" => file_system.set_capacity(Some(0)),
             _ => file_system
@@ -149,18 +162,25 @@ fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
                     generate_puts(&format!("{stage}/{row_count}-"), 40)
                 )
             };
-            while client
-                .execute(&get_commit(row_count))
-                .parse::<u64>()
-                .is_ok()
-            {
+            let reply = loop {
+                let reply = client.execute(&get_commit(row_count));
+                if reply.parse::<u64>().is_err() {
+                    break reply;
+                }
                 row_count += 40;
+            };
+            if stage == "refusal" {
+                assert!(reply.starts_with("TRYAGAIN"), "{reply}");
+                assert_eq!(client.count_rows("refusal/"), row_count);
+                reply
+            } else {
+                assert_eq!(primary.wait_for_exit(), Some(1));
+                primary.read_stderr()
             }
-            assert_eq!(primary.wait_for_exit(), Some(1));
-            primary.read_stderr()
         };
         let cause = match stage {
-            "rotation" | "checkpoint" => "No space left",
+            "refusal" => "the disk has less free space",
+            "checkpoint" => "No space left",
             _ => "Input/output error",
         };
         assert_contains(&error, cause);
