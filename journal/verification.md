@@ -559,3 +559,35 @@ The author of the store and import changes ran these on the 32-core VM, beside `
 | `large-log` | 20.3 GB. Replay took 107 s and 326 MiB |
 | `faults --seed 35000` for 30 s, at 1 GiB and at 512 MiB | 42 and 40 faults. The primary peaked at 623 and 423 MiB |
 | `scripts/plant-bugs.sh` | All 18 were caught |
+
+## Check of the fixes for exhaustion, backups, clients and tools
+
+A model that wrote none of the fixes ran the reproductions of the reviews of `2bc7889`, with their checks unchanged.
+The restart protocol for rolled-back and cloned disks was not yet written, so this check does not cover it.
+
+| Reproductions | Build | Result |
+|---|---|---|
+| 29 cases: id expiry, `MAXLAG` (3), backups (4), file modes, memory (5), full disks (9), connections and descriptors (4), deleted files, a feed after a failover | `6aff39e` | All pass. The burst that took 11,483 MiB takes 474 |
+| Schema changes during an import, an address reused by another database, a client that returns to a deposed primary | `51d497c` | All pass |
+| Truncated gzip, a repeated import, cursors of `tail`, CSV quoting, a backup and an export from a disconnected follower | `51d497c` | Each gives the right data or exit status 1 |
+| The old tutorial's late scan | `51d497c` | Unchanged, rightly: the script holds the old commit, and `IF ... LT` stays false for null. Only the tutorial can fix it |
+
+The restore across a clock step and the overlapping backups pass by a refusal.
+
+| Run at `51d497c` | Size | Result |
+|---|---|---|
+| `waybill-checker faults --seed 1401 --scale 0.2 --fault-count 20` | 141 faults, 478,858 commits | No violation |
+| `waybill-checker failover --seed 1402 --scale 0.1` | 217,696 commits | No violation |
+| `waybill-checker failover --seed 1403 --scale 0.05 --faults quorum-outage` | An outage of twice the id retention, 5,818 commits | No violation |
+| `waybill demo` | 511,835 commits | All 7 checks pass |
+
+### Changed tests
+
+- **`DELETERANGE` with reversed bounds (63f4bbe): as strict as before.** The engine test and the simulation's generator
+  now use an empty range where they used a reversed one. Both deleted nothing, and the generator draws the same random
+  numbers. `process::delete_range_with_reversed_bounds_or_an_empty_end_fails_its_commit` requires the new refusal, and that
+  the rest of the commit is not applied.
+- **`full_disk_in_frame_rotation_or_checkpoint_needs_no_repair` failed, and the test was wrong.** It waited for an exit with 64 KiB free,
+  but since e4cc55d the node refuses commits before a rotation can fail. At that capacity it now requires `TRYAGAIN` and exactly the
+  acknowledged rows. A new stage fails the rotation's rename and keeps the old checks of the exit and the restart.
+  `wal::full_disk_in_frame_or_rotation_needs_no_manual_repair` still covers `ENOSPC` in a rotation.
