@@ -44,7 +44,7 @@ pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id};
 pub use format::patch::decode_patch;
 pub use format::row::{Value, decode_row};
 pub use leadership::EpochStart;
-pub use membership::{LoggedMembership, Membership, NodeId, Peer};
+pub use membership::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
 pub use options::DatabaseOptions;
 pub use recovery::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
 pub use replay::Epoch;

@@ -1,5 +1,6 @@
 //! The voting members of a cluster, as the log records them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,10 @@ impl fmt::Display for NodeId {
         write!(formatter, "{:016x}", self.0)
     }
 }
+
+/// The random identifier of one run of a node. No copy of its disk can have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessId(pub u64);
 
 /// A node and its advertised address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +42,10 @@ pub struct Membership {
     pub voters: Vec<Peer>,
     /// The nodes that an operator has removed, which do not become voters again by themselves.
     pub removed_ids: Vec<NodeId>,
+    /// The process of each voter. Any other process with its node id may run on an old or cloned
+    /// disk. Format version 1 lacks it, so it is stored last in a frame and in a checkpoint.
+    #[serde(skip)]
+    pub process_ids: BTreeMap<NodeId, ProcessId>,
 }
 
 /// A membership and the LSN of the frame that holds it.
@@ -60,7 +69,15 @@ impl Membership {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a membership is serializable")
+        postcard::to_stdvec(&(self, &self.process_ids)).expect("a membership is serializable")
+    }
+
+    /// Reads `process_ids` from the `bytes` that follow the other fields.
+    pub(crate) fn decode_process_ids(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if !bytes.is_empty() {
+            self.process_ids = postcard::from_bytes(bytes)?;
+        }
+        Ok(())
     }
 }
 
@@ -70,7 +87,9 @@ impl LoggedMembership {
         if bytes.is_empty() {
             return Ok(None);
         }
-        let membership = postcard::from_bytes(bytes).map_err(FormatError::invalid)?;
+        let (mut membership, rest): (Membership, _) =
+            postcard::take_from_bytes(bytes).map_err(FormatError::invalid)?;
+        (membership.decode_process_ids(rest)).map_err(FormatError::invalid)?;
         Ok(Some(Self { lsn, membership }))
     }
 }

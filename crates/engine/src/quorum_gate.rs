@@ -132,6 +132,13 @@ impl QuorumGate {
     /// LSN. `released` are the frames between `state` and the held ones; they are held again.
     pub fn rewind(&self, state: &ReplayState, released: &VecDeque<FrameBatch>, lsn: Lsn) -> Self {
         let mut gate = Self::new(state, self.stored_quorum_lsn);
+        // Unlike a checkpoint, `state` is only in memory, so it retires no membership.
+        gate.stored_quorum_lsn = self.stored_quorum_lsn;
+        let applied_count =
+            (self.memberships).partition_point(|logged| logged.lsn <= state.position.lsn);
+        if applied_count > 0 {
+            gate.memberships = Arc::new(self.memberships[..applied_count].to_vec());
+        }
         gate.advance(self.quorum_lsn);
         let batches = released.iter().chain(&self.held);
         for batch in batches.take_while(|batch| batch.get_previous().lsn < lsn) {

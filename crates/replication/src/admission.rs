@@ -88,6 +88,7 @@ impl NodeState {
         if let Err(reason) = check_address(follower) {
             return reject(&reason);
         }
+        let is_clone = follower.node_id == record.node_id && hello.process.id != self.process.id;
         let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);
         let postpone = |reason: &str| Ok(Admission::Postponed(reason.to_owned()));
         let (role, source) = {
@@ -127,6 +128,9 @@ impl NodeState {
             };
             (shared.role, source)
         };
+        if is_clone && !is_fetch {
+            return Ok(Admission::Rejected(CloseReason::DuplicateNodeId));
+        }
         if !is_fetch && lineage.iter().any(|peer| peer.node_id == follower.node_id) {
             return reject("following this upstream would create a cycle");
         }
@@ -155,32 +159,42 @@ impl NodeState {
             } => {
                 if let CloseReason::StaleTerm { follower_term, .. } = reason {
                     self.post_event(Event::Term(follower.clone(), follower_term));
+                } else if let (CloseReason::Ahead { follower_lsn, .. }, None) =
+                    (&reason, &source.tracker)
+                    && self.may_step_down_to_fetch()
+                {
+                    self.post_event(Event::FollowerAhead(follower.clone(), *follower_lsn));
+                    return reject(
+                        "the upstream is a primary that must first fetch frames that it lacks",
+                    );
                 } else if is_upstream_outdated && role == Role::Primary {
                     self.refuse_service(&source, follower, &reason);
                 }
                 return Ok(Admission::Rejected(reason));
             }
         };
+        let wait = self.update_startup_check(|check| {
+            check.record_report(follower, hello.process, &hello.followers);
+            check.describe_wait()
+        });
+        if let Some(wait) = wait {
+            return postpone(&format!("the upstream is {wait}"));
+        }
         {
-            let mut shared = self.shared.lock();
+            let shared = self.shared.lock();
             if shared.stream_generation != source.stream_generation {
                 return postpone("the upstream is changing its role or its log");
             }
             if let (Some(halt), Role::Primary) = (&shared.halt, role) {
                 return reject(&format!("the upstream is halted: {halt}"));
             }
-            if let Phase::WaitingForFollowers(check) = &mut shared.phase {
-                if let Some(node_id) = record.find_follower(follower, history.is_none()) {
-                    check.record_report(node_id);
-                }
-                return Ok(Admission::Postponed(format!(
-                    "the upstream is {}",
-                    check.describe_wait()
-                )));
-            }
         }
         if role == Role::Primary && hello.purpose != Purpose::Probe {
-            self.update_record(|record| record.remember_follower(follower, history.is_none()))?;
+            self.update_record(|record| {
+                if record.role == Role::Primary {
+                    record.add_follower(follower);
+                }
+            })?;
         }
         Ok(Admission::Accepted {
             source,
@@ -286,8 +300,8 @@ impl NodeState {
         Ok(decide_handshake(&upstream, follower))
     }
 
-    /// Stops serving for the rest of this process. The next start waits for `follower` without a
-    /// timeout, so a restart alone does not lift the refusal.
+    /// Stops serving for the rest of this process. The next start waits for `follower`,
+    /// so a restart alone does not lift the refusal.
     fn refuse_service(&self, source: &Source, follower: &Peer, reason: &CloseReason) {
         let message = format!(
             "this primary is outdated and refuses service; follower {} reports: {reason}",
@@ -306,7 +320,7 @@ impl NodeState {
         self.try_update_record(|record| {
             if is_primary && record.role == Role::Primary {
                 record.may_be_outdated = true;
-                record.remember_follower(follower, false);
+                record.add_follower(follower);
             }
         });
     }

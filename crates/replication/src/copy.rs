@@ -17,11 +17,11 @@ use waybill_wal::{FrameBatch, LogPosition};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::protocol::{
-    Channel, CloseReason, CopyRequest, Heartbeat, Hello, Message, Purpose, Report, SeedOffer,
-    Timestamp,
+    Channel, CloseReason, CopyRequest, FollowerSet, Heartbeat, Hello, Message, PROTOCOL_VERSIONS,
+    Process, Purpose, Report, SeedOffer, Timestamp,
 };
 use crate::transport::{connect_to_peer, transfer_bytes};
-use crate::{NodeId, Peer, PeerStream};
+use crate::{NodeId, Peer, PeerStream, ProcessId};
 
 /// A node sends a heartbeat about every 50 ms.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -124,6 +124,12 @@ impl CopyStream {
         let opened_at = Instant::now();
         let mut channel = Channel::for_follower();
         channel.output.push_message(&Message::Hello(Hello {
+            max_protocol_version: *PROTOCOL_VERSIONS.end(),
+            process: Process {
+                id: ProcessId(0),
+                is_trusted: false,
+            },
+            followers: FollowerSet::default(),
             follower: Peer {
                 node_id: NodeId(0),
                 address: "copy".to_owned(),
@@ -275,7 +281,7 @@ async fn run_connection(
                             durable_lsn: 0,
                             applied_lsn: 0,
                             heartbeat_time: None,
-                            offers_vote: false,
+                            offers_vote: false, is_clone: false,
         has_paused: false,
         is_disk_low: false,
         downstream_backlog_bytes: 0,

@@ -87,6 +87,8 @@ pub(crate) fn open_directory(
         None => return Err(NodeError::NotInitialized(directory.clone())),
     };
     restrict_access(file_system, directory);
+    let is_outdated = is_copy || record.may_be_outdated;
+    record.may_be_outdated = is_outdated && !options.trust_copied_directory;
     let new_upstream = (options.follow.as_ref())
         .filter(|&address| Some(address) != record.upstream_address.as_ref());
     match record.role {
@@ -96,9 +98,9 @@ pub(crate) fn open_directory(
         Role::Follower if !is_follower && !record.has_seen_promotion() => {
             return Err(NodeError::FollowerDirectory(directory.clone()));
         }
-        Role::Primary if !is_follower => record.may_be_outdated |= is_copy,
+        Role::Primary if !is_follower => {}
         // A copy of any node can start a follower, but the original may still use the node id.
-        _ if is_copy || record.may_be_outdated => {
+        _ if record.may_be_outdated || (is_outdated && record.contents == Contents::Empty) => {
             record = NodeRecord {
                 term: record.term,
                 contents: record.contents,
@@ -116,10 +118,7 @@ pub(crate) fn open_directory(
         }
         // The node file keeps the role until an upstream has accepted the node, so that a wrong
         // flag demotes no primary.
-        Role::Primary => {
-            record.role = Role::Follower;
-            record.followers.clear();
-        }
+        Role::Primary => record.role = Role::Follower,
         Role::Follower => {}
     }
     if let Some(address) = new_upstream {

@@ -34,6 +34,7 @@ mod stopped_node;
 mod supervisor;
 mod transport;
 mod upstream_selector;
+mod wait_log;
 
 pub use copy::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
 pub use directory::{initialize_node, initialize_node_with_ids, read_database_id};
@@ -52,4 +53,4 @@ pub use status::{FollowerStatus, NodeStatus, SeedProgress, State, StreamState};
 pub use stopped_node::{NewPrimary, StoppedNode};
 pub use supervisor::{Supervisor, SupervisorStep, Wait};
 pub use transport::PeerStream;
-pub use waybill_engine::{NodeId, Peer};
+pub use waybill_engine::{NodeId, Peer, ProcessId};

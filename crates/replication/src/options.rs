@@ -22,7 +22,7 @@ pub struct NodeOptions {
     pub declines_vote: bool,
     /// Lets a follower serve reads before it has caught up.
     pub allow_stale_reads: bool,
-    /// Lets a primary whose directory may be outdated start although a follower is unreachable.
+    /// Declares the data directory current, so that the node needs no peer to confirm that.
     pub trust_copied_directory: bool,
     /// The password and TLS settings of connections to other nodes.
     pub connector: Connector,
@@ -32,8 +32,7 @@ pub struct NodeOptions {
     pub timings: ReplicationTimings,
 }
 
-/// The intervals and timeouts of replication. Safety depends on none of them, except that
-/// `startup_wait` bounds which followers can expose a block-level rollback before the first commit.
+/// The intervals and timeouts of replication. Safety depends on none of them.
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicationTimings {
     /// The minimum time between two sends to a follower that has no backlog.
@@ -53,7 +52,7 @@ pub struct ReplicationTimings {
     pub follower_timeout: Duration,
     /// The time limit for a probe, a vote or another request to a peer.
     pub call_timeout: Duration,
-    /// How long a starting primary waits for the positions of its followers.
+    /// How long a primary with `trust_copied_directory` waits for the positions of its followers.
     pub startup_wait: Duration,
     /// How long voters must be without a primary that can commit before they elect another.
     pub election_timeout: Duration,

@@ -1,133 +1,217 @@
-//! The wait of a starting primary for the positions of its followers.
+//! The wait of a restarted asynchronous primary for the positions of its followers.
 //!
-//! A primary cannot tell from its own disk that the disk was rolled back. A follower that holds
-//! later frames can, and must get the chance to say so before the primary accepts a commit.
+//! A primary cannot tell from its own disk that the disk is old or a clone. A follower that holds
+//! later frames can, so the primary waits for each member of its [`FollowerSet`], without a timeout.
+//! A synchronous primary holds an election instead, unless the operator trusts its directory.
 //!
 //! A promoted node that restarts with a new `--follow` value cannot tell either whether its peers
 //! have moved or the operator points it at its successor. It asks that node for its term.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use waybill_engine::Database;
+
+use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
+use crate::protocol::{FollowerSet, MemberState, Process, find_epoch_end};
 use crate::{NodeId, NodeState, Peer};
+
+const OVERRIDE_ADVICE: &str =
+    "if this data directory is current, restart with --trust-copied-directory";
 
 #[derive(Debug)]
 pub(crate) struct StartupCheck {
-    unreported: Vec<Peer>,
-    /// Whether the wait lasts until `deadline` in any case. A copy that knows no follower may have
-    /// been taken before the first one connected.
-    expects_unknown_followers: bool,
+    node_id: NodeId,
+    /// The newest set of this primary that it or a follower knows.
+    followers: FollowerSet,
+    /// The followers that hold no frame that the primary lacks.
+    reports: BTreeMap<NodeId, (Peer, Process)>,
+    /// The addresses at which a node without the database has answered.
+    lost_addresses: BTreeSet<String>,
+    /// Whether no follower has confirmed a directory that is known to be a copy, and so may have
+    /// been taken before the first follower connected.
+    is_unconfirmed_copy: bool,
+    /// The address in the log, if it is not the node's, until it is certain that the original of
+    /// a cloned disk is not paused there.
+    previous_address: Option<String>,
     /// The address of the new upstream, until that node has answered.
     new_upstream: Option<String>,
+    /// Only with a trusted directory.
     deadline: Option<Duration>,
-    last_poll_at: Duration,
 }
 
 impl StartupCheck {
-    /// Records that the follower holds no frame that the primary lacks.
-    pub fn record_report(&mut self, node_id: NodeId) {
-        self.unreported.retain(|peer| peer.node_id != node_id);
+    /// Records that `peer` holds no frame that the primary lacks, and last received `followers`.
+    pub fn record_report(&mut self, peer: &Peer, process: Process, followers: &FollowerSet) {
+        self.reports.insert(peer.node_id, (peer.clone(), process));
+        if followers.primary_id != Some(self.node_id) {
+            return;
+        }
+        self.is_unconfirmed_copy = false;
+        if (followers.term, followers.version) > (self.followers.term, self.followers.version) {
+            self.followers.clone_from(followers);
+        }
     }
 
-    /// Records that the new upstream knows no other primary of this term or a later one.
-    pub fn record_upstream_report(&mut self) {
-        self.new_upstream = None;
+    /// Records that the node at `address` holds no frame. It may follow a relay, and never report.
+    pub fn record_lost_disk(&mut self, address: &str) {
+        self.lost_addresses.insert(address.to_owned());
     }
 
-    /// Extends the wait by the time since the last poll that exceeds `max_poll_interval`. The process
-    /// was paused for that long, and could not accept a follower.
-    fn record_poll(&mut self, now: Duration, max_poll_interval: Duration) {
-        let pause = now.saturating_sub(self.last_poll_at + max_poll_interval);
-        self.deadline = self.deadline.map(|deadline| deadline + pause);
-        self.last_poll_at = now;
+    /// Returns the address that must answer before any follower is asked.
+    pub fn get_awaited_address(&self) -> Option<&str> {
+        (self.previous_address.as_deref()).or(self.new_upstream.as_deref())
+    }
+
+    /// Returns whether the original of this node's disk may still be running as the primary.
+    pub fn may_have_original(&self) -> bool {
+        self.previous_address.is_some()
+    }
+
+    /// Returns the followers that have not reported. One that has lost its disk has a new node id,
+    /// and is recognized by its address.
+    pub fn list_unreported(&self) -> Vec<Peer> {
+        let has_reported = |member: &Peer| {
+            let mut peers = self.reports.values().map(|(peer, _)| peer);
+            peers.any(|peer| peer.node_id == member.node_id || peer.address == member.address)
+                || self.lost_addresses.contains(&member.address)
+        };
+        let members = self.followers.peers.iter();
+        members
+            .filter(|peer| !has_reported(peer))
+            .cloned()
+            .collect()
     }
 
     fn has_passed(&self, now: Duration) -> bool {
-        let has_all_reports = self.unreported.is_empty() && !self.expects_unknown_followers;
+        let is_confirmed = self.previous_address.is_none()
+            && !self.is_unconfirmed_copy
+            && self.list_unreported().is_empty();
         self.new_upstream.is_none()
-            && (has_all_reports || self.deadline.is_some_and(|deadline| now >= deadline))
+            && (is_confirmed || self.deadline.is_some_and(|deadline| now >= deadline))
     }
 
     pub fn describe_wait(&self) -> String {
+        if let Some(address) = &self.previous_address {
+            return format!(
+                "waiting until {address}, the previous address of this primary, answers or refuses \
+                 connections, as this disk may be a clone of one that runs there; {OVERRIDE_ADVICE}"
+            );
+        }
         if let Some(address) = &self.new_upstream {
             return format!(
                 "waiting for the term of --follow {address}, as this node was the primary when it \
                  stopped; start that node, or restart this one without --follow if it has no successor"
             );
         }
-        if self.expects_unknown_followers {
-            return "waiting for followers that this copied data directory does not know".into();
+        if self.is_unconfirmed_copy {
+            return format!(
+                "waiting for a follower to confirm this copied data directory, which knows none; \
+                 {OVERRIDE_ADVICE}"
+            );
         }
-        let addresses: Vec<&str> = self.unreported.iter().map(|peer| &*peer.address).collect();
-        let advice = match self.deadline {
-            Some(_) => "",
-            None => {
-                "; the data directory may be outdated, so there is no timeout unless \
-                 --trust-copied-directory is passed"
-            }
-        };
+        let unreported = self.list_unreported();
+        let addresses: Vec<&str> = unreported.iter().map(|peer| &*peer.address).collect();
         format!(
-            "waiting for the positions of followers {}{advice}",
+            "waiting for the positions of followers {}, which may hold commits that this disk \
+             lacks; {OVERRIDE_ADVICE}",
             addresses.join(", ")
         )
     }
 }
 
 impl NodeState {
-    /// Returns whether a recovered primary may start its epoch. Call it at least once in each
-    /// heartbeat interval.
-    pub(crate) fn poll_startup_check(&self, now: Duration) -> bool {
-        let shared = &mut *self.shared.lock();
-        let (Phase::WaitingForFollowers(check), None) = (&mut shared.phase, &shared.halt) else {
-            return false;
-        };
-        check.record_poll(now, self.options.timings.heartbeat_interval);
-        check.has_passed(now)
+    /// Returns the followers that have reported, once a recovered primary may start its epoch.
+    pub(crate) fn finish_startup_check(&self, now: Duration) -> Option<Vec<(Peer, Process)>> {
+        let (followers, unreported, reports) = self.update_startup_check(|check| {
+            let reports = check.reports.values().cloned();
+            let create_result = || {
+                (
+                    check.followers.clone(),
+                    check.list_unreported(),
+                    reports.collect(),
+                )
+            };
+            check.has_passed(now).then(create_result)
+        })??;
+        // The operator has declared the directory current, so no later restart waits for those either.
+        self.stage_record(|record| {
+            record.followers = followers;
+            record.update_followers(|peers| peers.retain(|peer| !unreported.contains(peer)));
+        });
+        Some(reports)
     }
 
-    pub(crate) fn create_startup_check(&self, opened_at: Duration, now: Duration) -> StartupCheck {
+    /// Calls `change` if the node is a primary in its start-up check, and has not halted.
+    pub(crate) fn update_startup_check<T>(
+        &self,
+        change: impl FnOnce(&mut StartupCheck) -> T,
+    ) -> Option<T> {
+        if !matches!(self.shared.lock().phase, Phase::WaitingForFollowers(_)) {
+            return None;
+        }
+        self.update_shared(|shared| match (&mut shared.phase, &shared.halt) {
+            (Phase::WaitingForFollowers(check), None) => Some(change(check)),
+            _ => None,
+        })
+    }
+
+    /// Returns the check of a primary whose log is ready at `now`.
+    pub(crate) fn create_startup_check(&self, now: Duration) -> StartupCheck {
         let (record, timings) = (self.get_record(), &self.options.timings);
         // The wait overlaps recovery, during which followers connect but cannot be judged.
-        let mut deadline =
-            (opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
-        let expects_unknown_followers = record.may_be_outdated && record.followers.is_empty();
-        if expects_unknown_followers {
-            // A successor that sees no connection close calls a voter only after this much silence.
-            deadline += timings.election_timeout;
+        let deadline =
+            (self.opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
+        let has_followers = !record.followers.peers.is_empty();
+        let memberships = self.get_memberships();
+        let logged =
+            (memberships.last()).and_then(|last| last.membership.find_voter(record.node_id));
+        StartupCheck {
+            node_id: record.node_id,
+            followers: record.followers.clone(),
+            reports: BTreeMap::new(),
+            lost_addresses: BTreeSet::new(),
+            is_unconfirmed_copy: record.may_be_outdated && !has_followers,
+            previous_address: (logged.map(|peer| peer.address.clone()))
+                .filter(|address| has_followers && *address != self.options.advertise_address),
+            new_upstream: self.get_new_upstream(&record).map(str::to_owned),
+            deadline: self.process.is_trusted.then_some(deadline),
         }
-        let is_trusted = !record.may_be_outdated || self.options.trust_copied_directory;
-        let has_timeout = is_trusted || expects_unknown_followers;
-        let new_upstream = self.get_new_upstream().map(str::to_owned);
-        let is_unbounded = !has_timeout || new_upstream.is_some();
-        let check = StartupCheck {
-            unreported: record.followers.clone(),
-            expects_unknown_followers,
-            new_upstream,
-            deadline: has_timeout.then_some(deadline),
-            last_poll_at: now,
-        };
-        if is_unbounded && !check.has_passed(now) {
-            tracing::warn!("{}", check.describe_wait());
-        }
-        check
     }
 
-    /// Returns the configured upstream of a promoted primary, if the node file names another one.
-    pub(crate) fn get_new_upstream(&self) -> Option<&str> {
-        let is_new = self.get_record().upstream_address != self.options.follow;
+    /// Takes the answer of a follower as its report, if its log is a prefix of that of `database`.
+    pub(crate) fn record_startup_answer(&self, database: &Database, state: &MemberState) {
+        let end_lsn = find_epoch_end(&database.get_epochs(), state.epoch_id)
+            .map(|end_lsn| end_lsn.min(database.get_appended_position().lsn));
+        // A live primary is another process on this node's disk.
+        if state.log.is_some_and(|log| Some(log.lsn) <= end_lsn) && !state.has_live_primary {
+            self.update_startup_check(|check| {
+                check.record_report(&state.peer, state.process, &state.followers);
+            });
+        }
+    }
+
+    /// Records that no other process of this node is the primary at `address`.
+    pub(crate) fn record_vacant_address(&self, address: &str) {
+        self.update_startup_check(|check| {
+            check
+                .previous_address
+                .take_if(|previous| previous == address);
+        });
+    }
+
+    /// Returns the configured upstream of a promoted primary, if `record` names another one.
+    fn get_new_upstream(&self, record: &NodeRecord) -> Option<&str> {
+        let is_new = record.upstream_address != self.options.follow;
         self.options.follow.as_deref().filter(|_| is_new)
     }
 
     /// Accepts the result of [`Self::get_new_upstream`], which ends the wait for that node.
     pub(crate) fn adopt_new_upstream(&self) {
-        let Some(address) = self.get_new_upstream() else {
-            return;
-        };
-        self.stage_record(|record| record.set_upstream(address));
-        self.update_shared(|shared| {
-            if let Phase::WaitingForFollowers(check) = &mut shared.phase {
-                check.record_upstream_report();
-            }
-        });
+        if let Some(address) = self.get_new_upstream(&self.get_record()) {
+            self.stage_record(|record| record.set_upstream(address));
+            self.update_startup_check(|check| check.new_upstream = None);
+        }
     }
 }

@@ -94,7 +94,7 @@ pub struct NodeStatus {
     pub transit_error_count: u64,
     /// The most severe current error, or else the last damage in transit.
     pub last_error: Option<String>,
-    /// What the node is waiting for, if it is not serving.
+    /// What the node is waiting for, if it cannot serve every request of its role.
     pub progress: Option<String>,
     /// The progress of the current seed.
     pub seed: Option<SeedProgress>,

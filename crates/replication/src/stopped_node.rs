@@ -135,7 +135,10 @@ impl StoppedNode {
         let path = self.directory.join(SEED_DAMAGED_DIRECTORY);
         (self.file_system.create_directory(&path)).context("create", &path)?;
         (self.file_system.sync_directory(&self.directory)).context("sync", &self.directory)?;
-        self.record.may_be_outdated |= may_be_outdated;
+        // No peer could confirm a primary without followers, and the operator has accepted the loss.
+        let has_peers =
+            self.record.role == Role::Follower || !self.record.followers.peers.is_empty();
+        self.record.may_be_outdated |= may_be_outdated && has_peers;
         self.write_contents(Contents::Switching(self.database_id))?;
         self.finish_switch()?;
         Ok(damaged_directory)

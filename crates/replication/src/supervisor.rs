@@ -3,16 +3,20 @@
 //! One thread polls the supervisor, so a vote cannot interleave with the frames that the node
 //! receives or the syncs that it reports.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use waybill_wal::Lsn;
 
 use crate::failover::{
-    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, Survey,
+    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, Survey, Takeover,
+    get_log_rank,
 };
 use crate::follower::Follower;
-use crate::protocol::{Action, Channel, MemberState, Message, ReportedRole};
+use crate::protocol::{Action, Channel, CloseReason, MemberState, Message, ReportedRole};
+use crate::wait_log::WaitLog;
 use crate::{
     AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, Role, SeedJob,
     SeedJobResult,
@@ -54,6 +58,7 @@ pub struct Supervisor {
     follower: Follower,
     survey: Survey,
     role_state: RoleState,
+    wait_log: WaitLog,
 }
 
 enum RoleState {
@@ -81,6 +86,7 @@ impl Supervisor {
             node,
             follower,
             role_state,
+            wait_log: WaitLog::default(),
         }
     }
 
@@ -97,9 +103,11 @@ impl Supervisor {
                 Event::Command(command, reply) => self.handle_command(now, command, reply),
                 Event::Request(action, reply) => self.handle_request(now, action, reply),
                 Event::Term(peer, term) => self.handle_primary(now, &peer, term),
+                Event::FollowerAhead(peer, lsn) => self.handle_follower_ahead(now, peer, lsn),
             }
         }
         let deadline = self.poll_role(now);
+        self.wait_log.poll(now, &self.node);
         if let Some(call) = self.survey.take_call() {
             return Ok(SupervisorStep::StartCall(call));
         }
@@ -127,13 +135,14 @@ impl Supervisor {
         self.follower.finish_job(now, result);
     }
 
-    /// Takes the answer to a [`SupervisorStep::StartCall`], or `None` if the call failed.
-    pub fn finish_call(&mut self, now: Duration, id: CallId, answer: Option<Message>) {
+    /// Takes the result of a [`SupervisorStep::StartCall`]. The error of a call that got neither an
+    /// answer nor a refusal must have the kind [`io::ErrorKind::TimedOut`].
+    pub fn finish_call(&mut self, now: Duration, id: CallId, result: io::Result<Message>) {
         match id {
             CallId::Probe => {
                 let can_resume = matches!(
-                    answer,
-                    Some(Message::Accept {
+                    result,
+                    Ok(Message::Accept {
                         requires_seed: false,
                         ..
                     })
@@ -141,10 +150,23 @@ impl Supervisor {
                 self.follower.finish_probe(now, can_resume);
             }
             CallId::Survey(call_number) => {
-                if let Some(Message::Response(state)) = &answer {
-                    self.handle_answer(now, state);
+                let call = self.survey.record_result(now, call_number, &result);
+                let may_be_original = match &result {
+                    Ok(Message::Response(state)) => {
+                        self.handle_answer(now, call.started_at, state);
+                        self.is_twin(state) && state.role != ReportedRole::Follower
+                    }
+                    Ok(Message::Close(CloseReason::MissingDatabase(_))) => {
+                        self.node
+                            .update_startup_check(|check| check.record_lost_disk(&call.address));
+                        false
+                    }
+                    Ok(_) => false,
+                    Err(error) => error.kind() == io::ErrorKind::TimedOut,
+                };
+                if !may_be_original {
+                    self.node.record_vacant_address(&call.address);
                 }
-                self.survey.record_answer(now, call_number, answer);
             }
         }
     }
@@ -158,16 +180,25 @@ impl Supervisor {
         let (follower, survey) = (&mut self.follower, &mut self.survey);
         match &mut self.role_state {
             RoleState::Lead(leader) => return leader.poll(now, survey),
-            RoleState::Follow(detector) => {
-                let Some(supporters) = detector.poll(now, follower, survey) else {
-                    return detector.get_deadline();
-                };
-                if let Some(campaign) =
-                    Campaign::start_election(self.node.clone(), now, &supporters, follower)
-                {
-                    self.role_state = RoleState::Campaign(campaign);
+            RoleState::Follow(detector) => match detector.poll(now, follower, survey) {
+                None => return detector.get_deadline(),
+                Some(Takeover::Election(supporters)) => {
+                    if let Some(campaign) =
+                        Campaign::start_election(self.node.clone(), now, &supporters, follower)
+                    {
+                        self.role_state = RoleState::Campaign(campaign);
+                    }
                 }
-            }
+                Some(Takeover::Resumption) => {
+                    follower.suspend();
+                    match self.node.resume_as_primary(now) {
+                        Ok(()) => {
+                            self.role_state = RoleState::Lead(Leader::new(self.node.clone(), now))
+                        }
+                        Err(error) => tracing::warn!(%error, "cannot store the primary's role"),
+                    }
+                }
+            },
             RoleState::Campaign(campaign) => match campaign.poll(now, follower, survey) {
                 CampaignProgress::Wait(deadline) => return deadline,
                 CampaignProgress::Ended => self.resume_following(now),
@@ -191,13 +222,56 @@ impl Supervisor {
         self.follower.follow_preferred_upstream(now);
     }
 
-    fn handle_answer(&mut self, now: Duration, state: &MemberState) {
+    /// Returns whether `state` is that of another process on this node's disk, or on a clone of it.
+    fn is_twin(&self, state: &MemberState) -> bool {
+        state.peer.node_id == self.node.get_record().node_id && state.process != self.node.process
+    }
+
+    fn handle_answer(&mut self, now: Duration, sent_at: Duration, state: &MemberState) {
         self.node.record_addresses(state);
         self.handle_term(now, &state.peer, state.term);
-        if !matches!(self.role_state, RoleState::Lead(_)) {
-            self.node.learn_commits(state);
-        } else if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
+        let RoleState::Lead(leader) = &self.role_state else {
+            return self.node.advance_quorum_lsn_from_peer(state);
+        };
+        leader.handle_answer(sent_at, state);
+        if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();
+        }
+        if self.node.update_startup_check(|_| ()).is_none() {
+            return;
+        }
+        if self.is_twin(state) && state.has_live_primary && state.role == ReportedRole::Primary {
+            tracing::warn!(
+                original = state.peer.address,
+                "this disk is a clone of the running primary's"
+            );
+            self.node.step_down(now);
+            (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
+            self.resume_following(now);
+        } else if let Some(log) = state.log.filter(|_| !state.has_live_primary) {
+            let own_log = self.node.get_database().as_deref().map(get_log_rank);
+            if Some(log) > own_log {
+                self.handle_follower_ahead(now, state.peer.clone(), log.lsn);
+            }
+        }
+    }
+
+    /// Lets a starting primary fetch the frames through `lsn` from `peer`.
+    fn handle_follower_ahead(&mut self, now: Duration, peer: Peer, lsn: Lsn) {
+        if self.node.may_step_down_to_fetch()
+            && self
+                .node
+                .update_startup_check(|check| check.may_have_original())
+                == Some(false)
+        {
+            tracing::warn!(
+                follower = peer.address,
+                lsn,
+                "a follower holds frames that this disk lacks"
+            );
+            self.node.step_down_to_fetch(now);
+            let detector = FailureDetector::for_fetch(self.node.clone(), now, peer, lsn);
+            self.role_state = RoleState::Follow(detector);
         }
     }
 

@@ -44,8 +44,9 @@ pub struct ServeOptions {
     /// Let a restarted follower serve reads before it has caught up
     #[arg(long, requires = "follow")]
     pub allow_stale_reads: bool,
-    /// Start a primary from a copied directory although a known follower is unreachable
-    #[arg(long, conflicts_with = "follow")]
+    /// Declare the data directory current, so that this start waits for no node to confirm it. An
+    /// old disk then loses commits, so pass it only once
+    #[arg(long)]
     pub trust_copied_directory: bool,
     /// Memory of the process, without the page cache; at least 512MiB [default: half of the memory of
     /// the cgroup or the machine, at most 4GiB]

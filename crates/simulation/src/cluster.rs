@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use waybill_engine::{Database, compute_digest};
+use waybill_engine::{Database, LoggedMembership, compute_digest};
 use waybill_replication::State;
 
 use crate::node::Machine;
@@ -222,6 +222,19 @@ impl Cluster {
                 "; node {}: {:?}, {status:?}",
                 machine.index, machine.progress
             );
+            let memberships = machine
+                .get_database()
+                .map(|database| database.get_memberships());
+            for LoggedMembership { lsn, membership } in memberships.unwrap_or_default().iter() {
+                let voters = (membership.voters.iter())
+                    .map(|peer| format!("{}={}", peer.address, peer.node_id.0));
+                description += &format!(
+                    " [LSN {lsn}: k={}, primary {}, {}]",
+                    membership.sync_follower_count,
+                    membership.primary_id.0,
+                    voters.collect::<Vec<_>>().join(" ")
+                );
+            }
         }
         description
     }

@@ -69,6 +69,23 @@ fn faults_after_transitions_violate_no_check() {
 }
 
 #[test]
+fn old_and_cloned_disks_violate_no_check() {
+    let expected_events = [
+        "clones at the address of their original",
+        "clones beside their original",
+        "cluster restarts with an old disk",
+        "long quorum outages",
+        "originals destroyed",
+        "rollbacks of a synchronous primary",
+        "rollbacks of a voter",
+        "rollbacks of an asynchronous follower",
+        "rollbacks of an asynchronous primary",
+        "voters emptied and restarted at once",
+    ];
+    check_seeds(0..100, Settings::from_seed_with_old_disks, &expected_events);
+}
+
+#[test]
 fn seed_determines_trace() {
     let run = |seed| {
         run_seed(Settings::from_seed(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))

@@ -79,12 +79,24 @@ impl CheckpointMetadata {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("checkpoint metadata is serializable")
+        match &self.state.membership {
+            Some(logged) => postcard::to_stdvec(&(self, &logged.membership.process_ids)),
+            None => postcard::to_stdvec(self),
+        }
+        .expect("checkpoint metadata is serializable")
+    }
+
+    fn decode_bytes(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut metadata, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if let Some(logged) = &mut metadata.state.membership {
+            logged.membership.decode_process_ids(rest)?;
+        }
+        Ok(metadata)
     }
 
     /// `directory` names the store in errors.
     pub fn decode(checkpoint: &Checkpoint, directory: &Path) -> Result<Self, StorageError> {
-        postcard::from_bytes(&checkpoint.metadata).map_err(|error| {
+        Self::decode_bytes(&checkpoint.metadata).map_err(|error| {
             StorageError::corrupt(
                 directory,
                 0,

@@ -56,7 +56,8 @@ impl Candidates {
 }
 
 impl NodeState {
-    /// Returns the other voters, the last known primary, and the candidates of later terms.
+    /// Returns the voters, the last known primary, and the candidates of later terms. One with this
+    /// node's id may be the original of its disk.
     fn list_members(&self) -> Vec<Peer> {
         let (record, memberships) = (self.get_record(), self.get_memberships());
         let voters = (memberships.iter()).flat_map(|logged| &logged.membership.voters);
@@ -64,8 +65,10 @@ impl NodeState {
         let mut shared = self.shared.lock();
         shared.candidates.insert_votes(&record.votes);
         let candidates = shared.candidates.retain_after(log_term);
+        // A disk can be too old to name the followers of its primary as voters.
+        let followers = record.followers.peers.iter().filter(|_| shared.is_resuming);
         let peers = voters.chain(&record.primary).chain(&candidates);
-        (peers.filter(|peer| peer.node_id != record.node_id).cloned()).collect()
+        peers.chain(followers).cloned().collect()
     }
 
     /// Returns each address at which a voter, the last known primary or a candidate may listen.

@@ -68,6 +68,8 @@ pub(crate) enum Event {
     Request(Action, oneshot::Sender<MemberState>),
     /// This peer has seen this term.
     Term(Peer, u64),
+    /// This follower holds frames through this LSN that the starting primary lacks.
+    FollowerAhead(Peer, Lsn),
 }
 
 impl NodeState {

@@ -7,13 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use waybill_engine::LoggedMembership;
+use waybill_wal::Lsn;
 
-use super::quorum::Support;
+use super::proof::describe_restarts;
+use super::quorum::{Standing, Support, Tally};
 use super::survey::Survey;
-use crate::NodeState;
 use crate::follower::Follower;
+use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Action, MemberState, ReportedRole};
+use crate::{NodeState, Peer};
 
 pub(crate) struct FailureDetector {
     node: Arc<NodeState>,
@@ -25,6 +29,16 @@ pub(crate) struct FailureDetector {
     primary_missing_since: Option<Duration>,
     /// Since when each survey has shown that this node could win an election.
     electable_since: Option<Duration>,
+    /// The follower that has shown that the disk of this former primary is old, and its last LSN.
+    ahead_follower: Option<(Peer, Lsn)>,
+}
+
+/// How a follower is to become the primary.
+pub(crate) enum Takeover {
+    /// These other nodes would vote for it.
+    Election(Vec<MemberState>),
+    /// Its log names it the asynchronous primary of the current term, and no peer has more frames.
+    Resumption,
 }
 
 impl FailureDetector {
@@ -37,6 +51,15 @@ impl FailureDetector {
             earliest_election_at,
             primary_missing_since: None,
             electable_since: None,
+            ahead_follower: None,
+        }
+    }
+
+    /// Creates the detector of a former primary that must fetch the log of `peer` through `lsn`.
+    pub fn for_fetch(node: Arc<NodeState>, now: Duration, peer: Peer, lsn: Lsn) -> Self {
+        Self {
+            ahead_follower: Some((peer, lsn)),
+            ..Self::new(node, now)
         }
     }
 
@@ -44,13 +67,13 @@ impl FailureDetector {
         self.next_poll_at
     }
 
-    /// Returns the voters that would elect this node, if it should start an election.
+    /// Returns how this node should become the primary, if it should.
     pub fn poll(
         &mut self,
         now: Duration,
         follower: &mut Follower,
         survey: &mut Survey,
-    ) -> Option<Vec<MemberState>> {
+    ) -> Option<Takeover> {
         let timings = self.node.options.timings;
         if follower.get_contact_time().is_some() {
             self.primary_missing_since = None;
@@ -64,6 +87,7 @@ impl FailureDetector {
                     self.next_poll_at = survey.get_due_time();
                 } else {
                     self.electable_since = None;
+                    self.node.set_wait_reason(None);
                 }
             }
             return None;
@@ -73,7 +97,7 @@ impl FailureDetector {
         let answers = survey.get_answers();
         let primary = (answers.iter())
             .filter(|state| state.role == ReportedRole::Primary && state.term >= own.term)
-            .max_by_key(|state| state.term);
+            .max_by_key(|state| (state.term, state.has_live_primary));
         if !(survey.is_complete()
             || now >= self.next_poll_at
             || primary.is_some_and(|state| state.has_live_primary))
@@ -85,6 +109,10 @@ impl FailureDetector {
             Some(primary) => {
                 self.primary_missing_since = None;
                 self.follow_primary(now, &own, primary, follower);
+            }
+            None if self.is_asynchronous_primary(&own, answers) => {
+                self.next_poll_at = now + timings.reconnect_interval;
+                return self.fetch_lost_frames(now, &own, survey, follower);
             }
             // One unanswered survey does not show that the primary is down, and a serving follower
             // may lack commits that were acknowledged before this node started.
@@ -105,10 +133,68 @@ impl FailureDetector {
         if follower.is_seeding() {
             return None;
         }
-        self.decide_election(now, &own, primary, answers)
+        (self.decide_election(now, &own, primary, survey)).map(Takeover::Election)
+    }
+
+    /// Returns whether this follower is the asynchronous primary, on a disk that had lost frames.
+    fn is_asynchronous_primary(&self, own: &MemberState, answers: &[MemberState]) -> bool {
+        let node_id = Some(own.peer.node_id);
+        let own_log_term = own.log.map_or(u64::MAX, |log| log.term);
+        let is_promotion_lost = |state: &MemberState| {
+            state.followers.primary_id == node_id
+                && state.followers.term == state.term
+                && state
+                    .log
+                    .is_some_and(|log| log.term == state.term && log.term > own_log_term)
+        };
+        let membership = self.node.shared.lock().get_membership();
+        let is_named = membership.map(|membership| membership.primary_id) == node_id;
+        let has_later_term = answers
+            .iter()
+            .chain([own])
+            .any(|state| state.term > own_log_term);
+        !self.node.needs_votes()
+            && (answers.iter().any(is_promotion_lost)
+                || (own.is_resuming && is_named && !has_later_term))
+    }
+
+    fn fetch_lost_frames(
+        &mut self,
+        now: Duration,
+        own: &MemberState,
+        survey: &Survey,
+        follower: &mut Follower,
+    ) -> Option<Takeover> {
+        if follower.is_seeding() {
+            return None;
+        }
+        let own_lsn = own.log?.lsn;
+        let best = (survey.get_answers().iter()).max_by_key(|state| state.log);
+        let source = (best
+            .filter(|state| state.log > own.log)
+            .map(|state| &state.peer))
+        .or_else(|| {
+            let (peer, lsn) = self.ahead_follower.as_ref()?;
+            (*lsn > own_lsn).then_some(peer)
+        });
+        let Some(source) = source else {
+            return follower
+                .are_received_frames_durable()
+                .then_some(Takeover::Resumption);
+        };
+        self.node.set_resumption(Some(Resumption::LostFrames));
+        self.node.set_wait_reason(Some(format!(
+            "this primary's disk is old; fetching the frames that it lacks from follower {}",
+            survey.describe_addresses(&[&source.address])
+        )));
+        follower.fetch_from(now, source);
+        None
     }
 
     fn needs_survey(&self, now: Duration, follower: &Follower) -> bool {
+        if self.node.shared.lock().is_resuming {
+            return true;
+        }
         if self.node.get_memberships().is_empty() {
             return false;
         }
@@ -152,7 +238,8 @@ impl FailureDetector {
         self.node.get_record().fallbacks.is_empty() && self.node.shared.lock().halt.is_none()
     }
 
-    /// Lets a restarted follower catch up with the most advanced follower that is serving.
+    /// Lets a restarted follower catch up with the most advanced follower that is serving. Its log
+    /// may name other voters, or this node as the primary.
     fn catch_up_without_primary(
         &self,
         now: Duration,
@@ -199,8 +286,9 @@ impl FailureDetector {
         now: Duration,
         own: &MemberState,
         primary: Option<&MemberState>,
-        answers: &[MemberState],
+        survey: &Survey,
     ) -> Option<Vec<MemberState>> {
+        let answers = survey.get_answers();
         let electable_since = self.electable_since.take().unwrap_or(now);
         let memberships = self.node.get_memberships();
         let membership = &memberships.last()?.membership;
@@ -223,8 +311,17 @@ impl FailureDetector {
             !primary.has_live_primary
                 && support.count_voters(membership) > membership.sync_follower_count
         });
-        // A membership too small to commit proves nothing: it precedes the first enrollment.
-        if !((1..membership.voters.len()).contains(&membership.sync_follower_count)
+        let is_synchronous = self.node.shared.lock().is_synchronous();
+        let has_quorum = primary.is_some_and(|primary| primary.has_live_primary);
+        self.node.set_wait_reason(
+            (is_synchronous && !has_quorum).then(|| describe_wait(own, survey, &memberships)),
+        );
+        // A membership too small to commit precedes the first enrollment, and one that is
+        // asynchronous is not committed yet. Only their primary can go on from there.
+        let is_incumbent =
+            own.is_resuming && self.node.needs_votes() && membership.primary_id == node_id;
+        if !((is_incumbent
+            || (1..membership.voters.len()).contains(&membership.sync_follower_count))
             && membership.find_voter(node_id).is_some()
             && support.includes(node_id)
             && support.is_lossless()
@@ -236,17 +333,32 @@ impl FailureDetector {
         // The most advanced voter goes first, which avoids both a split vote and a log transfer.
         let is_better = |state: &&&MemberState| {
             membership.find_voter(state.peer.node_id).is_some()
-                && (state.log, state.peer.node_id) > (own.log, node_id)
+                && (state.log, state.is_resuming, state.peer.node_id)
+                    > (own.log, own.is_resuming, node_id)
         };
         let turn_count =
             supporters.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());
         let start_time =
             electable_since + turn_count * self.node.options.timings.election_timeout / 2;
-        (now >= start_time.max(self.earliest_election_at)).then(|| {
+        // After a restart of the whole cluster, the others leave time for the former primary.
+        (now >= start_time && (is_incumbent || now >= self.earliest_election_at)).then(|| {
             let others = supporters
                 .into_iter()
-                .filter(|state| state.peer.node_id != node_id);
+                .filter(|state| state.process != own.process);
             others.cloned().collect()
         })
     }
+}
+
+/// Returns for whom a synchronous cluster without a working primary waits.
+fn describe_wait(own: &MemberState, survey: &Survey, memberships: &[LoggedMembership]) -> String {
+    let states = survey.get_answers().iter().chain([own]);
+    let answers = states.map(|state| (&state.peer, state.process));
+    // The oldest membership that is in force has the most restarted voters.
+    let tally = Tally::new(&memberships[0].membership, answers);
+    format!(
+        "waiting for enough voters to have a primary that can commit (absent: {}){}",
+        survey.describe_addresses(&tally.list_addresses(Standing::Absent)),
+        describe_restarts(&tally)
+    )
 }

@@ -3,6 +3,8 @@
 use waybill_engine::{Membership, NodeId, Peer};
 
 use super::AdminCommand;
+use super::quorum::{Standing, Tally, find_standing};
+use crate::protocol::Process;
 
 /// Followers become voters by themselves up to this number of voters, or up to `2k + 1`.
 const DEFAULT_VOTER_COUNT: usize = 5;
@@ -13,12 +15,16 @@ const MAX_REMOVED_COUNT: usize = 64;
 /// A follower that is streaming from the primary.
 pub struct LiveFollower {
     pub peer: Peer,
+    pub process: Process,
     /// Whether it has caught up and offers to vote.
     pub is_ready: bool,
+    /// See [`Report::is_clone`](crate::protocol::Report::is_clone).
+    pub is_clone: bool,
 }
 
-/// Returns the membership with the next ready follower added, or with as many as it needs to be
-/// able to commit. A follower that has the address of an absent voter replaces it.
+/// Returns the membership with the processes of restarted voters, and with the next ready follower
+/// or as many as it needs to be able to commit. A follower with the address of a voter replaces
+/// that voter once it is absent.
 pub fn plan_enrollment(
     current: &Membership,
     is_committed: bool,
@@ -29,31 +35,73 @@ pub fn plan_enrollment(
         return None;
     }
     let mut next = current.clone();
-
-    for LiveFollower { peer, .. } in followers.iter().filter(|follower| follower.is_ready) {
+    confirm_processes(&mut next, followers);
+    for LiveFollower {
+        peer,
+        process,
+        is_clone,
+        ..
+    } in followers.iter().filter(|other| other.is_ready)
+    {
+        if next != *current && can_commit(&next, followers) {
+            break;
+        }
         if current.removed_ids.contains(&peer.node_id) {
             continue;
         }
-        let is_replaced = |voter: &Peer| {
-            voter.address == peer.address
-                && voter.node_id != current.primary_id
-                && !is_live(followers, voter.node_id)
-        };
-        let index = (next
-            .voters
-            .iter()
-            .position(|voter| voter.node_id == peer.node_id))
-        .or_else(|| next.voters.iter().position(is_replaced));
-        match index {
-            Some(index) => next.voters[index] = peer.clone(),
-            None if has_vacancy(&next) => next.voters.push(peer.clone()),
+        match find_standing(&next, peer, *process) {
+            Some((index, standing)) => {
+                let voter = &next.voters[index];
+                let is_present = |other: &LiveFollower| match standing {
+                    Standing::Replaced => other.peer.node_id == voter.node_id,
+                    // A clone must not move its running original.
+                    _ => other.peer == *voter && peer != voter,
+                };
+                if voter.node_id != next.primary_id && !followers.iter().any(is_present) {
+                    set_voter(&mut next, peer, followers);
+                }
+            }
+            None if has_free_voter_slot(&next) && !is_clone => next.voters.push(peer.clone()),
             None => {}
         }
-        if next != *current && can_commit(&next, followers) {
-            return Some(next);
+        confirm_processes(&mut next, followers);
+    }
+    (next != *current && can_commit(&next, followers)).then_some(next)
+}
+
+/// Makes `peer` a voter in place of the one with its node id, and of absent ones with its address.
+pub fn set_voter(membership: &mut Membership, peer: &Peer, followers: &[LiveFollower]) {
+    let Membership {
+        voters, primary_id, ..
+    } = membership;
+    let is_replaced = |voter: &Peer| {
+        let is_absent = voter.node_id != *primary_id && !is_live(followers, voter.node_id);
+        voter.node_id == peer.node_id || (voter.address == peer.address && is_absent)
+    };
+    let index = voters.iter().position(is_replaced).unwrap_or(voters.len());
+    voters.retain(|voter| !is_replaced(voter));
+    voters.insert(index, peer.clone());
+}
+
+/// Names a live process for each voter whose named process is not live. Only a synchronous
+/// membership names its followers' processes, so that an asynchronous restart logs no frame.
+pub fn confirm_processes(membership: &mut Membership, followers: &[LiveFollower]) {
+    let mut process_ids = std::mem::take(&mut membership.process_ids);
+    process_ids.retain(|&node_id, _| {
+        node_id == membership.primary_id
+            || (membership.is_synchronous() && membership.find_voter(node_id).is_some())
+    });
+    for follower in followers.iter().filter(|_| membership.is_synchronous()) {
+        let node_id = follower.peer.node_id;
+        let is_named = |other: &LiveFollower| process_ids.get(&node_id) == Some(&other.process.id);
+        if node_id != membership.primary_id
+            && membership.find_voter(node_id).is_some()
+            && !followers.iter().any(is_named)
+        {
+            process_ids.insert(node_id, follower.process.id);
         }
     }
-    None
+    membership.process_ids = process_ids;
 }
 
 /// Returns the membership that `command` asks for, or why it is refused.
@@ -89,6 +137,12 @@ pub fn plan_command(
             if next.voters.len() == MAX_VOTER_COUNT {
                 return Err(format!("a cluster has at most {MAX_VOTER_COUNT} voters"));
             }
+            if (next.voters.iter()).any(|voter| voter.address == peer.address) {
+                return Err(format!(
+                    "another voter has the address {}; remove it first, or change --advertise",
+                    peer.address
+                ));
+            }
             next.removed_ids.retain(|&node_id| node_id != peer.node_id);
             next.voters.push(peer.clone());
         }
@@ -108,6 +162,7 @@ pub fn plan_command(
         AdminCommand::SetSyncFollowerCount(count) => next.sync_follower_count = *count,
         AdminCommand::Promote(_) => unreachable!("a promotion changes no membership"),
     }
+    confirm_processes(&mut next, followers);
     if !can_commit(&next, followers) {
         return Err(format!(
             "commits would wait for {} followers, but only {} voting followers would be connected",
@@ -119,7 +174,7 @@ pub fn plan_command(
 }
 
 /// Returns whether a further follower becomes a voter by itself.
-pub fn has_vacancy(membership: &Membership) -> bool {
+pub fn has_free_voter_slot(membership: &Membership) -> bool {
     let voter_limit = DEFAULT_VOTER_COUNT.max(2 * membership.sync_follower_count + 1);
     membership.voters.len() < voter_limit.min(MAX_VOTER_COUNT)
 }
@@ -139,12 +194,25 @@ fn count_live_voters(membership: &Membership, followers: &[LiveFollower]) -> usi
 }
 
 fn can_commit(membership: &Membership, followers: &[LiveFollower]) -> bool {
-    count_live_voters(membership, followers) >= membership.sync_follower_count
+    let voters = (followers.iter())
+        .filter(|follower| membership.find_voter(follower.peer.node_id).is_some())
+        .map(|follower| (&follower.peer, follower.process));
+    let primary = membership.find_voter(membership.primary_id).map(|peer| {
+        let id = membership.process_ids[&peer.node_id];
+        (
+            peer,
+            Process {
+                id,
+                is_trusted: false,
+            },
+        )
+    });
+    Tally::new(membership, voters.chain(primary)).has_count(membership.sync_follower_count + 1)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::quorum::tests::{create_membership, create_peer};
+    use super::super::quorum::tests::{create_membership, create_peer, create_process};
     use super::*;
 
     fn create_followers(indexes: impl IntoIterator<Item = u64>) -> Vec<LiveFollower> {
@@ -152,7 +220,9 @@ mod tests {
             .into_iter()
             .map(|index| LiveFollower {
                 peer: create_peer(index),
+                process: create_process(index),
                 is_ready: true,
+                is_clone: false,
             })
             .collect()
     }

@@ -1,6 +1,6 @@
 //! The state machine of a primary: it starts its epoch, changes the membership and watches for a successor.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +9,18 @@ use tokio::sync::oneshot;
 use waybill_engine::{Database, EpochStart, Membership};
 use waybill_wal::Lsn;
 
-use super::enrollment::{LiveFollower, is_live, plan_command, plan_enrollment};
+use super::enrollment::{
+    LiveFollower, confirm_processes, is_live, plan_command, plan_enrollment, set_voter,
+};
+use super::follower_set::AbsentFollowers;
+use super::proof::describe_restarts;
+use super::quorum::{Standing, Tally};
 use super::survey::Survey;
-use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
+use super::{AdminCommand, AdminError, AdminReply, JUMP_LENGTH, LoggedChange, QuorumTracker};
+use crate::node_file::Resumption;
 use crate::node_state::Phase;
-use crate::protocol::{Action, MemberState};
-use crate::{NodeState, Role};
+use crate::protocol::{Action, MemberState, Process};
+use crate::{NodeState, Peer, Role};
 
 /// The interval of polls while something is about to finish.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -38,6 +44,7 @@ pub(crate) struct Leader {
     /// The durable LSN, and the last time at which it advanced or had no frame to wait for.
     last_sync: (Lsn, Duration),
     followers: Vec<LiveFollower>,
+    absent_followers: AbsentFollowers,
     /// The frame that an operator is waiting for.
     pending: Option<PendingChange>,
     pause: Option<Pause>,
@@ -70,16 +77,34 @@ impl NodeState {
                 sync_follower_count: 0,
                 voters: Vec::new(),
                 removed_ids: Vec::new(),
+                process_ids: BTreeMap::new(),
             },
         };
-        match membership
-            .voters
-            .iter_mut()
-            .find(|voter| voter.node_id == peer.node_id)
-        {
-            Some(voter) => *voter = peer,
-            None => membership.voters.push(peer),
+        membership.process_ids.insert(peer.node_id, self.process.id);
+        set_voter(&mut membership, &peer, &[]);
+        membership
+    }
+
+    /// Returns the membership of an epoch frame, which names the `processes` of the voters.
+    pub(super) fn create_epoch_membership(
+        &self,
+        database: &Database,
+        processes: impl IntoIterator<Item = (Peer, Process)>,
+    ) -> Membership {
+        let mut membership = self.create_membership(database);
+        let record = self.get_record();
+        if record.role == Role::Primary || record.resumption.is_some() {
+            let count = &mut membership.sync_follower_count;
+            *count = self.options.sync_follower_count.unwrap_or(*count);
         }
+        let create_follower = |(peer, process)| LiveFollower {
+            peer,
+            process,
+            is_ready: false,
+            is_clone: false,
+        };
+        let followers: Vec<_> = processes.into_iter().map(create_follower).collect();
+        confirm_processes(&mut membership, &followers);
         membership
     }
 }
@@ -97,6 +122,7 @@ impl Leader {
             enrolling_until: now,
             last_sync: (0, now),
             followers: Vec::new(),
+            absent_followers: AbsentFollowers::default(),
             pending: None,
             pause: None,
         }
@@ -104,7 +130,7 @@ impl Leader {
 
     /// Logs the epoch frame and starts accepting followers, unless the node refuses service.
     pub fn start_epoch(&mut self, now: Duration, epoch: &EpochStart, reply: Option<AdminReply>) {
-        let node_id = self.node.get_record().node_id;
+        let own = (self.node.get_peer(), self.node.process);
         self.tracker = self.node.update_shared(|shared| {
             if shared.role == Role::Primary && shared.halt.is_some() {
                 return None;
@@ -112,7 +138,7 @@ impl Leader {
             let lsn = self.database.append_epoch(epoch);
             let tracker = Arc::new(QuorumTracker::new(
                 self.database.clone(),
-                node_id,
+                own,
                 epoch.term,
                 lsn,
             ));
@@ -137,22 +163,16 @@ impl Leader {
     /// Returns the latest time of the next poll.
     pub fn poll(&mut self, now: Duration, survey: &mut Survey) -> Duration {
         let timings = self.node.options.timings;
-        if self.tracker.is_none() && self.node.poll_startup_check(now) {
-            let mut membership = self.node.create_membership(&self.database);
-            if let Some(count) = self.node.options.sync_follower_count {
-                membership.sync_follower_count = count;
-            }
-            let id = self.node.shared.lock().random.random();
-            let epoch = EpochStart {
-                id,
-                term: self.node.get_record().term,
-                jump_lsn: None,
-                membership: Some(membership),
-            };
-            self.start_epoch(now, &epoch, None);
+        if self.tracker.is_none()
+            && let Some(reports) = self.node.finish_startup_check(now)
+        {
+            self.resume_term(now, reports);
         }
-        if now >= self.next_review_at {
-            self.review_followers(now);
+        let has_changed =
+            (self.tracker.as_ref()).is_some_and(|tracker| tracker.has_follower_changed());
+        if now >= self.next_review_at || has_changed {
+            self.refresh_follower_states(now);
+            self.node.set_wait_reason(self.describe_wait(now, survey));
             self.next_review_at = now
                 + if now < self.enrolling_until {
                     POLL_INTERVAL
@@ -161,7 +181,12 @@ impl Leader {
                 };
         }
         if now >= self.next_survey_at {
-            self.next_survey_at = now + timings.fallback_delay;
+            self.next_survey_at = now
+                + if self.tracker.is_some() {
+                    timings.fallback_delay
+                } else {
+                    timings.reconnect_interval
+                };
             survey.ask_nodes(now, Action::Describe, self.list_survey_addresses());
         }
         self.watch_disk(now);
@@ -176,6 +201,64 @@ impl Leader {
         }
     }
 
+    /// Starts an epoch in the node's own term, after the start-up check has got `reports`.
+    fn resume_term(&mut self, now: Duration, reports: Vec<(Peer, Process)>) {
+        let record = self.node.get_record();
+        // Clients may know the LSNs of commits that no follower had received.
+        let jump_lsn = (record.resumption == Some(Resumption::LostFrames)).then(|| {
+            self.database
+                .get_appended_position()
+                .lsn
+                .max(record.jump_lsn)
+                + JUMP_LENGTH
+        });
+        let id = self.node.shared.lock().random.random();
+        let epoch = EpochStart {
+            id,
+            term: record.term,
+            jump_lsn,
+            membership: Some(self.node.create_epoch_membership(&self.database, reports)),
+        };
+        self.start_epoch(now, &epoch, None);
+    }
+
+    /// Takes the answer to a request that was sent at `sent_at`.
+    pub fn handle_answer(&self, sent_at: Duration, state: &MemberState) {
+        match &self.tracker {
+            None => self.node.record_startup_answer(&self.database, state),
+            Some(tracker) if state.term <= tracker.term => {
+                tracker.record_answer(state.peer.node_id, sent_at, state.applied_lsn);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Returns for whom commits or `MAXLAG` have been waiting for an election timeout, if any do.
+    fn describe_wait(&self, now: Duration, survey: &Survey) -> Option<String> {
+        let confirmed_time = self.tracker.as_ref()?.get_confirmed_time(now, None);
+        let wait_time = confirmed_time.map_or(now - self.started_at, |time| time.get_age(now));
+        if wait_time < self.node.options.timings.election_timeout {
+            return None;
+        }
+        // The oldest membership that is in force has the most restarted voters.
+        let (memberships, own_peer) = (self.database.get_memberships(), self.node.get_peer());
+        let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
+        let answers = answers.chain([(&own_peer, self.node.process)]);
+        let tally = Tally::new(&memberships.first()?.membership, answers);
+        let absent = survey.describe_addresses(&tally.list_addresses(Standing::Absent));
+        Some(if self.database.is_synchronous() {
+            format!(
+                "commits wait for more voters (absent: {absent}){}",
+                describe_restarts(&tally)
+            )
+        } else {
+            format!(
+                "MAXLAG is refused until more voters answer, as they may have promoted another \
+                 node (absent: {absent}); run `waybill member remove` for those that are lost"
+            )
+        })
+    }
+
     /// Returns whether reviews can wait for the next survey: no sync and no membership is pending.
     /// A report that may call for another membership wakes the supervisor.
     fn is_idle(&self, now: Duration) -> bool {
@@ -187,23 +270,21 @@ impl Leader {
 
     /// Returns the addresses of the nodes that are not streaming, and so may be in a later term.
     fn list_survey_addresses(&self) -> BTreeSet<String> {
-        // Asked alone, because an answer does not say which address it came from.
-        if let Some(address) = self.node.get_new_upstream() {
-            return [address.to_owned()].into();
-        }
-        let mut peers = self.node.create_membership(&self.database).voters;
-        if self.tracker.is_none() {
-            // The start-up check can wait for followers that an old log does not name as voters.
-            peers.extend_from_slice(&self.node.get_record().followers);
-        }
-        let node_id = self.node.get_record().node_id;
-        // A closed connection counts at once: the node may be restarting as a primary on an old disk.
-        let is_streaming = |node_id| {
-            is_live(&self.followers, node_id)
-                && (self.node.shared.lock().followers.values())
-                    .any(|follower| follower.peer.node_id == node_id)
+        let startup_addresses = self.node.update_startup_check(|check| {
+            (
+                check.get_awaited_address().map(str::to_owned),
+                check.list_unreported(),
+            )
+        });
+        let mut peers = match startup_addresses {
+            // Asked alone, so that the followers of an original are not called away from it.
+            Some((Some(address), _)) => return [address].into(),
+            Some((None, unreported)) => unreported,
+            None => Vec::new(),
         };
-        peers.retain(|peer| peer.node_id != node_id && !is_streaming(peer.node_id));
+        peers.extend(self.node.create_membership(&self.database).voters);
+        let node_id = self.node.get_record().node_id;
+        peers.retain(|peer| peer.node_id != node_id && !is_live(&self.followers, peer.node_id));
         self.node.list_addresses(peers)
     }
 
@@ -219,7 +300,7 @@ impl Leader {
 
     /// Logs the membership that `command` asks for, and replies once it is committed.
     pub fn change_membership(&mut self, now: Duration, command: &AdminCommand, reply: AdminReply) {
-        self.review_followers(now);
+        self.refresh_follower_states(now);
         match self.log_change(command) {
             Ok(change) => self.await_change(now, change, reply),
             Err(reason) => drop(reply.send(Err(AdminError::Refused(reason)))),
@@ -248,7 +329,7 @@ impl Leader {
         )?;
         Ok(LoggedChange {
             term: tracker.term,
-            lsn: self.log_membership(&membership),
+            lsn: log_membership(tracker, &membership),
             may_lose_commits: false,
         })
     }
@@ -259,32 +340,17 @@ impl Leader {
             && self.database.get_memberships().len() <= MAX_UNCOMMITTED_MEMBERSHIPS
     }
 
-    fn log_membership(&self, membership: &Membership) -> Lsn {
-        let lsn = self.database.append_membership(membership);
-        let voters: Vec<_> = membership
-            .voters
-            .iter()
-            .map(|peer| peer.address.as_str())
-            .collect();
-        tracing::info!(
-            lsn,
-            sync_followers = membership.sync_follower_count,
-            voters = voters.join(","),
-            "logged a membership"
-        );
-        lsn
-    }
-
-    fn review_followers(&mut self, now: Duration) {
+    fn refresh_follower_states(&mut self, now: Duration) {
         let Some(tracker) = &self.tracker else {
             return;
         };
-        let followers = tracker
-            .refresh_followers(now, self.node.options.timings.election_timeout)
-            .into_iter();
-        self.followers = followers
+        let live = tracker.refresh_followers(now, self.node.options.timings.election_timeout);
+        (self.absent_followers).update_follower_set(now, &self.node, &self.database, &live);
+        self.followers = (live.into_iter())
             .map(|follower| LiveFollower {
                 is_ready: follower.report.offers_vote,
+                is_clone: follower.report.is_clone,
+                process: follower.process,
                 peer: follower.peer,
             })
             .collect();
@@ -293,12 +359,12 @@ impl Leader {
         let current = memberships
             .last()
             .expect("the epoch frame holds a membership");
-        let is_committed = current.lsn <= self.database.get_quorum_lsn();
+        let is_committed = tracker.is_membership_committed();
         if self.can_log_membership()
             && let Some(membership) =
                 plan_enrollment(&current.membership, is_committed, &self.followers)
         {
-            self.log_membership(&membership);
+            log_membership(tracker, &membership);
             self.enrolling_until = now + self.node.options.timings.heartbeat_interval;
         }
     }
@@ -330,6 +396,7 @@ impl Leader {
         if self.database.get_applied_lsn() < tracker.first_lsn || self.pause.is_some() {
             return false;
         }
+        self.node.set_resumption(None);
         // Only the commit of its epoch frame shows that a copied directory is current: it may be too
         // old to know its followers. A concurrent refusal sets `halt` first, so this cannot undo it.
         (self.node).try_update_record(|record| {
@@ -389,4 +456,20 @@ impl Leader {
             self.pause = None;
         }
     }
+}
+
+fn log_membership(tracker: &QuorumTracker, membership: &Membership) -> Lsn {
+    let lsn = tracker.log_membership(membership);
+    let voters: Vec<_> = membership
+        .voters
+        .iter()
+        .map(|peer| peer.address.as_str())
+        .collect();
+    tracing::info!(
+        lsn,
+        sync_followers = membership.sync_follower_count,
+        voters = voters.join(","),
+        "logged a membership"
+    );
+    lsn
 }

@@ -7,6 +7,8 @@
 //! - Every set of voters that elects a primary intersects every set that commits a frame, in each
 //!   membership that may be in force. [`quorum`] holds that arithmetic.
 //! - A vote belongs to a node id. A disk that is empty or a copy gets a new id, and so no vote.
+//! - No disk can prove that it is current, so every quorum allows for one old or cloned disk among
+//!   the voters that have restarted since the membership was logged.
 //! - Terms, votes and roles change only on the supervisor's thread.
 //!
 //! Timers decide only when an election starts. `docs/failover.md` describes the behavior.
@@ -16,7 +18,9 @@ mod campaign;
 mod command;
 mod detector;
 mod enrollment;
+mod follower_set;
 mod leader;
+mod lease;
 mod proof;
 mod quorum;
 mod rejoin;
@@ -28,11 +32,14 @@ pub(crate) use addresses::{Candidates, MovedPeers};
 pub(crate) use campaign::{Campaign, CampaignProgress};
 pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOptions};
 pub(crate) use command::{AdminReply, Event};
-pub(crate) use detector::FailureDetector;
-pub(crate) use enrollment::has_vacancy;
+pub(crate) use detector::{FailureDetector, Takeover};
+pub(crate) use enrollment::has_free_voter_slot;
 pub(crate) use leader::Leader;
+pub(crate) use lease::LEASE_DURATION;
+pub(crate) use quorum::{Standing, find_standing};
 pub(crate) use rejoin::Rejoin;
 pub(crate) use survey::Survey;
 pub use survey::{Call, CallId};
-pub(crate) use tracker::QuorumTracker;
+pub(crate) use tracker::{QuorumTracker, ReportEffect};
 pub use voter::JUMP_LENGTH;
+pub(crate) use voter::get_log_rank;

@@ -3,7 +3,7 @@
 use waybill_engine::{Database, Membership, NodeId};
 
 use super::PromoteOptions;
-use super::quorum::{Support, get_election_size};
+use super::quorum::{Standing, Support, Tally, get_election_size};
 use super::voter::get_log_rank;
 use crate::protocol::MemberState;
 
@@ -68,11 +68,8 @@ pub fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Pr
 }
 
 fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
-    let missing = membership
-        .voters
-        .iter()
-        .filter(|peer| !support.includes(peer.node_id));
-    let missing: Vec<_> = missing.map(|peer| peer.address.as_str()).collect();
+    let tally = support.create_tally(membership);
+    let missing = [Standing::Absent, Standing::Replaced].map(|kind| tally.list_addresses(kind));
     let requirement = match membership.is_synchronous() {
         true => format!(
             "{} voters, or a majority with the primary",
@@ -81,9 +78,23 @@ fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
         false => "a majority with the primary, as replication is asynchronous".to_owned(),
     };
     format!(
-        "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}",
+        "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}{}",
         support.count_voters(membership),
         membership.voters.len(),
-        missing.join(", ")
+        missing.concat().join(", "),
+        describe_restarts(&tally)
+    )
+}
+
+/// Returns a clause that names the restarted voters in `tally` and the override, if there are any.
+pub fn describe_restarts(tally: &Tally<'_>) -> String {
+    let addresses = tally.list_addresses(Standing::Restarted);
+    if addresses.is_empty() {
+        return String::new();
+    }
+    format!(
+        "; one more voter is needed because a restarted one may have an old disk (restarted: {}), \
+         unless those with a current data directory are started with --trust-copied-directory",
+        addresses.join(", ")
     )
 }

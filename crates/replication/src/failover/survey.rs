@@ -1,10 +1,11 @@
 //! Sends one request to several nodes and collects their answers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::protocol::{Action, Channel, MemberState, Message};
+use crate::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
 use crate::{NodeState, Role};
 
 /// One message and its answer, on a connection of their own.
@@ -55,15 +56,17 @@ pub(crate) struct Survey {
     next_call_number: u64,
     unstarted: VecDeque<Call>,
     /// By call number. Includes earlier rounds, whose late answers still show a node's latency.
-    unfinished: BTreeMap<u64, UnfinishedCall>,
+    unfinished: BTreeMap<u64, StartedCall>,
     answers: Vec<MemberState>,
     /// By address, so that one node's late answer never prolongs the wait for another node.
     latencies: BTreeMap<String, Latency>,
+    /// Why the last call to each address of the current round has failed.
+    errors: BTreeMap<String, String>,
 }
 
-struct UnfinishedCall {
-    address: String,
-    started_at: Duration,
+pub(crate) struct StartedCall {
+    pub address: String,
+    pub started_at: Duration,
     is_description: bool,
 }
 
@@ -86,6 +89,7 @@ impl Survey {
             unfinished: BTreeMap::new(),
             answers: Vec::new(),
             latencies: BTreeMap::new(),
+            errors: BTreeMap::new(),
         }
     }
 
@@ -94,12 +98,14 @@ impl Survey {
         addresses.remove(&self.node.options.advertise_address);
         (self.started_at, self.first_call_number) = (now, self.next_call_number);
         self.answers.clear();
+        self.errors.retain(|address, _| addresses.contains(address));
         let record = self.node.get_record();
         let Some(database_id) = record.get_database_id() else {
             return;
         };
         let is_description = matches!(action, Action::Describe);
         let request = Message::Request {
+            max_protocol_version: *PROTOCOL_VERSIONS.end(),
             database_id,
             sender: self.node.get_peer(),
             primary_term: (record.role == Role::Primary).then_some(record.term),
@@ -108,7 +114,7 @@ impl Survey {
         for address in addresses {
             let id = CallId::Survey(self.next_call_number);
             (self.unstarted).push_back(Call::new(id, address.clone(), &request));
-            let call = UnfinishedCall {
+            let call = StartedCall {
                 address,
                 started_at: now,
                 is_description,
@@ -122,24 +128,62 @@ impl Survey {
         self.unstarted.pop_front()
     }
 
-    pub fn record_answer(&mut self, now: Duration, call_number: u64, answer: Option<Message>) {
+    /// Takes the result of a call, and returns that call.
+    pub fn record_result(
+        &mut self,
+        now: Duration,
+        call_number: u64,
+        result: &io::Result<Message>,
+    ) -> StartedCall {
         let call = (self.unfinished.remove(&call_number)).expect("a call finishes once");
-        let Some(Message::Response(state)) = answer else {
-            self.latencies.remove(&call.address);
-            return;
+        let error = match result {
+            Ok(Message::Response(state)) => {
+                self.errors.remove(&call.address);
+                self.record_answer(now, call_number, &call, state);
+                return call;
+            }
+            Ok(Message::Close(reason)) => reason.to_string(),
+            Ok(_) => "an unexpected message arrived".to_owned(),
+            Err(error) => error.to_string(),
         };
-        let latency = self.latencies.entry(call.address).or_default();
-        match call.is_description {
-            true => latency.description = now.saturating_sub(call.started_at),
-            false => latency.action = now.saturating_sub(call.started_at),
+        self.latencies.remove(&call.address);
+        self.errors.insert(call.address.clone(), error);
+        call
+    }
+
+    fn record_answer(
+        &mut self,
+        now: Duration,
+        call_number: u64,
+        call: &StartedCall,
+        state: &MemberState,
+    ) {
+        let latency = self.latencies.entry(call.address.clone()).or_default();
+        if call.is_description {
+            latency.description = now.saturating_sub(call.started_at);
+        } else {
+            latency.action = now.saturating_sub(call.started_at);
         }
-        // Several addresses can lead to one node, and an old one to this node.
-        let node_id = state.peer.node_id;
-        let is_new = node_id != self.node.get_record().node_id
-            && (self.answers.iter()).all(|other| other.peer.node_id != node_id);
+        // Several addresses can lead to one process, and an old one to this process.
+        let process_id = state.process.id;
+        let is_new = process_id != self.node.process.id
+            && (self.answers.iter()).all(|other| other.process.id != process_id);
         if call_number >= self.first_call_number && is_new {
-            self.answers.push(state);
+            self.answers.push(state.clone());
         }
+    }
+
+    /// Returns `addresses` as a list, each with the error of its last call.
+    pub fn describe_addresses(&self, addresses: &[&str]) -> String {
+        let describe = |address: &&str| match self.errors.get(*address) {
+            Some(error) => format!("{address} ({error})"),
+            None => (*address).to_owned(),
+        };
+        addresses
+            .iter()
+            .map(describe)
+            .collect::<Vec<_>>()
+            .join(", ")
     }
 
     pub fn get_answers(&self) -> &[MemberState] {
@@ -164,7 +208,7 @@ impl Survey {
         self.started_at + wait_times.fold(min_wait_time, Duration::max)
     }
 
-    fn list_unfinished_calls(&self) -> impl Iterator<Item = &UnfinishedCall> {
+    fn list_unfinished_calls(&self) -> impl Iterator<Item = &StartedCall> {
         (self.unfinished.range(self.first_call_number..)).map(|(_, call)| call)
     }
 }

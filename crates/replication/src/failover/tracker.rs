@@ -1,4 +1,4 @@
-//! Turns the reports of followers into the quorum LSN of a primary.
+//! Turns the reports of followers into the quorum LSN of a primary, and into its lag.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,78 +6,172 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use waybill_engine::{Database, NodeId, Peer};
+use waybill_engine::{Database, LoggedMembership, Membership, NodeId, Peer};
 use waybill_wal::Lsn;
 
-use super::quorum::find_quorum_value;
-use crate::protocol::{Report, Timestamp};
+use super::lease::Lease;
+use super::quorum::{Standing, find_quorum_value, find_standing};
+use crate::protocol::{Process, Report, Timestamp};
 
 /// What the primary of one epoch knows about its followers. Shared by its senders.
 pub(crate) struct QuorumTracker {
     pub term: u64,
     /// The LSN of the epoch frame.
     pub first_lsn: Lsn,
-    node_id: NodeId,
+    peer: Peer,
+    process: Process,
     database: Arc<Database>,
     is_stalled: AtomicBool,
     /// `None` once the epoch has ended.
     progress: Mutex<Option<Progress>>,
 }
 
-#[derive(Default)]
 struct Progress {
-    followers: BTreeMap<NodeId, FollowerProgress>,
+    /// By the id of their [`Sender`](crate::Sender).
+    followers: BTreeMap<u64, FollowerProgress>,
+    /// When the last heartbeat was sent that a committing set of voters has answered.
     confirmed_at: Option<Timestamp>,
-    /// Whether a follower has connected, moved or changed its offer to vote since the last refresh.
+    lease: Lease,
+    /// Whether a follower has connected, left or changed its offer to vote since the last refresh.
     has_follower_changed: bool,
 }
 
-/// The last report of a follower.
+/// The last report on one connection.
 #[derive(Clone)]
 pub(crate) struct FollowerProgress {
     pub peer: Peer,
+    pub process: Process,
     pub report: Report,
     pub received_at: Duration,
+    /// When the first report arrived.
+    connected_at: Duration,
+}
+
+/// What a report calls for.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum ReportEffect {
+    None,
+    /// The membership may have to change.
+    FollowerChanged,
+    /// The follower must give up its node id, which another running process has too.
+    DuplicateNodeId,
 }
 
 impl QuorumTracker {
-    pub fn new(database: Arc<Database>, node_id: NodeId, term: u64, first_lsn: Lsn) -> Self {
+    /// Creates the tracker of `process`, which has logged its epoch frame at `first_lsn`.
+    pub fn new(
+        database: Arc<Database>,
+        (peer, process): (Peer, Process),
+        term: u64,
+        first_lsn: Lsn,
+    ) -> Self {
+        let memberships = database.get_memberships();
+        let newest = (memberships.last()).expect("the epoch frame holds a membership");
+        let progress = Progress {
+            followers: BTreeMap::new(),
+            confirmed_at: None,
+            lease: Lease::new(&newest.membership),
+            has_follower_changed: false,
+        };
         Self {
             term,
             first_lsn,
-            node_id,
+            peer,
+            process,
             database,
             is_stalled: AtomicBool::new(false),
-            progress: Mutex::new(Some(Progress::default())),
+            progress: Mutex::new(Some(progress)),
         }
     }
 
-    /// Takes a report from a follower that this epoch has accepted. Returns whether the report may
-    /// call for another membership.
-    pub fn record_report(&self, now: Duration, peer: &Peer, report: Report) -> bool {
+    /// Takes a report from a follower that this epoch has accepted on the connection `sender_id`.
+    pub fn record_report(
+        &self,
+        now: Duration,
+        sender_id: u64,
+        (peer, process): (&Peer, Process),
+        report: Report,
+    ) -> ReportEffect {
         let Some(progress) = &mut *self.progress.lock() else {
-            return false;
+            return ReportEffect::None;
         };
-        let follower = FollowerProgress {
-            peer: peer.clone(),
-            report,
-            received_at: now,
-        };
-        let previous = progress.followers.insert(peer.node_id, follower);
-        let has_changed = previous.is_none_or(|previous| {
-            previous.peer != *peer || previous.report.offers_vote != report.offers_vote
+        let mut has_changed = false;
+        let follower = progress.followers.entry(sender_id).or_insert_with(|| {
+            has_changed = true;
+            // A primary that is declared current holds each commit, so no old disk can hide one
+            // from the followers with which it starts.
+            let is_trusted = process.is_trusted
+                || (self.process.is_trusted && self.database.get_quorum_lsn() < self.first_lsn);
+            FollowerProgress {
+                peer: peer.clone(),
+                process: Process {
+                    is_trusted,
+                    ..process
+                },
+                report,
+                received_at: now,
+                connected_at: now,
+            }
         });
+        has_changed |= follower.report.offers_vote != report.offers_vote;
+        follower.report = report;
+        follower.received_at = now;
+        if let Some(time) = report.heartbeat_time {
+            (progress.lease).record_answer(peer.node_id, time, report.durable_lsn);
+        }
         progress.has_follower_changed |= has_changed;
         self.advance_quorum(now, progress);
-        has_changed
+        if self.is_duplicate(sender_id, progress) {
+            ReportEffect::DuplicateNodeId
+        } else if has_changed {
+            ReportEffect::FollowerChanged
+        } else {
+            ReportEffect::None
+        }
     }
 
-    /// Returns whether such a report has arrived since the last refresh.
+    /// Records that `node_id` was in no later term when it answered a request sent at `sent_at`.
+    /// Its log ended at `lsn`.
+    pub fn record_answer(&self, node_id: NodeId, sent_at: Duration, lsn: Lsn) {
+        if let Some(progress) = &mut *self.progress.lock() {
+            progress.lease.record_answer(node_id, sent_at.into(), lsn);
+        }
+    }
+
+    /// Forgets the follower whose connection `sender_id` has ended.
+    pub fn remove_follower(&self, sender_id: u64) {
+        if let Some(progress) = &mut *self.progress.lock() {
+            progress.has_follower_changed |= progress.followers.remove(&sender_id).is_some();
+        }
+    }
+
+    /// Logs `membership`, and returns its LSN.
+    pub fn log_membership(&self, membership: &Membership) -> Lsn {
+        // Held meanwhile, so that no lag is computed from fewer voters than the log names.
+        let mut progress = self.progress.lock();
+        let lsn = self.database.append_membership(membership);
+        if let Some(progress) = &mut *progress {
+            progress.lease.change_voters(membership, lsn);
+        }
+        lsn
+    }
+
+    /// Returns whether no set of voters that lacks the last membership can promote a node.
+    pub fn is_membership_committed(&self) -> bool {
+        if self.database.is_synchronous() {
+            let memberships = self.database.get_memberships();
+            (memberships.last()).is_some_and(|last| last.lsn <= self.database.get_quorum_lsn())
+        } else {
+            (self.progress.lock().as_ref()).is_some_and(|progress| progress.lease.is_settled())
+        }
+    }
+
+    /// Returns whether a follower has changed since the last refresh.
     pub fn has_follower_changed(&self) -> bool {
         (self.progress.lock().as_ref()).is_some_and(|progress| progress.has_follower_changed)
     }
 
-    /// Forgets the followers that were silent for `timeout`, and returns the others.
+    /// Returns the connected followers that have reported within `timeout`.
     pub fn refresh_followers(&self, now: Duration, timeout: Duration) -> Vec<FollowerProgress> {
         let Some(progress) = &mut *self.progress.lock() else {
             return Vec::new();
@@ -85,16 +179,24 @@ impl QuorumTracker {
         // The membership, or the primary's own log, may have changed since the last report.
         self.advance_quorum(now, progress);
         progress.has_follower_changed = false;
-        (progress.followers).retain(|_, follower| now < follower.received_at + timeout);
-        progress.followers.values().cloned().collect()
+        let followers = progress.followers.values();
+        let live = followers.filter(|follower| now < follower.received_at + timeout);
+        live.cloned().collect()
     }
 
-    /// Returns the latest time at which no later primary can have existed: a committing set of
-    /// voters has answered a heartbeat sent then. An asynchronous primary takes this on trust.
-    pub fn get_confirmed_time(&self, now: Duration) -> Option<Timestamp> {
-        match self.database.is_synchronous() {
-            true => self.progress.lock().as_ref()?.confirmed_at,
-            false => Some(now.into()),
+    /// Returns the latest time at which no later primary can have acknowledged a commit. The
+    /// monotonic clock may have stood still before `clock_running_since`.
+    pub fn get_confirmed_time(
+        &self,
+        now: Duration,
+        clock_running_since: Option<Duration>,
+    ) -> Option<Timestamp> {
+        let progress = self.progress.lock();
+        let progress = progress.as_ref()?;
+        if self.database.is_synchronous() {
+            progress.confirmed_at
+        } else {
+            (progress.lease.get_confirmed_time(now, clock_running_since)).max(progress.confirmed_at)
         }
     }
 
@@ -105,10 +207,10 @@ impl QuorumTracker {
 
     /// Returns whether the primary can sync, and a committing set has answered within `timeout`.
     pub fn has_quorum(&self, now: Duration, timeout: Duration) -> bool {
-        !(self.is_stalled.load(Relaxed) && self.database.is_synchronous())
-            && self
-                .get_confirmed_time(now)
-                .is_some_and(|time| time.get_age(now) < timeout)
+        let is_recent = |time: Timestamp| time.get_age(now) < timeout;
+        !self.database.is_synchronous()
+            || (!self.is_stalled.load(Relaxed)
+                && self.get_confirmed_time(now, None).is_some_and(is_recent))
     }
 
     /// Returns whether commits wait for the syncs of `node_id`.
@@ -123,19 +225,41 @@ impl QuorumTracker {
         *self.progress.lock() = None;
     }
 
+    /// Returns whether another process with the node id of `sender_id` has the better claim to it,
+    /// and has run since this one connected. The connection of an ended process can stay open.
+    fn is_duplicate(&self, sender_id: u64, progress: &Progress) -> bool {
+        let follower = &progress.followers[&sender_id];
+        let mut others = progress.followers.values().filter(|other| {
+            other.peer.node_id == follower.peer.node_id
+                && other.process.id != follower.process.id
+                && other.report.heartbeat_time > Some(follower.connected_at.into())
+        });
+        others.any(|other| {
+            // Until a change is committed, it may need either process.
+            let [LoggedMembership { membership, .. }] = &self.database.get_memberships()[..] else {
+                return false;
+            };
+            let get_claim = |claimant: &FollowerProgress| {
+                let standing = find_standing(membership, &claimant.peer, claimant.process);
+                (
+                    standing.is_some_and(|(_, standing)| standing == Standing::Confirmed),
+                    membership.voters.contains(&claimant.peer),
+                    std::cmp::Reverse((claimant.connected_at, claimant.process.id)),
+                )
+            };
+            get_claim(other) > get_claim(follower)
+        })
+    }
+
     fn advance_quorum(&self, now: Duration, progress: &mut Progress) {
+        if !self.database.is_synchronous() {
+            return;
+        }
         // Read before the memberships, which then include all that are logged up to this LSN.
         let durable_lsn = self.database.get_log().get_durable_position().lsn;
         let memberships = self.database.get_memberships();
-        let get_report = |node_id| {
-            progress
-                .followers
-                .get(&node_id)
-                .map(|follower| follower.report)
-        };
-        let lsn = find_quorum_value(&memberships, |node_id| match node_id == self.node_id {
-            true => Some(durable_lsn),
-            false => Some(get_report(node_id)?.durable_lsn.min(durable_lsn)),
+        let lsn = self.find_reported_value(&memberships, progress, durable_lsn, |report| {
+            Some(report.durable_lsn.min(durable_lsn))
         });
         // A frame of an earlier term can still be replaced, however many voters hold it, until a
         // frame of this term is committed after it.
@@ -147,17 +271,35 @@ impl QuorumTracker {
         if let Some(lsn) = lsn.max(replayed_lsns.max()) {
             self.database.advance_quorum_lsn(lsn);
         }
-        let time = find_quorum_value(&memberships, |node_id| match node_id == self.node_id {
-            true => Some(now.into()),
-            false => get_report(node_id)?.heartbeat_time,
+        let time = self.find_reported_value(&memberships, progress, now.into(), |report| {
+            report.heartbeat_time
         });
         progress.confirmed_at = progress.confirmed_at.max(time);
         // Otherwise ordinary writes would use up the reserve that a remedy needs to commit.
-        let has_disk_space = find_quorum_value(&memberships, |node_id| {
-            Some(node_id == self.node_id || !get_report(node_id)?.is_disk_low)
+        let has_disk_space = self.find_reported_value(&memberships, progress, true, |report| {
+            Some(!report.is_disk_low)
         });
         self.database
             .set_quorum_disk_low(has_disk_space == Some(false));
+    }
+
+    /// Returns the highest value that a committing set of voters has reached.
+    fn find_reported_value<T: Ord + Copy>(
+        &self,
+        memberships: &[LoggedMembership],
+        progress: &Progress,
+        own_value: T,
+        get_value: impl Fn(&Report) -> Option<T>,
+    ) -> Option<T> {
+        let values = progress.followers.values().filter_map(|follower| {
+            Some((
+                &follower.peer,
+                follower.process,
+                get_value(&follower.report)?,
+            ))
+        });
+        let own = (&self.peer, self.process, own_value);
+        find_quorum_value(memberships, values.chain([own]).collect())
     }
 }
 
@@ -169,7 +311,7 @@ mod tests {
     use waybill_faultfs::FaultFileSystem;
     use waybill_wal::DatabaseId;
 
-    use super::super::quorum::tests::{create_membership, create_peer};
+    use super::super::quorum::tests::{create_membership, create_peer, create_process};
     use super::*;
 
     #[test]
@@ -200,7 +342,8 @@ mod tests {
             database.run_stage(Stage::Write).unwrap()
                 && database.run_stage(Stage::Witness).unwrap()
         );
-        let tracker = QuorumTracker::new(database.clone(), NodeId(0), 3, 3);
+        let tracker =
+            QuorumTracker::new(database.clone(), (create_peer(0), create_process(0)), 3, 3);
         // (reporting node, its durable and applied LSNs, expected quorum LSN). Node 9 is not a voter.
         for (index, durable_lsn, applied_lsn, expected_lsn) in [
             (1, 2, 0, 0),
@@ -216,11 +359,13 @@ mod tests {
                 applied_lsn,
                 heartbeat_time: None,
                 offers_vote: true,
+                is_clone: false,
                 has_paused: false,
                 is_disk_low: false,
                 downstream_backlog_bytes: 0,
             };
-            tracker.record_report(Duration::ZERO, &create_peer(index), report);
+            let follower = (&create_peer(index), create_process(index));
+            tracker.record_report(Duration::ZERO, index, follower, report);
             assert_eq!(
                 database.get_quorum_lsn(),
                 expected_lsn,

@@ -8,6 +8,8 @@ use waybill_engine::{Database, LoggedMembership, NodeId, Peer};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
+use super::LEASE_DURATION;
+use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Ballot, LogRank, MemberState, ReportedRole, Vote};
 use crate::{NodeState, Role};
@@ -32,7 +34,7 @@ pub fn get_last_epoch_id(database: &Database) -> Option<u64> {
 
 impl NodeState {
     /// Lets a follower replay what `peer` has replayed, if one log is a prefix of the other.
-    pub(crate) fn learn_commits(&self, peer: &MemberState) {
+    pub(crate) fn advance_quorum_lsn_from_peer(&self, peer: &MemberState) {
         if let Some(database) = self.get_database().filter(|database| {
             peer.epoch_id.is_some() && peer.epoch_id == get_last_epoch_id(database)
         }) {
@@ -78,8 +80,10 @@ impl NodeState {
     pub(crate) fn describe_member(&self, now: Duration) -> MemberState {
         let (record, timeout) = (self.get_record(), self.options.timings.election_timeout);
         let shared = self.shared.lock();
-        let has_trusted_log =
-            !record.may_be_outdated && (shared.role == Role::Follower || shared.halt.is_none());
+        let may_have_original =
+            matches!(&shared.phase, Phase::WaitingForFollowers(check) if check.may_have_original());
+        let has_trusted_log = !(record.may_be_outdated || may_have_original)
+            && (shared.role == Role::Follower || shared.halt.is_none());
         let database = shared.database.as_deref().filter(|_| has_trusted_log);
         MemberState {
             peer: Peer {
@@ -91,6 +95,10 @@ impl NodeState {
                 (Role::Primary, None) => ReportedRole::UnreadyPrimary,
                 (Role::Follower, _) => ReportedRole::Follower,
             },
+            process: self.process,
+            is_resuming: shared.is_resuming,
+            followers: record.followers.clone(),
+            remaining_lease: (shared.lease_granted_at + LEASE_DURATION).saturating_sub(now),
             term: record.term,
             votes: record.votes.clone(),
             jump_lsn: record.jump_lsn,
@@ -116,7 +124,7 @@ impl NodeState {
     pub(crate) fn cast_vote(&self, now: Duration, ballot: &Ballot) -> Result<(), StorageError> {
         let own_rank = self.get_database().as_deref().map(get_log_rank);
         let candidate_id = ballot.candidate.node_id;
-        let is_own = candidate_id == self.get_record().node_id;
+        let is_own = ballot.process_id == self.process.id;
         let mut is_granted = false;
         self.update_record(|record| {
             assert!(ballot.term > record.term, "{ballot:?} is stale");
@@ -131,6 +139,7 @@ impl NodeState {
                 record.votes.push(Vote {
                     term: ballot.term,
                     candidate: ballot.candidate.clone(),
+                    process_id: ballot.process_id,
                 });
                 record.jump_lsn = ballot.jump_lsn.unwrap_or(record.jump_lsn);
                 is_granted = true;
@@ -178,13 +187,39 @@ impl NodeState {
         // The next write of the node file stores this, and precedes any vote or frame.
         self.stage_record(|record| {
             (record.role, record.follows_primary) = (Role::Follower, true);
-            record.followers.clear();
-            // An outdated disk may lack votes and frames of this node id, and states that it has served.
+            // An outdated disk may lack votes and frames of this node id.
             if is_outdated {
                 record.node_id = new_node_id;
-                (record.may_be_outdated, record.has_served) = (false, false);
+                record.may_be_outdated = false;
             }
         });
         self.adopt_new_upstream();
+    }
+
+    /// Returns `false` for a known copy of an asynchronous primary, which refuses service instead:
+    /// its original may still exist, with commits that no follower holds.
+    pub(crate) fn may_step_down_to_fetch(&self) -> bool {
+        !self.get_record().may_be_outdated || self.shared.lock().is_synchronous()
+    }
+
+    /// Turns a starting primary into a follower, so that it can fetch the frames that its disk lacks.
+    pub(crate) fn step_down_to_fetch(&self, now: Duration) {
+        self.step_down(now);
+        self.set_resumption(Some(Resumption::LostFrames));
+    }
+
+    /// Makes a follower that is the primary in its log start as that primary again.
+    pub(crate) fn resume_as_primary(&self, now: Duration) -> Result<(), StorageError> {
+        self.update_record(|record| {
+            record.role = Role::Primary;
+            record.follows_primary = true;
+            record.primary = None;
+        })?;
+        let check = self.create_startup_check(now);
+        self.update_shared(|shared| {
+            shared.set_role(Role::Primary);
+            shared.phase = Phase::WaitingForFollowers(check);
+        });
+        Ok(())
     }
 }

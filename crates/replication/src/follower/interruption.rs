@@ -5,17 +5,20 @@
 //! | a network error, silence, or a transient rejection | reconnects |
 //! | damage in transit | counts it and reconnects, which requests the same bytes again |
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
+//! | a duplicate node id | takes a new one if it is the clone, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
 //! | stored damage of the upstream | halts until it is restarted, so no re-seed hides the damage |
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use super::{DISK_ERROR_RETRY_DELAY, Follower, Link};
-use crate::Unavailable;
 use crate::protocol::CloseReason;
 use crate::receiver::Interruption;
 use crate::seed::{Seed, SeedFailure};
 use crate::upstream_selector::Target;
+use crate::{NodeId, Unavailable};
 
 /// The variant of [`Unavailable`] that a halt shows to clients.
 type CreateHalt = fn(String) -> Unavailable;
@@ -43,7 +46,12 @@ impl Follower {
                 (message, None)
             }
             Interruption::Closed(reason) => match reason {
-                CloseReason::Transient(_) | CloseReason::Moved | CloseReason::StaleTerm { .. } => {
+                CloseReason::Transient(_)
+                | CloseReason::Moved
+                | CloseReason::MissingDatabase(_)
+                | CloseReason::StaleTerm { .. } => (describe(&reason), None),
+                CloseReason::DuplicateNodeId => {
+                    self.replace_cloned_node_id();
                     (describe(&reason), None)
                 }
                 CloseReason::Diverged { ref epochs } => {
@@ -89,9 +97,27 @@ impl Follower {
         if matches!(self.link, Link::Connecting(_)) && is_connect_failure {
             self.link = Link::Disconnected;
         }
+        if is_connect_failure {
+            // The primary's process has probably ended. A survey finds it if it has not.
+            self.node.shared.lock().primary_contact_at = None;
+        }
         self.close_link(close_reason);
         self.selector.record_failure(now);
         self.record_error(message, halt);
+    }
+
+    /// Takes a new node id, unless this node is the original.
+    fn replace_cloned_node_id(&self) {
+        let address = Some(self.node.options.advertise_address.clone());
+        if self.node.get_record().original_address == address {
+            return;
+        }
+        let node_id = NodeId(self.node.shared.lock().random.random());
+        tracing::warn!(%node_id, "this disk is a clone of a running node's; taking a new node id");
+        self.node.set_resumption(None);
+        self.node.try_update_record(|record| {
+            (record.node_id, record.original_address, record.is_clone) = (node_id, address, true);
+        });
     }
 
     pub(super) fn record_error(&self, message: String, halt: Option<CreateHalt>) {

@@ -154,7 +154,8 @@ impl Follower {
             self.handle_interruption(now, Interruption::Seed(failure));
             None
         });
-        if self.diverged_from.is_some() && self.seed.is_none() && self.is_position_settled() {
+        if self.diverged_from.is_some() && self.seed.is_none() && self.are_received_frames_durable()
+        {
             self.rejoin_history(now);
         }
         if let Some(failure) = &self.failure {
@@ -169,7 +170,9 @@ impl Follower {
             Link::Closing(channel) => return Ok(SupervisorStep::Disconnect(*channel)),
             Link::Disconnected
                 if self.has_seen_stored_damage || self.selector.get_target().is_none() => {}
-            Link::Disconnected if self.diverged_from.is_some() || !self.is_position_settled() => {
+            Link::Disconnected
+                if self.diverged_from.is_some() || !self.are_received_frames_durable() =>
+            {
                 deadline = now + SETTLE_POLL_INTERVAL
             }
             Link::Disconnected if now < self.selector.get_next_attempt_time() => {
@@ -221,10 +224,8 @@ impl Follower {
             return self.handle_connection_error(now, reason);
         }
         let purpose = match &self.seed {
+            _ if matches!(self.selector.get_target(), Some(Target::Temporary(_))) => Purpose::Fetch,
             Some(seed) => Purpose::ContinueSeed(seed.get_spool_range()),
-            None if matches!(self.selector.get_target(), Some(Target::Temporary(_))) => {
-                Purpose::Fetch
-            }
             None => Purpose::Stream,
         };
         let hello = create_hello(&self.node, now, purpose, self.adopted_epoch_id);
@@ -263,6 +264,7 @@ impl Follower {
         self.next_probe_at = Some(now + interval);
         if can_resume && self.is_streaming_from_fallback() {
             self.close_link(Some(CloseReason::Moved));
+            self.node.shared.lock().primary_contact_at = None;
             self.selector.set_target(
                 now,
                 self.node.get_preferred_upstream().map(Target::Preferred),
@@ -277,7 +279,7 @@ impl Follower {
     }
 
     /// Returns whether `Hello` would describe everything that the follower has received.
-    fn is_position_settled(&self) -> bool {
+    pub fn are_received_frames_durable(&self) -> bool {
         let is_seed_settled =
             (self.seed.as_ref()).is_none_or(|seed| seed.is_copying() && seed.is_idle());
         is_seed_settled

@@ -111,7 +111,7 @@ impl Driver {
                 Ok(SupervisorStep::StartCall(call)) => {
                     let id = call.id;
                     let answer = run_call(connector.clone(), call, timings.call_timeout);
-                    calls.spawn(async move { (id, answer.await.ok()) });
+                    calls.spawn(async move { (id, answer.await) });
                     continue;
                 }
             };

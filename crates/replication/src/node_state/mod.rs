@@ -23,9 +23,10 @@ use waybill_wal::DatabaseId;
 
 use crate::directory::{self, DirectoryLock};
 use crate::failover::Event;
-use crate::node_file::{Contents, NodeRecord};
+use crate::node_file::{Contents, NodeRecord, Resumption};
+use crate::protocol::Process;
 use crate::revocable_file_system::RevocableFileSystem;
-use crate::{NodeError, NodeId, NodeOptions, Peer, Role, Unavailable};
+use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable};
 pub(crate) use shared::Phase;
 use shared::{Access, Shared};
 
@@ -42,9 +43,10 @@ pub enum StageDriver {
 pub struct NodeState {
     pub(crate) file_system: SharedFileSystem,
     pub(crate) options: NodeOptions,
+    pub(crate) process: Process,
     clock: Arc<dyn Clock>,
     stage_driver: StageDriver,
-    opened_at: Duration,
+    pub(crate) opened_at: Duration,
     record: ArcSwap<NodeRecord>,
     /// The record in the node file, if this process wrote it. Locked during each write.
     written_record: Mutex<Option<NodeRecord>>,
@@ -62,8 +64,8 @@ struct DatabaseResources {
 }
 
 impl NodeState {
-    /// Locks and validates the data directory. Call [`recover`](Self::recover) next. All node and
-    /// epoch ids derive from `random_seed`, which must differ for each start.
+    /// Locks and validates the data directory. Call [`recover`](Self::recover) next. All node,
+    /// process and epoch ids derive from `random_seed`, which must differ for each start.
     pub fn open(
         file_system: SharedFileSystem,
         options: NodeOptions,
@@ -72,16 +74,28 @@ impl NodeState {
         random_seed: u64,
     ) -> Result<Arc<Self>, NodeError> {
         let mut random = StdRng::seed_from_u64(random_seed);
-        let (directory_lock, record) =
+        let (directory_lock, mut record) =
             directory::open_directory(&*file_system, &options, NodeId(random.random()))?;
-        let shared = Shared::new(&record, random);
+        (record.original_address).get_or_insert_with(|| options.advertise_address.clone());
+        let process = Process {
+            id: ProcessId(random.random()),
+            is_trusted: options.trust_copied_directory,
+        };
+        if process.is_trusted {
+            tracing::warn!(
+                "--trust-copied-directory turns off the checks for an old disk; remove it before the next start"
+            );
+        }
+        let opened_at = clock.get_monotonic_time();
+        let shared = Shared::new(&record, random, opened_at);
         Ok(Arc::new(Self {
             access: ArcSwap::from_pointee(shared.derive_access(&options)),
             events: Mutex::default(),
             event_signal: Notify::new(),
             file_system,
             options,
-            opened_at: clock.get_monotonic_time(),
+            process,
+            opened_at,
             clock,
             stage_driver,
             record: ArcSwap::from_pointee(record),
@@ -101,22 +115,44 @@ impl NodeState {
             Contents::Database(database_id) => self.open_database(database_id)?,
         }
         directory::remove_seed_directories(&*self.file_system, &self.options.data_directory)?;
-        if self.has_unfinished_promotion() {
-            self.step_down(self.clock.get_monotonic_time());
+        let now = self.clock.get_monotonic_time();
+        if self.needs_reelection() {
+            self.step_down(now);
+            self.set_resumption(Some(Resumption::AwaitsVotes));
+        } else if self.has_unfinished_promotion() {
+            self.step_down(now);
         }
         let phase = match self.get_role() {
             Role::Primary => {
                 // This gives the node file a new identity, which no earlier backup of it records.
-                self.try_update_record(|record| {
-                    record.may_be_outdated &= !self.options.trust_copied_directory;
-                });
-                let now = self.clock.get_monotonic_time();
-                Phase::WaitingForFollowers(self.create_startup_check(self.opened_at, now))
+                self.try_update_record(|_| {});
+                Phase::WaitingForFollowers(self.create_startup_check(now))
             }
             Role::Follower => Phase::LOADING,
         };
         self.update_shared(|shared| shared.phase = phase);
         Ok(())
+    }
+
+    /// Returns whether the node was a synchronous primary. Only votes can show that its disk is
+    /// current, and only a new term can depose the original of a clone.
+    fn needs_reelection(&self) -> bool {
+        self.get_role() == Role::Primary && self.needs_votes() && !self.process.is_trusted
+    }
+
+    /// Returns whether the log is synchronous and names a voter besides its primary.
+    pub(crate) fn needs_votes(&self) -> bool {
+        let has_other_voters =
+            (self.get_memberships().iter()).any(|logged| logged.membership.voters.len() > 1);
+        has_other_voters && self.shared.lock().is_synchronous()
+    }
+
+    /// Sets why this follower is about to lead again. The next write of the node file stores it.
+    pub(crate) fn set_resumption(&self, resumption: Option<Resumption>) {
+        if self.get_record().resumption != resumption {
+            self.stage_record(|record| record.resumption = resumption);
+            self.update_shared(|shared| shared.is_resuming = resumption.is_some());
+        }
     }
 
     /// Returns whether the node won an election and stopped before its epoch frame was durable.
@@ -160,24 +196,32 @@ impl NodeState {
         self.shared.lock().role
     }
 
-    /// Returns whether a follower that has reached its upstream may serve. That upstream may be a
-    /// stale follower, so the node must either hold all that was acknowledged before its start, or
-    /// show at least what it showed before. An empty or copied directory cannot prove the latter.
+    /// Returns whether a follower that has reached its upstream may serve. It may have answered reads
+    /// from a newer disk, so it must hold all that was acknowledged before its start.
     pub(crate) fn may_start_serving(&self, now: Duration) -> bool {
-        let (lag, record) = (self.get_lag(now), self.get_record());
+        let lag = self.get_lag(now);
         let shared = self.shared.lock();
-        let is_voter = shared
-            .get_membership()
-            .is_some_and(|membership| membership.find_voter(record.node_id).is_some());
-        let has_own_directory = is_voter || (record.has_served && !shared.is_synchronous());
+        let is_trusted = self.process.is_trusted && !shared.is_resuming;
         lag <= now.saturating_sub(self.opened_at)
-            || (has_own_directory && shared.get_applied_lsn() >= shared.recovered_lsn)
+            || (is_trusted && shared.get_applied_lsn() >= shared.recovered_lsn)
     }
 
-    /// Ends the catch-up of a follower for which `may_start_serving` holds.
+    /// Ends the catch-up of a follower.
     pub(crate) fn start_serving(&self) {
-        self.try_update_record(|record| record.has_served = true);
         self.update_shared(|shared| shared.phase = Phase::Serving);
+    }
+
+    /// Sets for whom the node waits, and what the operator can do.
+    pub(crate) fn set_wait_reason(&self, reason: Option<String>) {
+        if self.shared.lock().wait_reason != reason {
+            self.update_shared(|shared| shared.wait_reason = reason);
+        }
+    }
+
+    pub(crate) fn list_connected_followers(&self) -> Vec<Peer> {
+        let shared = self.shared.lock();
+        let followers = shared.followers.values();
+        followers.map(|follower| follower.peer.clone()).collect()
     }
 
     pub(crate) fn get_record(&self) -> Arc<NodeRecord> {

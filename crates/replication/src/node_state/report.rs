@@ -15,7 +15,7 @@ impl NodeState {
         let shared = self.shared.lock();
         let mark = match (&shared.tracker, &shared.phase, &shared.database) {
             (Some(tracker), Phase::Serving, Some(database)) => Some(Mark {
-                time: tracker.get_confirmed_time(now)?,
+                time: tracker.get_confirmed_time(now, self.clock.get_last_pause_time())?,
                 lsn: database.get_quorum_lsn(),
             }),
             _ => shared.lag.get_newest_mark(),
@@ -24,7 +24,7 @@ impl NodeState {
     }
 
     /// Returns a time such that the node's state includes all commits acknowledged earlier than
-    /// that before `now`: zero on an asynchronous primary, [`UNKNOWN_LAG`] without evidence.
+    /// that before `now`: zero on a healthy asynchronous primary, [`UNKNOWN_LAG`] without evidence.
     pub fn get_lag(&self, now: Duration) -> Duration {
         let lag = self.measure_lag(now);
         if self.is_age_known(lag, now) {
@@ -43,7 +43,7 @@ impl NodeState {
         let mut shared = self.shared.lock();
         if let (Some(tracker), Phase::Serving) = (&shared.tracker, &shared.phase) {
             return tracker
-                .get_confirmed_time(now)
+                .get_confirmed_time(now, self.clock.get_last_pause_time())
                 .map_or(UNKNOWN_LAG, |time| time.get_age(now));
         }
         let applied_lsn = shared.get_applied_lsn();
@@ -89,6 +89,7 @@ impl NodeState {
                 Phase::WaitingForFollowers(_) | Phase::WaitingForQuorum { .. } => {
                     State::WaitingForFollowers
                 }
+                Phase::CatchingUp { .. } if shared.is_resuming => State::WaitingForFollowers,
                 Phase::CatchingUp { .. } => State::CatchingUp,
                 Phase::Reseeding(_) => State::Reseeding,
                 Phase::Serving => State::Serving,
@@ -102,7 +103,7 @@ impl NodeState {
             reseed_count: shared.reseed_count,
             transit_error_count: shared.transit_error_count,
             last_error,
-            progress: shared.describe_progress(),
+            progress: shared.describe_progress(&self.options),
             seed: match shared.phase {
                 Phase::Reseeding(progress) => Some(progress),
                 _ => None,

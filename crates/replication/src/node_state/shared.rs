@@ -29,6 +29,12 @@ pub(crate) struct Shared {
     pub voted_at: Option<Duration>,
     /// When a follower last heard from a primary that can commit.
     pub primary_contact_at: Option<Duration>,
+    /// When this node last gave a primary an answer that extends its lease, or else its start.
+    pub lease_granted_at: Duration,
+    /// Whether the record has a [`Resumption`](crate::node_file::Resumption).
+    pub is_resuming: bool,
+    /// For whom an election, a commit or `MAXLAG` waits.
+    pub wait_reason: Option<String>,
     /// Whether this node is collecting votes. Its voters are already connecting to it.
     pub is_campaigning: bool,
     /// Where this process last saved diverged frames.
@@ -90,7 +96,7 @@ pub(crate) struct Access {
 }
 
 impl Shared {
-    pub fn new(record: &NodeRecord, random: StdRng) -> Self {
+    pub fn new(record: &NodeRecord, random: StdRng, now: Duration) -> Self {
         Self {
             database: None,
             role: record.role,
@@ -100,6 +106,9 @@ impl Shared {
             recovered_lsn: 0,
             voted_at: None,
             primary_contact_at: None,
+            lease_granted_at: now,
+            is_resuming: record.resumption.is_some(),
+            wait_reason: None,
             is_campaigning: false,
             diverged_directory: None,
             halt: None,
@@ -143,6 +152,7 @@ impl Shared {
         self.stream_generation += 1;
         self.ancestors.clear();
         self.is_campaigning = false;
+        self.wait_reason = None;
         (self.halt, self.connection_error, self.primary_contact_at) = (None, None, None);
     }
 
@@ -157,7 +167,7 @@ impl Shared {
             Role::Primary => self.phase.is_readable() && self.halt.is_none(),
             Role::Follower => self.phase.is_readable() || options.allow_stale_reads,
         };
-        let loading = Unavailable::Loading(self.describe_progress().unwrap_or_default());
+        let loading = Unavailable::Loading(self.describe_progress(options).unwrap_or_default());
         let unavailable = self.halt.clone().unwrap_or(loading);
         let readable = self
             .database
@@ -168,6 +178,7 @@ impl Shared {
         let writable = match (self.role, &self.phase) {
             (Role::Primary, Phase::Serving) => readable.clone(),
             (Role::Primary, _) => Err(unavailable),
+            (Role::Follower, phase) if self.is_resuming && !phase.is_readable() => Err(unavailable),
             (Role::Follower, _) if primary_address == options.advertise_address => {
                 Err(Unavailable::Loading("the primary is changing".to_owned()))
             }
@@ -187,9 +198,14 @@ impl Shared {
             .clone()
     }
 
-    pub fn describe_progress(&self) -> Option<String> {
+    pub fn describe_progress(&self, options: &NodeOptions) -> Option<String> {
         Some(match &self.phase {
-            Phase::Serving => return None,
+            Phase::Serving => return self.wait_reason.clone(),
+            Phase::WaitingForQuorum { .. } | Phase::CatchingUp { .. }
+                if self.wait_reason.is_some() =>
+            {
+                return self.wait_reason.clone();
+            }
             Phase::Recovering => "recovering from the checkpoint and the log".to_owned(),
             Phase::WaitingForFollowers(check) => check.describe_wait(),
             Phase::WaitingForQuorum { .. } => match self.get_membership() {
@@ -199,10 +215,18 @@ impl Shared {
                 ),
                 _ => "logging the epoch frame".to_owned(),
             },
-            Phase::CatchingUp { .. } => match &self.upstream_address {
-                Some(address) => format!("catching up with {address}"),
-                None => "waiting for an upstream to catch up with".to_owned(),
-            },
+            Phase::CatchingUp { .. } if self.is_resuming => {
+                "waiting for the other voters".to_owned()
+            }
+            Phase::CatchingUp { .. } => format!(
+                "{}; without --allow-stale-reads, reads wait until this node holds all that the \
+                 primary {} had acknowledged at its start",
+                match &self.upstream_address {
+                    Some(address) => format!("catching up with {address}"),
+                    None => "waiting for an upstream to catch up with".to_owned(),
+                },
+                self.get_primary_address(options)
+            ),
             Phase::Reseeding(progress) => format!(
                 "re-seeding: copied {} of {} checkpoint bytes",
                 progress.copied_bytes, progress.total_bytes

@@ -1,9 +1,22 @@
 //! The messages with which nodes find a primary and elect one. Each request has a connection of its
 //! own, and each answer is the whole state of the answering node.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use waybill_engine::Peer;
+use waybill_engine::{Peer, ProcessId};
 use waybill_wal::Lsn;
+
+use super::FollowerSet;
+
+/// One run of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Identifies the run.
+    pub id: ProcessId,
+    /// Whether the operator has declared its data directory current.
+    pub is_trusted: bool,
+}
 
 /// What a node is asked to do before it answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +36,8 @@ pub struct Ballot {
     pub term: u64,
     /// The candidate.
     pub candidate: Peer,
+    /// The candidate's process.
+    pub process_id: ProcessId,
     /// The candidate's durable log.
     pub log: LogRank,
     /// The LSN of the candidate's epoch frame, if the promotion may discard commits.
@@ -45,6 +60,8 @@ pub struct Vote {
     pub term: u64,
     /// The node that got the vote. No log may name it, so only this records its address.
     pub candidate: Peer,
+    /// The process that got the vote. Another one with the same node id may have a shorter log.
+    pub process_id: ProcessId,
 }
 
 /// The role of a node, as far as others can rely on it.
@@ -63,6 +80,8 @@ pub enum ReportedRole {
 pub struct MemberState {
     /// The node.
     pub peer: Peer,
+    /// Its process.
+    pub process: Process,
     /// Its role.
     pub role: ReportedRole,
     /// The highest term that it has seen.
@@ -84,4 +103,10 @@ pub struct MemberState {
     pub has_live_primary: bool,
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,
+    /// Whether it was the primary when it last stopped, and is about to lead again.
+    pub is_resuming: bool,
+    /// The last set that it has made as the primary, or received from one.
+    pub followers: FollowerSet,
+    /// How much longer an asynchronous primary may rely on the last answer of this node.
+    pub remaining_lease: Duration,
 }

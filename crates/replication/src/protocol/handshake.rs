@@ -85,7 +85,7 @@ pub fn decide_handshake(upstream: &UpstreamHistory, follower: Option<&History>) 
     }
 
     let lsn = follower.position.lsn;
-    let epoch_end_lsn = find_epoch_end(upstream.epochs, follower);
+    let epoch_end_lsn = find_epoch_end(upstream.epochs, follower.epoch.map(|epoch| epoch.id));
     // The upstream's log is that of a later primary, which holds every frame that has committed.
     if follower_log_term < upstream_log_term && epoch_end_lsn.is_none_or(|end_lsn| lsn > end_lsn) {
         return reject(
@@ -124,11 +124,11 @@ pub fn decide_handshake(upstream: &UpstreamHistory, follower: Option<&History>) 
     )
 }
 
-/// Returns the last LSN that `epochs` allow for the follower's epoch: `Lsn::MAX` if it is the
+/// Returns the last LSN that `epochs` allow for the epoch `epoch_id`: `Lsn::MAX` if it is the
 /// newest, and `None` if it is unknown.
-fn find_epoch_end(epochs: &[Epoch], follower: &History) -> Option<Lsn> {
-    let next_index = match follower.epoch {
-        Some(identity) => epochs.iter().rposition(|epoch| epoch.id == identity.id)? + 1,
+pub fn find_epoch_end(epochs: &[Epoch], epoch_id: Option<u64>) -> Option<Lsn> {
+    let next_index = match epoch_id {
+        Some(id) => epochs.iter().rposition(|epoch| epoch.id == id)? + 1,
         None => 0,
     };
     Some(

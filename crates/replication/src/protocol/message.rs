@@ -5,7 +5,7 @@
 //!   Hello                    ->
 //!                            <-     Accept, then SeedOffer if the follower needs a seed; or Close
 //!   SeedRequest              ->
-//!                            <-     Ancestors, Heartbeat, Frames, FileChunk ...
+//!                            <-     Ancestors, Followers, Heartbeat, Frames, FileChunk ...
 //!   Report ..., SeedVerified ->
 //!
 //!   Request                  ->
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use waybill_engine::Epoch;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
-use super::{Action, MemberState};
+use super::{Action, MemberState, Process};
 use crate::{NodeId, Peer, Role};
 
 /// Microseconds on one node's monotonic clock. Negative for a time before that clock's origin.
@@ -48,6 +48,8 @@ pub enum Message {
     Hello(Hello),
     /// The upstream accepts the follower.
     Accept {
+        /// The newest protocol version of the upstream.
+        max_protocol_version: u32,
         /// The upstream.
         node_id: NodeId,
         /// Its role.
@@ -87,6 +89,8 @@ pub enum Message {
     SeedVerified,
     /// The first and only message of a call.
     Request {
+        /// The newest protocol version of the caller.
+        max_protocol_version: u32,
         /// The database of the caller. Another database's node does not answer.
         database_id: DatabaseId,
         /// The caller.
@@ -98,19 +102,41 @@ pub enum Message {
         action: Action,
     },
     /// The answer to a `Request`.
-    Response(MemberState),
+    Response(Box<MemberState>),
     /// `Frames` with a Zstandard frame as its attachment. The decoder converts it to `Frames`.
     CompressedFrames {
         /// The length of the decompressed attachment.
         length: usize,
     },
+    /// The current followers of the primary that sends this.
+    Followers(FollowerSet),
+}
+
+/// The direct followers that may hold the last frames of a primary, and for which it waits when it
+/// restarts. Each of them stores the set too, so that an old disk of the primary learns of changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerSet {
+    /// The primary that made the set.
+    pub primary_id: Option<NodeId>,
+    /// The term of that primary.
+    pub term: u64,
+    /// Counts the changes.
+    pub version: u64,
+    /// The followers.
+    pub peers: Vec<Peer>,
 }
 
 /// Introduces a follower.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
+    /// The newest protocol version of the follower.
+    pub max_protocol_version: u32,
     /// The follower.
     pub follower: Peer,
+    /// Its process.
+    pub process: Process,
+    /// The last set that it has received from a primary.
+    pub followers: FollowerSet,
     /// The follower's clock.
     pub sent_at: Timestamp,
     /// What the follower has stored, or `None` if it has no database.
@@ -221,6 +247,9 @@ pub struct Report {
     pub heartbeat_time: Option<Timestamp>,
     /// Whether the follower has caught up and may become a voter.
     pub offers_vote: bool,
+    /// Whether its disk was cloned from another node. A clone is often temporary, so it becomes an
+    /// additional voter only on request.
+    pub is_clone: bool,
     /// Whether the follower has paused reading since its last report, because it could not keep up.
     pub has_paused: bool,
     /// Whether the follower is using its disk reserve.
@@ -305,4 +334,12 @@ pub enum CloseReason {
     /// The follower returns to its configured upstream.
     #[error("the follower returns to its configured upstream")]
     Moved,
+    /// The follower's disk is a clone of another running node's, or its original.
+    #[error(
+        "another running process has the node id of the follower, so one disk is a clone; stop one of the two, or empty its data directory"
+    )]
+    DuplicateNodeId,
+    /// A node that is empty, or holds another database, answers no request.
+    #[error("this node does not hold database {0}")]
+    MissingDatabase(DatabaseId),
 }

@@ -5,10 +5,10 @@ mod election;
 mod handshake;
 mod message;
 
-pub use channel::{Channel, DecodeError, Decoder, OutputQueue, PROTOCOL_VERSION};
-pub use election::{Action, Ballot, LogRank, MemberState, ReportedRole, Vote};
-pub use handshake::{Decision, UpstreamHistory, decide_handshake};
+pub use channel::{Channel, DecodeError, Decoder, OutputQueue, PROTOCOL_VERSIONS};
+pub use election::{Action, Ballot, LogRank, MemberState, Process, ReportedRole, Vote};
+pub use handshake::{Decision, UpstreamHistory, decide_handshake, find_epoch_end};
 pub use message::{
-    CloseReason, CopyRequest, EpochIdentity, Heartbeat, Hello, History, Mark, Message, Purpose,
-    Report, SeedOffer, SpoolRange, Timestamp,
+    CloseReason, CopyRequest, EpochIdentity, FollowerSet, Heartbeat, Hello, History, Mark, Message,
+    Purpose, Report, SeedOffer, SpoolRange, Timestamp,
 };

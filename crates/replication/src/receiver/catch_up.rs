@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use waybill_engine::Database;
+use waybill_engine::{Database, Membership};
 
 use super::Receiver;
 use crate::Role;
-use crate::failover::has_vacancy;
+use crate::failover::{Standing, find_standing, has_free_voter_slot};
 use crate::node_state::Phase;
 
 /// A follower has caught up when it applies its upstream's quorum LSN this soon after learning it.
@@ -25,21 +25,36 @@ impl Receiver {
             && matches!(self.node.shared.lock().phase, Phase::CatchingUp { .. })
             && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
                 || !self.expects_enrollment(database))
-            && self.node.may_start_serving(now)
+            && (self.is_on_asynchronous_primary(database) || self.node.may_start_serving(now))
         {
             self.node.start_serving();
             tracing::info!(upstream = self.address, applied_lsn, "caught up");
         }
     }
 
-    /// Returns whether the primary is about to make this node a voter. The node waits briefly for
-    /// that, so that an operator who sees it serving can count on its vote.
+    /// Such a primary holds all that it has sent, even while too few voters bound its lag.
+    fn is_on_asynchronous_primary(&self, database: &Database) -> bool {
+        matches!(self.upstream, Some((_, Role::Primary))) && !database.is_synchronous()
+    }
+
+    /// Returns whether the primary is about to make this process a voter. The node waits briefly
+    /// for that, so that an operator who sees it serving can count on its vote.
     fn expects_enrollment(&self, database: &Database) -> bool {
-        let node_id = self.node.get_record().node_id;
+        let memberships = database.get_memberships();
+        let is_pending = |membership: &Membership| match find_standing(
+            membership,
+            &self.node.get_peer(),
+            self.node.process,
+        ) {
+            Some((_, Standing::Confirmed)) => false,
+            Some((_, Standing::Restarted)) => membership.is_synchronous(),
+            Some(_) => true,
+            None => has_free_voter_slot(membership) && !self.node.get_record().is_clone,
+        };
         self.offers_vote(database)
-            && database.get_memberships().last().is_some_and(|logged| {
-                logged.membership.find_voter(node_id).is_none() && has_vacancy(&logged.membership)
-            })
+            && memberships
+                .iter()
+                .any(|logged| is_pending(&logged.membership))
     }
 
     pub(super) fn offers_vote(&self, database: &Database) -> bool {

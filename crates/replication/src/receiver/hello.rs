@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_engine::DiskLevel;
 
 use crate::NodeState;
-use crate::protocol::{EpochIdentity, Hello, History, Message, Purpose};
+use crate::protocol::{EpochIdentity, Hello, History, Message, PROTOCOL_VERSIONS, Purpose};
 
 /// Returns the first message of a connection.
 pub(crate) fn create_hello(
@@ -32,7 +32,10 @@ pub(crate) fn create_hello(
         }
     });
     Message::Hello(Hello {
+        max_protocol_version: *PROTOCOL_VERSIONS.end(),
         follower: node.get_peer(),
+        process: node.process,
+        followers: record.followers.clone(),
         sent_at: now.into(),
         history,
         purpose,

@@ -214,8 +214,12 @@ impl Receiver {
                     role,
                     term,
                     requires_seed,
+                    max_protocol_version,
                 },
-            ) => self.handle_accept((node_id, role), term, requires_seed, seed),
+            ) => {
+                self.channel.output.negotiate_version(max_protocol_version);
+                self.handle_accept((node_id, role), term, requires_seed, seed)
+            }
             (AwaitingOffer, Message::SeedOffer(offer)) => {
                 self.handle_offer(offer, &attachment, seed)
             }
@@ -245,6 +249,10 @@ impl Receiver {
             (CopyingFiles | Streaming, Message::Ancestors(ancestors)) => {
                 self.handle_ancestors(ancestors)
             }
+            (CopyingFiles | Streaming, Message::Followers(followers)) => {
+                (self.node).try_update_record(|record| record.followers = followers);
+                Ok(())
+            }
             (CopyingFiles | Streaming, Message::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, heartbeat, seed);
                 Ok(())
@@ -272,6 +280,9 @@ impl Receiver {
             return Err(Interruption::Connection(format!(
                 "the term {term} of the upstream is stale"
             )));
+        }
+        if role == Role::Primary {
+            node.set_resumption(None);
         }
         // This also records the role and node id of a copied directory before it changes.
         node.update_record(|record| {
@@ -408,6 +419,7 @@ impl Receiver {
             }
             (None, None) => {}
         }
+        shared.lease_granted_at = now;
         if heartbeat.has_quorum {
             shared.primary_contact_at = Some(now);
         }

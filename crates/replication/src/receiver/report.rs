@@ -21,8 +21,9 @@ impl Receiver {
     pub(super) fn send_report_if_due(&mut self, now: Duration, database: Option<&Database>) {
         let interval = self.node.options.timings.heartbeat_interval;
         // A report normally answers a heartbeat, so that neither side wakes up for it alone.
+        // The first answer is not delayed, as the lag of a new primary is unknown without it.
         let can_report_early = self.reported.1 != self.get_heartbeat_time()
-            && now + interval * 3 / 4 >= self.next_report_at;
+            && (self.reported.1.is_none() || now + interval * 3 / 4 >= self.next_report_at);
         if now >= self.next_report_at
             || can_report_early
             || database.is_some_and(|database| self.has_awaited_progress(database))
@@ -62,6 +63,7 @@ impl Receiver {
             applied_lsn: database.map_or(0, Database::get_applied_lsn),
             heartbeat_time: self.reported.1,
             offers_vote,
+            is_clone: self.node.get_record().is_clone,
             has_paused: std::mem::take(&mut self.has_paused),
             is_disk_low: database
                 .is_some_and(|database| database.get_disk_level() > DiskLevel::Normal),

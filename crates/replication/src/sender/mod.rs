@@ -15,7 +15,10 @@ use waybill_vfs::StorageError;
 use crate::admission::{Admission, check_address};
 use crate::failover::Event;
 use crate::lag::ClockOffset;
-use crate::protocol::{Action, Channel, CloseReason, Hello, MemberState, Message, Purpose};
+use crate::protocol::{
+    Action, Channel, CloseReason, DecodeError, Hello, MemberState, Message, PROTOCOL_VERSIONS,
+    Purpose,
+};
 use crate::seed::SeedSource;
 use crate::{NodeState, Role};
 use stream::Stream;
@@ -180,7 +183,9 @@ impl Sender {
             }
             Stage::Answering(answer) => match answer.try_recv() {
                 Ok(state) => {
-                    self.channel.output.push_message(&Message::Response(state));
+                    self.channel
+                        .output
+                        .push_message(&Message::Response(Box::new(state)));
                     self.stage = Stage::Closed;
                     Ok(SenderStep::Close)
                 }
@@ -199,6 +204,14 @@ impl Sender {
         }
         match self.channel.input.decode_message() {
             Ok(decoded) => Ok(decoded.map(|(message, _)| message)),
+            Err(error @ DecodeError::Version(_)) => {
+                let message = format!("refused a connection: {error}");
+                let previous = (self.node.shared.lock().transit_error).replace(message.clone());
+                if previous.as_ref() != Some(&message) {
+                    tracing::warn!("{message}");
+                }
+                fail(message)
+            }
             Err(error) => fail(format!("the upstream cannot decode a message: {error}")),
         }
     }
@@ -206,6 +219,7 @@ impl Sender {
     fn handle_message(&mut self, now: Duration, message: Message) -> Result<(), Failure> {
         match (&mut self.stage, message) {
             (Stage::AwaitingHello, Message::Hello(hello)) => {
+                (self.channel.output).negotiate_version(hello.max_protocol_version);
                 self.stage = Stage::Deciding {
                     hello: Box::new(hello),
                     received_at: now,
@@ -214,20 +228,25 @@ impl Sender {
             (
                 Stage::AwaitingHello,
                 Message::Request {
+                    max_protocol_version,
                     database_id,
                     sender,
                     primary_term,
                     action,
                 },
             ) => {
+                self.channel.output.negotiate_version(max_protocol_version);
                 let record = self.node.get_record();
                 if record.get_database_id() != Some(database_id) {
-                    return fail(format!("this node does not hold database {database_id}"));
+                    return Err(Failure::Close(CloseReason::MissingDatabase(database_id)));
                 }
                 if let Err(reason) = check_address(&sender) {
                     return fail(reason);
                 }
                 self.node.record_announcement(&sender);
+                if primary_term.is_some() {
+                    self.node.shared.lock().lease_granted_at = now;
+                }
                 let is_known = record.primary.as_ref() == Some(&sender);
                 let is_new = |&term: &u64| term > record.term || (term == record.term && !is_known);
                 if let Some(term) = primary_term.filter(is_new) {
@@ -236,7 +255,7 @@ impl Sender {
                 self.start_answer(now, action);
             }
             (Stage::Streaming(stream), Message::Report(report)) => {
-                stream.handle_report(&self.node, now, report);
+                stream.handle_report(&self.node, self.id, now, report)?;
             }
             (Stage::Streaming(stream), Message::SeedRequest { file_offsets }) => {
                 if !stream
@@ -251,16 +270,10 @@ impl Sender {
             (Stage::Streaming(stream), Message::Close(reason)) => {
                 let follower = &stream.status.peer;
                 tracing::info!(follower = follower.address, %reason, "a follower closed its stream");
-                match (reason, &stream.seed) {
-                    (CloseReason::DamagedSeedFile { name, .. }, Some(seed)) => {
-                        seed.verify_file(&name)?
-                    }
-                    (CloseReason::Moved, _) => self.node.try_update_record(|record| {
-                        record
-                            .followers
-                            .retain(|peer| peer.node_id != follower.node_id);
-                    }),
-                    _ => {}
+                if let (CloseReason::DamagedSeedFile { name, .. }, Some(seed)) =
+                    (reason, &stream.seed)
+                {
+                    seed.verify_file(&name)?;
                 }
                 self.stage = Stage::Closed;
             }
@@ -298,6 +311,7 @@ impl Sender {
         let requires_seed = resume_after.is_none()
             || matches!(hello.purpose, Purpose::Copy(request) if request.includes_checkpoint);
         output.push_message(&Message::Accept {
+            max_protocol_version: *PROTOCOL_VERSIONS.end(),
             node_id: self.node.get_record().node_id,
             role: if source.tracker.is_some() {
                 Role::Primary
@@ -333,14 +347,7 @@ impl Sender {
             "accepted a follower"
         );
         let clock_offset = ClockOffset::new(hello.sent_at, received_at);
-        let stream = Stream::new(
-            source,
-            cursor,
-            seed,
-            hello.follower.clone(),
-            clock_offset,
-            now,
-        );
+        let stream = Stream::new(source, cursor, seed, hello, clock_offset, now);
         self.stage = Stage::Streaming(Box::new(stream));
         Ok(())
     }
@@ -348,6 +355,12 @@ impl Sender {
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        self.node.shared.lock().followers.remove(&self.id);
+        let mut shared = self.node.shared.lock();
+        if shared.followers.remove(&self.id).is_some()
+            && let Some(tracker) = &shared.tracker
+        {
+            tracker.remove_follower(self.id);
+            self.node.event_signal.notify_one();
+        }
     }
 }

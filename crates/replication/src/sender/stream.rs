@@ -14,8 +14,9 @@ use waybill_wal::{CursorError, LogCursor, Lsn};
 use super::compression::FrameCompressor;
 use super::{Failure, SenderStep, fail};
 use crate::admission::Source;
+use crate::failover::ReportEffect;
 use crate::lag::ClockOffset;
-use crate::protocol::{Heartbeat, Message, OutputQueue, Report};
+use crate::protocol::{CloseReason, Heartbeat, Hello, Message, OutputQueue, Process, Report};
 use crate::seed::SeedSource;
 use crate::{FollowerStatus, NodeState, Peer, StreamState};
 
@@ -26,10 +27,12 @@ pub(super) struct Stream {
     pub source: Source,
     pub seed: Option<SeedSource>,
     pub status: FollowerStatus,
+    process: Process,
     cursor: LogCursor,
     compressor: FrameCompressor,
     clock_offset: ClockOffset,
     sent_lineage: Vec<Peer>,
+    sent_followers_version: Option<u64>,
     /// Whether commits wait for this follower, so that its frames must not be delayed.
     awaits_follower: bool,
     sent_quorum_lsn: Lsn,
@@ -48,13 +51,13 @@ impl Stream {
         source: Source,
         cursor: LogCursor,
         seed: Option<SeedSource>,
-        peer: Peer,
+        hello: &Hello,
         clock_offset: ClockOffset,
         now: Duration,
     ) -> Self {
         let sent_lsn = cursor.get_position().lsn;
         let status = FollowerStatus {
-            peer,
+            peer: hello.follower.clone(),
             state: StreamState::Streaming,
             sent_lsn,
             durable_lsn: if seed.is_none() { sent_lsn } else { 0 },
@@ -74,6 +77,8 @@ impl Stream {
             compressor: FrameCompressor::default(),
             clock_offset,
             sent_lineage: Vec::new(),
+            sent_followers_version: None,
+            process: hello.process,
             next_send_at: now,
             next_heartbeat_at: now,
             next_refresh_at: now,
@@ -83,12 +88,22 @@ impl Stream {
         }
     }
 
-    pub fn handle_report(&mut self, node: &NodeState, now: Duration, mut report: Report) {
+    pub fn handle_report(
+        &mut self,
+        node: &NodeState,
+        sender_id: u64,
+        now: Duration,
+        mut report: Report,
+    ) -> Result<(), Failure> {
         report.durable_lsn = report.durable_lsn.min(self.cursor.get_position().lsn);
-        if let Some(tracker) = &self.source.tracker
-            && tracker.record_report(now, &self.status.peer, report)
-        {
-            node.event_signal.notify_one();
+        if let Some(tracker) = &self.source.tracker {
+            match tracker.record_report(now, sender_id, (&self.status.peer, self.process), report) {
+                ReportEffect::None => {}
+                ReportEffect::FollowerChanged => node.event_signal.notify_one(),
+                ReportEffect::DuplicateNodeId => {
+                    return Err(Failure::Close(CloseReason::DuplicateNodeId));
+                }
+            }
         }
         self.clock_offset = ClockOffset::new(report.sent_at, now);
         self.status.durable_lsn = report.durable_lsn;
@@ -98,6 +113,7 @@ impl Stream {
         if report.has_paused {
             self.compressor.handle_follower_pause();
         }
+        Ok(())
     }
 
     pub fn poll(
@@ -208,6 +224,12 @@ impl Stream {
         let Some(frames) = self.read_frames(io_mode)? else {
             return Ok(SenderStep::AccessDisk);
         };
+        // Read after the frames, so that it names each follower that may have got them.
+        let followers = &node.get_record().followers;
+        if self.source.tracker.is_some() && self.sent_followers_version != Some(followers.version) {
+            output.push_message(&Message::Followers(followers.clone()));
+            self.sent_followers_version = Some(followers.version);
+        }
         let timings = &node.options.timings;
         // Under load the quorum LSN travels with the next frames, and needs no message of its own.
         let is_quorum_due =

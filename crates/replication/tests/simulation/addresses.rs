@@ -61,7 +61,9 @@ fn promoted_node_stays_the_primary_when_all_addresses_change() {
                 cluster.start_node(index).unwrap();
             }
             assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), PROMOTED);
-            assert_eq!(cluster.get_status(PROMOTED).term, 2);
+            // A synchronous primary is elected again.
+            let expected_term = 2 + u64::from(sync_follower_count > 0);
+            assert_eq!(cluster.get_status(PROMOTED).term, expected_term);
         }
     }
 }
@@ -70,11 +72,12 @@ fn promoted_node_stays_the_primary_when_all_addresses_change() {
 fn voters_at_new_addresses_elect_a_successor_of_a_lost_primary() {
     let mut cluster = create_promoted_cluster(2);
     change_addresses(&mut cluster, format_new_address);
-    let indexes = [PRIMARY, 2, 3];
-    for index in indexes {
+    for index in [PRIMARY, 2, 3] {
         cluster.start_node(index).unwrap();
     }
-    wait_for_direct_followers(&mut cluster, &indexes);
+    cluster.assert_node_waits(2, "one more voter is needed");
+    cluster.start_node(4).unwrap();
+    wait_for_direct_followers(&mut cluster, &[PRIMARY, 2, 3, 4]);
 }
 
 #[test]
@@ -94,7 +97,7 @@ fn deposed_primary_with_a_new_upstream_accepts_no_write_before_that_answers() {
     }
 
     cluster.machines[successor].options.follow = None;
-    cluster.start_node(successor).unwrap();
+    cluster.restart_trusted_node(successor);
     cluster.wait_until(|cluster| {
         assert!(cluster.get_node(PROMOTED).get_writable().is_err());
         has_same_data(cluster, PROMOTED, successor)

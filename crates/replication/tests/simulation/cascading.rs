@@ -88,6 +88,8 @@ fn restarted_follower_catches_up_from_relay_while_primary_is_down() {
     cluster.run_for(Duration::from_secs(3));
 
     cluster.start_node(3).unwrap();
+    cluster.assert_node_waits(3, "--allow-stale-reads");
+    cluster.restart_trusted_node(3);
     cluster.wait_for_state(3, State::Serving);
     assert_eq!(cluster.get_database(3).get_applied_lsn(), lsn);
     assert!(cluster.get_status(3).lag >= Duration::from_secs(3));

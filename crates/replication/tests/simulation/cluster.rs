@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use waybill_engine::{Database, Outcome};
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::protocol::{Action, Channel, MemberState, Message};
+use waybill_replication::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
 use waybill_replication::{
     AdminCommand, AdminResult, NodeError, NodeId, NodeState, NodeStatus, Peer, Sender, SenderStep,
     State, initialize_node_with_ids,
@@ -115,6 +115,24 @@ impl Cluster {
         self.start_node(index).unwrap();
     }
 
+    /// Restarts a node with the override for an old disk, which later starts do not have.
+    pub fn restart_trusted_node(&mut self, index: usize) {
+        self.machines[index].options.trust_copied_directory = true;
+        self.restart_node(index, None);
+        self.machines[index].options.trust_copied_directory = false;
+    }
+
+    /// Asserts that a node answers no read for a long time, and that its progress has `expected`.
+    #[track_caller]
+    pub fn assert_node_waits(&mut self, index: usize, expected: &str) {
+        for _ in 0..4000 {
+            self.run_tick();
+            assert!(self.get_node(index).get_readable().is_err());
+        }
+        let progress = self.get_status(index).progress.unwrap();
+        assert!(progress.contains(expected), "{progress}");
+    }
+
     pub fn get_node(&self, index: usize) -> &NodeState {
         self.machines[index].state.as_ref().unwrap()
     }
@@ -146,6 +164,7 @@ impl Cluster {
     pub fn call_node(&mut self, index: usize, sender: Peer, action: Action) -> MemberState {
         let mut caller = Channel::for_upstream();
         caller.output.push_message(&Message::Request {
+            max_protocol_version: *PROTOCOL_VERSIONS.end(),
             database_id: self.get_status(index).database_id.unwrap(),
             sender,
             primary_term: None,
@@ -159,7 +178,7 @@ impl Cluster {
         });
         transfer_output(&mut session.channel, &mut caller);
         match caller.input.decode_message().unwrap() {
-            Some((Message::Response(state), _)) => state,
+            Some((Message::Response(state), _)) => *state,
             answer => panic!("expected a response, got {answer:?}"),
         }
     }

@@ -149,6 +149,8 @@ fn copy_of_primary_stays_primary_until_upstream_accepts_it() {
 
     cluster.machines[copy].options.follow = None;
     cluster.restart_node(copy, None);
+    cluster.assert_node_waits(copy, "--trust-copied-directory");
+    cluster.restart_trusted_node(copy);
     cluster.wait_for_state(copy, State::Serving);
 }
 

@@ -91,6 +91,7 @@ fn cast_votes(cluster: &mut Cluster, term: u64, candidate_index: usize, voter_in
         let ballot = Ballot {
             term,
             candidate: candidate.clone(),
+            process_id: state.process.id,
             log: state.log.unwrap(),
             jump_lsn: None,
         };
@@ -186,14 +187,17 @@ fn disk_from_before_the_first_enrollment_never_elects_itself() {
             cluster.run_admin_command(index, PROMOTE).unwrap();
             cluster.run_for(Duration::from_millis(300));
         }
+        let last_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
         cluster.restart_node(PRIMARY, Some(old_disk));
         cluster.wait_until(|cluster| {
             let status = cluster.get_status(PRIMARY);
+            let has_caught_up =
+                cluster.get_database(PRIMARY).get_appended_position().lsn >= last_lsn;
             assert!(
-                status.role == Role::Follower || status.term == 1,
+                status.role == Role::Follower || status.term == 1 || has_caught_up,
                 "{status:?}"
             );
-            (1..3).any(|index| cluster.get_node(index).get_writable().is_ok())
+            (0..3).any(|index| cluster.get_node(index).get_writable().is_ok())
         });
         assert_eq!(cluster.get_status(PRIMARY).node_id != node_id, is_copy);
     }
@@ -206,6 +210,8 @@ fn restarted_voter_catches_up_from_a_follower_when_no_election_is_possible() {
         cluster.crash_node(index);
     }
     cluster.restart_node(2, None);
+    cluster.assert_node_waits(2, "--trust-copied-directory");
+    cluster.restart_trusted_node(2);
     cluster.wait_until(|cluster| has_same_data(cluster, 2, 3));
     assert_eq!(cluster.get_status(2).term, 1);
 }
@@ -220,7 +226,7 @@ fn restarted_follower_with_an_unread_acceptance_catches_up_with_the_primary() {
         cluster.crash_node(restarted);
         cluster.commit_rows("missed", 5, 10);
         cluster.machines[restarted].link.bytes_per_tick = Some(0);
-        cluster.start_node(restarted).unwrap();
+        cluster.restart_trusted_node(restarted);
         // The stream is connected, but no survey reaches the primary.
         cluster.run_tick();
         cluster.machines[PRIMARY].is_listening = false;
@@ -366,7 +372,7 @@ fn restarted_follower_does_not_mistake_a_short_outage_for_a_lost_primary() {
             cluster.machines[index].link.bytes_per_tick = Some(100);
         }
         cluster.commit_rows("a", 20, 4000);
-        cluster.restart_node(restarted, None);
+        cluster.restart_trusted_node(restarted);
         cluster.run_for(Duration::from_millis(streaming_ms));
         cluster.set_reachable(PRIMARY, false);
         cluster.run_for(Duration::from_millis(600));

@@ -1,6 +1,7 @@
 //! One machine of a [`Cluster`](crate::cluster::Cluster): its disk, clock, node and connections.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -208,7 +209,11 @@ impl Machine {
                 SupervisorStep::StartJob(job) => self.jobs.push_back(job),
                 SupervisorStep::StartCall(call) => match connect(call.address.clone()) {
                     Some(connection) => self.calls.push((call, connection)),
-                    None => supervisor.finish_call(now, call.id, None),
+                    None => supervisor.finish_call(
+                        now,
+                        call.id,
+                        Err(io::ErrorKind::ConnectionRefused.into()),
+                    ),
                 },
             }
         }
@@ -227,7 +232,11 @@ impl Machine {
             let answer = call.take_answer().unwrap();
             let is_running = is_open && answer.is_none();
             if !is_running {
-                supervisor.finish_call(now, call.id, answer);
+                supervisor.finish_call(
+                    now,
+                    call.id,
+                    answer.ok_or(io::ErrorKind::UnexpectedEof.into()),
+                );
             }
             is_running
         });

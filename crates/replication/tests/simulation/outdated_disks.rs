@@ -6,7 +6,8 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{State, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
-use crate::support::get_digest;
+use crate::failover::{FORCE_PROMOTE, create_cluster};
+use crate::support::{format_put, get_digest};
 
 const FOLLOWER: usize = 1;
 
@@ -31,7 +32,7 @@ fn assert_primary_refuses(cluster: &Cluster) {
 }
 
 #[test]
-fn restart_waits_only_until_followers_report_or_timeout() {
+fn restart_waits_until_followers_report_or_directory_is_trusted() {
     let mut cluster = Cluster::new();
     cluster.add_follower(PRIMARY);
     cluster.restart_node(PRIMARY, None);
@@ -39,34 +40,97 @@ fn restart_waits_only_until_followers_report_or_timeout() {
 
     cluster.crash_node(FOLLOWER);
     cluster.restart_node(PRIMARY, None);
-    assert_eq!(
-        cluster.wait_for_state(PRIMARY, State::Serving),
-        Duration::from_millis(505),
-        "the timeout, and one tick to log the epoch frame"
-    );
+    cluster.assert_node_waits(PRIMARY, "followers 1,");
+    cluster.restart_trusted_node(PRIMARY);
+    cluster.wait_for_state(PRIMARY, State::Serving);
 }
 
 #[test]
-fn pause_of_a_starting_primary_does_not_count_toward_its_wait_for_followers() {
+fn follower_that_stays_absent_blocks_no_restart() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(2);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.restart_node(PRIMARY, None);
+    assert!(cluster.wait_for_state(PRIMARY, State::Serving) <= Duration::from_millis(100));
+}
+
+#[test]
+fn rolled_back_primary_fetches_its_commits_from_a_follower_that_its_disk_does_not_know() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+    let later_follower = cluster.add_follower(PRIMARY);
+    cluster.run_for(Duration::from_millis(200));
     cluster.crash_node(FOLLOWER);
+    cluster.commit_rows("later", 5, 10);
+    cluster.wait_for_convergence(later_follower);
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+    cluster.crash_node(later_follower);
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.run_for(Duration::from_millis(100));
-    cluster.machines[PRIMARY].is_frozen = true;
-    cluster.run_for(Duration::from_secs(5));
-    cluster.machines[PRIMARY].is_frozen = false;
-    cluster.run_for(Duration::from_millis(100));
-
     cluster.start_node(FOLLOWER).unwrap();
-    cluster.wait_until(|cluster| {
-        assert!(cluster.get_node(PRIMARY).get_readable().is_err());
-        cluster.get_status(PRIMARY).state == State::Halted
-    });
+    cluster.assert_node_waits(PRIMARY, "followers 2,");
+
+    cluster.start_node(later_follower).unwrap();
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+    cluster.wait_for_convergence(FOLLOWER);
 }
 
 #[test]
-fn rolled_back_primary_refuses_before_first_commit_and_follower_resumes_with_right_disk() {
-    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+fn rolled_back_voter_elects_no_primary_that_lacks_a_commit() {
+    let mut cluster = create_cluster(2, 1);
+    let backup = cluster.machines[FOLLOWER].disk.clone_disk();
+    cluster.set_reachable(2, false);
+    cluster.log_command(&format!("COMMIT - {}", format_put("acknowledged", 10)));
+    cluster.wait_for_convergence(FOLLOWER);
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+    cluster.crash_node(PRIMARY);
+    cluster.restart_node(FOLLOWER, Some(backup));
+    cluster.set_reachable(2, true);
+    cluster.assert_node_waits(FOLLOWER, "(restarted: 1)");
+    assert_eq!(cluster.get_status(2).term, 1);
+
+    cluster.start_node(PRIMARY).unwrap();
+    let primary = cluster.wait_for_primary();
+    assert_eq!(get_digest(&cluster.get_database(primary)), digest);
+}
+
+#[test]
+fn clone_takes_a_new_node_id_and_no_vote() {
+    for (original, sync_follower_count) in
+        [(PRIMARY, 0), (PRIMARY, 1), (FOLLOWER, 0), (FOLLOWER, 1)]
+    {
+        let mut cluster = create_cluster(2, sync_follower_count);
+        let expected = cluster.get_status(PRIMARY);
+        let disk = cluster.machines[original].disk.clone_disk();
+        let clone = cluster.add_machine(disk, (original != PRIMARY).then_some(PRIMARY));
+        cluster.start_node(clone).unwrap();
+        cluster.run_for(Duration::from_secs(3));
+        cluster.wait_for_convergence(clone);
+        assert_ne!(
+            cluster.get_status(clone).node_id,
+            cluster.get_status(original).node_id
+        );
+        let status = cluster.get_status(PRIMARY);
+        assert_eq!(
+            (status.term, status.membership),
+            (expected.term, expected.membership)
+        );
+    }
+}
+
+#[test]
+fn isolated_asynchronous_primary_commits_but_reports_a_lag_before_its_successor_commits() {
+    let mut cluster = create_cluster(2, 0);
+    assert_eq!(cluster.get_status(PRIMARY).lag, Duration::ZERO);
+    cluster.set_reachable(PRIMARY, false);
+    cluster.run_admin_command(FOLLOWER, FORCE_PROMOTE).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.commit_rows("isolated", 1, 10);
+    assert!(cluster.get_status(PRIMARY).lag >= Duration::from_secs(1));
+}
+
+#[test]
+fn old_copy_of_primary_refuses_before_first_commit_and_follower_resumes_with_right_disk() {
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
     let digest = get_digest(&cluster.get_database(FOLLOWER));
     cluster.restart_node(PRIMARY, Some(backup));
@@ -95,6 +159,7 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
         let digest = get_digest(&cluster.get_database(FOLLOWER));
         cluster.crash_node(FOLLOWER);
         cluster.restart_node(PRIMARY, Some(backup));
+        cluster.restart_trusted_node(PRIMARY);
         cluster.wait_for_state(PRIMARY, State::Serving);
         cluster.commit_rows("other", 40, 10);
         if is_truncated {
@@ -112,7 +177,7 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
 
 #[test]
 fn refusal_survives_restart_until_follower_is_replaced() {
-    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.wait_for_state(PRIMARY, State::Halted);
     cluster.crash_node(FOLLOWER);
@@ -154,8 +219,6 @@ fn current_copy_of_primary_serves_once_followers_have_reported() {
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     cluster.restart_node(PRIMARY, Some(copy));
     cluster.wait_for_state(PRIMARY, State::Serving);
-
-    cluster.crash_node(FOLLOWER);
     cluster.restart_node(PRIMARY, None);
     cluster.wait_for_state(PRIMARY, State::Serving);
 }
@@ -173,7 +236,7 @@ fn reinitialized_primary_does_not_wipe_follower() {
 
 #[test]
 fn follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_caught_up() {
-    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     cluster.commit_rows("unsent", 20, 4000);
     let current_disk = cluster.machines[PRIMARY].disk.clone_disk();
     let acknowledged_lsn = cluster.get_database(PRIMARY).get_applied_lsn();

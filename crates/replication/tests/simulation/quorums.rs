@@ -60,6 +60,7 @@ fn vote_goes_only_to_a_log_that_is_at_least_as_advanced() {
         let ballot = Ballot {
             term,
             candidate: candidate.clone(),
+            process_id: waybill_replication::ProcessId(1),
             log: LogRank {
                 term: log_term,
                 lsn: log_lsn,
@@ -112,7 +113,7 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
 
     cluster.set_reachable(PRIMARY, false);
     cluster.machines[voter].options.follow = Some(relay.to_string());
-    cluster.start_node(voter).unwrap();
+    cluster.restart_trusted_node(voter);
     wait_for_membership_count(&mut cluster, voter, 2);
     cluster.set_reachable(PRIMARY, true);
     wait_for_membership_count(&mut cluster, PRIMARY, 1);

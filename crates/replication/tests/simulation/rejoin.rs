@@ -68,7 +68,8 @@ fn relay_and_its_follower_serve_reads_while_they_remove_uncommitted_frames() {
     let mut cluster = create_cluster(4, 2);
     let (relay, leaf) = (1, cluster.add_follower(1));
     for index in 2..5 {
-        cluster.crash_node(index);
+        cluster.set_reachable(index, false);
+        cluster.machines[index].is_frozen = true;
     }
     let fork_lsn = log_uncommitted_frames(&cluster);
     cluster.wait_until(|cluster| {
@@ -79,7 +80,8 @@ fn relay_and_its_follower_serve_reads_while_they_remove_uncommitted_frames() {
     // The election must not hear of the relay's longer log.
     cluster.set_reachable(relay, false);
     for index in 2..5 {
-        cluster.start_node(index).unwrap();
+        cluster.set_reachable(index, true);
+        cluster.machines[index].is_frozen = false;
     }
     let successor = cluster.wait_for_primary();
     cluster.set_reachable(relay, true);

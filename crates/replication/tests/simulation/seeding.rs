@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use waybill_engine::Outcome;
-use waybill_replication::protocol::{Channel, CloseReason, Hello, Message, Purpose};
-use waybill_replication::{NodeId, Peer, Sender, State, Unavailable};
+use waybill_replication::protocol::{
+    Channel, CloseReason, FollowerSet, Hello, Message, PROTOCOL_VERSIONS, Process, Purpose,
+};
+use waybill_replication::{NodeId, Peer, ProcessId, Sender, State, Unavailable};
 use waybill_store::{Checkpoint, IoMode};
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -287,6 +289,12 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
             node_id: NodeId(9),
             address: "9".to_owned(),
         },
+        max_protocol_version: *PROTOCOL_VERSIONS.end(),
+        process: Process {
+            id: ProcessId(9),
+            is_trusted: false,
+        },
+        followers: FollowerSet::default(),
         sent_at: now.into(),
         history: None,
         purpose: Purpose::Stream,

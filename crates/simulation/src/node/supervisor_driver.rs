@@ -1,5 +1,6 @@
 //! Takes the steps that a production [`Supervisor`] asks for, on the simulated network.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,7 +91,9 @@ impl SupervisorDriver {
                         world.report.counters.add(name, 1);
                         self.calls.push((call, socket, now + CALL_TIMEOUT));
                     }
-                    Err(_) => self.supervisor.finish_call(now, call.id, None),
+                    Err(reason) => {
+                        (self.supervisor).finish_call(now, call.id, Err(io::Error::other(reason)))
+                    }
                 },
             }
         }
@@ -113,8 +116,9 @@ impl SupervisorDriver {
                 .and_then(|()| call.take_answer());
             let is_running = result == Ok(None) && now < *deadline;
             if !is_running {
-                self.supervisor
-                    .finish_call(now, call.id, result.ok().flatten());
+                let result = (result.map_err(io::Error::other))
+                    .and_then(|answer| answer.ok_or(io::ErrorKind::TimedOut.into()));
+                self.supervisor.finish_call(now, call.id, result);
             }
             is_running
         });

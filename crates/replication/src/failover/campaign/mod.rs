@@ -1,7 +1,7 @@
 //! One promotion, whether an operator or the failure detector asks for it.
 //!
 //! ```text
-//! Surveying ─ Fetching ─ (Pausing ─ Fetching, if the primary is alive) ─ Settling ─ Voting
+//! Surveying ─ Fetching ─ (Pausing ─ Fetching, if the primary is alive) ─ Settling ─ Voting ─ Won
 //! ```
 //!
 //! Only the votes prove anything. The earlier stages make sure that a term is raised only when the
@@ -60,6 +60,11 @@ enum Stage {
     Pausing(Plan, Peer),
     Settling(Plan),
     Voting(Plan),
+    /// The votes suffice. The epoch starts once the lease of a deposed primary has expired.
+    Won {
+        epoch: EpochStart,
+        start_time: Duration,
+    },
 }
 
 pub(crate) enum CampaignProgress {
@@ -109,7 +114,7 @@ impl Campaign {
             request: None,
         };
         campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
-        tracing::warn!("the primary is unavailable; starting an election");
+        tracing::warn!("no primary is available; starting an election");
         Some(campaign)
     }
 
@@ -245,6 +250,7 @@ impl Campaign {
                 let ballot = Ballot {
                     term: plan.term,
                     candidate: own.peer,
+                    process_id: own.process.id,
                     log: own_rank,
                     jump_lsn: plan.jump_lsn,
                 };
@@ -266,24 +272,37 @@ impl Campaign {
                 let plan = plan.clone();
                 let is_over = survey.is_complete()
                     || now >= survey.get_due_time() + timings.election_timeout / 5;
-                return self.count_votes(&plan, &own, &database, survey.get_answers(), is_over);
+                match self.count_votes(now, &plan, &own, &database, survey.get_answers()) {
+                    Ok(stage) => stage,
+                    Err(error) if is_over || own.term > plan.term => return Err(error),
+                    Err(_) => return Ok(None),
+                }
+            }
+            Stage::Won { epoch, .. } if own.term > epoch.term => {
+                return Err(report_competing_candidate(own.term));
+            }
+            Stage::Won { epoch, start_time } if now >= *start_time => {
+                let epoch = epoch.clone();
+                return self.store_primary_role(&epoch).map(|()| Some(epoch));
             }
             _ => return Ok(None),
         };
         Ok(None)
     }
 
+    /// Returns [`Stage::Won`] if the votes in `answers` suffice.
     fn count_votes(
         &self,
+        now: Duration,
         plan: &Plan,
         own: &MemberState,
         database: &Database,
         answers: &[MemberState],
-        is_over: bool,
-    ) -> Result<Option<EpochStart>, AttemptError> {
+    ) -> Result<Stage, AttemptError> {
         let vote = Vote {
             term: plan.term,
             candidate: own.peer.clone(),
+            process_id: own.process.id,
         };
         if own.term > plan.term || !own.votes.contains(&vote) {
             return Err(report_competing_candidate(own.term));
@@ -291,37 +310,57 @@ impl Campaign {
         let states = answers.iter().chain([own]);
         let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
         if !plan.proof.is_met_by(database, &supporters) {
-            return match is_over {
-                true => Err(AttemptError::Transient(format!(
-                    "term {} got only {} votes",
-                    plan.term,
-                    supporters.len()
-                ))),
-                false => Ok(None),
-            };
+            return Err(AttemptError::Transient(format!(
+                "term {} got only {} votes",
+                plan.term,
+                supporters.len()
+            )));
         }
-        let mut membership = self.node.create_membership(database);
-        if let Proof::Unanimous(node_ids) = &plan.proof {
-            membership
+        let has_voted = |node_id| supporters.iter().any(|state| state.peer.node_id == node_id);
+        let processes = supporters
+            .iter()
+            .map(|state| (state.peer.clone(), state.process));
+        let mut membership = self.node.create_epoch_membership(database, processes);
+        let old_primary_id =
+            (database.get_memberships().last()).map(|last| last.membership.primary_id);
+        // An asynchronous primary that has not voted may still be running.
+        let deposed_id =
+            old_primary_id.filter(|&node_id| !database.is_synchronous() && !has_voted(node_id));
+        match &plan.proof {
+            Proof::Unanimous(node_ids) => membership
                 .voters
-                .retain(|peer| node_ids.contains(&peer.node_id));
+                .retain(|peer| node_ids.contains(&peer.node_id)),
+            // It enrolls again if it returns. Until then the lag of its successor does not need it.
+            _ => membership
+                .voters
+                .retain(|peer| Some(peer.node_id) != deposed_id),
         }
+        let leases = supporters.iter().map(|state| state.remaining_lease);
+        Ok(Stage::Won {
+            epoch: EpochStart {
+                id: self.node.shared.lock().random.random(),
+                term: plan.term,
+                jump_lsn: plan.jump_lsn,
+                membership: Some(membership),
+            },
+            start_time: now + deposed_id.and(leases.max()).unwrap_or_default(),
+        })
+    }
+
+    fn store_primary_role(&self, epoch: &EpochStart) -> Result<(), AttemptError> {
+        let voters = epoch
+            .membership
+            .iter()
+            .flat_map(|membership| &membership.voters);
         let result = self.node.update_record(|record| {
-            (record.role, record.follows_primary, record.primary) = (Role::Primary, true, None);
-            // A copy of this directory must hear from every voter before it leads again.
-            record.followers.clone_from(&membership.voters);
-            record
-                .followers
-                .retain(|peer| peer.node_id != record.node_id);
+            record.role = Role::Primary;
+            record.follows_primary = true;
+            record.primary = None;
+            let node_id = record.node_id;
+            let others = voters.filter(|peer| peer.node_id != node_id);
+            record.update_followers(|peers| *peers = others.cloned().collect());
         });
-        result.map_err(|error| AttemptError::Final(error.to_string()))?;
-        let id = self.node.shared.lock().random.random();
-        Ok(Some(EpochStart {
-            id,
-            term: plan.term,
-            jump_lsn: plan.jump_lsn,
-            membership: Some(membership),
-        }))
+        result.map_err(|error| AttemptError::Final(error.to_string()))
     }
 }
 

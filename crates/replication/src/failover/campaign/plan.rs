@@ -7,7 +7,7 @@ use waybill_wal::Lsn;
 
 use super::{AttemptError, Campaign, Stage};
 use crate::failover::proof::{Proof, choose_proof};
-use crate::failover::quorum::Support;
+use crate::failover::quorum::{Support, find_standing};
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
 use crate::follower::Follower;
 use crate::protocol::{MemberState, ReportedRole};
@@ -39,9 +39,9 @@ impl Campaign {
             .log
             .ok_or_else(|| AttemptError::Final("this node has no database".into()))?;
         let is_voter = |state: &MemberState| {
-            memberships
-                .iter()
-                .any(|logged| logged.membership.find_voter(state.peer.node_id).is_some())
+            (memberships.iter()).any(|logged| {
+                find_standing(&logged.membership, &state.peer, state.process).is_some()
+            })
         };
         // A former candidate need not be a voter, but the proof by the primaries needs its vote.
         let is_candidate = |state: &MemberState| {
@@ -58,9 +58,9 @@ impl Campaign {
             .iter()
             .map(|state| state.term)
             .fold(own.term, u64::max);
-        let primary = answers
-            .iter()
-            .find(|state| state.role == ReportedRole::Primary && state.term == highest_term);
+        let primary = (answers.iter())
+            .filter(|state| state.role == ReportedRole::Primary && state.term == highest_term)
+            .max_by_key(|state| state.has_live_primary);
         let mut options = PromoteOptions::default();
         if let Some(request) = &mut self.request {
             options = request.options;

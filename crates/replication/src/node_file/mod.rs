@@ -1,7 +1,10 @@
 //! The node file, `DIR/node`: what a node remembers about itself and its peers.
 //!
 //! The file records its own file identity, and every write replaces it with a new file. A copy of
-//! the directory is therefore recognized, and so is an older version written over the file in place.
+//! the directory is therefore recognized. A rollback or a clone that keeps the identity is not, so
+//! safety never depends on this.
+
+mod version_1;
 
 use std::path::Path;
 
@@ -9,18 +12,15 @@ use serde::{Deserialize, Serialize};
 use waybill_vfs::{FileSystem, IoContext, OpenMode, SealedFormat, StorageError};
 use waybill_wal::{DatabaseId, Lsn};
 
-use crate::protocol::Vote;
+use crate::protocol::{FollowerSet, Vote};
 use crate::{NodeId, Peer};
 
 pub(crate) const NODE_FILE_NAME: &str = "node";
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
-    version: 1,
+    version: 2,
 };
-
-/// The number of followers that a primary remembers. The oldest entry is evicted.
-const MAX_REMEMBERED_FOLLOWERS: usize = 1024;
 
 /// Whether a node creates frames or receives them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,15 @@ pub(crate) enum Contents {
     Database(DatabaseId),
 }
 
+/// Why a node that was the primary when it stopped runs as a follower until it can lead again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Resumption {
+    /// It needs votes, which show that no voter holds commits that its disk lacks.
+    AwaitsVotes,
+    /// Its disk lacked frames that it had sent, so it may also lack frames that only it held.
+    LostFrames,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NodeRecord {
     pub node_id: NodeId,
@@ -53,11 +62,10 @@ pub(crate) struct NodeRecord {
     /// The highest LSN that a promotion with this node's vote may have jumped to.
     pub jump_lsn: Lsn,
     pub contents: Contents,
-    /// Whether the primary's log may lack frames that followers hold. It then starts only after
-    /// all of `followers` have reported.
+    /// Whether there is evidence that the directory is old: it is a copy, or a follower has shown
+    /// other frames. The node then votes only under a new node id.
     pub may_be_outdated: bool,
-    /// The nodes that have streamed directly from this primary.
-    pub followers: Vec<Peer>,
+    pub followers: FollowerSet,
     /// The configured upstream of a follower when it learned `fallbacks`.
     pub upstream_address: Option<String>,
     /// The ancestors of that upstream, primary first.
@@ -72,9 +80,12 @@ pub(crate) struct NodeRecord {
     pub follows_primary: bool,
     /// The last known primary or candidate, or else a node that should know it. Never this node.
     pub primary: Option<Peer>,
-    /// Whether the node has served as a follower under this node id. Until then it may replace a
-    /// lost directory whose reads were newer than anything in this one.
-    pub has_served: bool,
+    pub resumption: Option<Resumption>,
+    /// The address at which `node_id` was first used. Of two processes with that id, only one at
+    /// another address takes a new id, so the original can go on once its clone is destroyed.
+    pub original_address: Option<String>,
+    /// Whether the node has taken a new id because another running process had its id.
+    pub is_clone: bool,
 }
 
 impl NodeRecord {
@@ -85,7 +96,7 @@ impl NodeRecord {
             term: 1,
             contents: Contents::Empty,
             may_be_outdated: false,
-            followers: Vec::new(),
+            followers: FollowerSet::default(),
             upstream_address: None,
             fallbacks: Vec::new(),
             votes: Vec::new(),
@@ -94,7 +105,9 @@ impl NodeRecord {
             previous_upstream_id: None,
             follows_primary: false,
             primary: None,
-            has_served: false,
+            resumption: None,
+            original_address: None,
+            is_clone: false,
         }
     }
 
@@ -126,39 +139,29 @@ impl NodeRecord {
         self.upstream_id = Some(node_id);
     }
 
-    /// Returns the remembered follower that `follower` stands for. A follower that lost its disk
-    /// has a new node id, and is recognized by its address if that is unambiguous.
-    pub fn find_follower(&self, follower: &Peer, is_empty: bool) -> Option<NodeId> {
-        if self
-            .followers
-            .iter()
-            .any(|peer| peer.node_id == follower.node_id)
-        {
-            return Some(follower.node_id);
-        }
-        let mut matches = self
-            .followers
-            .iter()
-            .filter(|peer| peer.address == follower.address);
-        match (matches.next(), matches.next()) {
-            (Some(peer), None) if is_empty => Some(peer.node_id),
-            _ => None,
+    /// Changes the followers of a primary.
+    pub fn update_followers(&mut self, change: impl FnOnce(&mut Vec<Peer>)) {
+        let mut peers = self.followers.peers.clone();
+        change(&mut peers);
+        let primary_id = Some(self.node_id);
+        if peers != self.followers.peers || primary_id != self.followers.primary_id {
+            self.followers = FollowerSet {
+                primary_id,
+                term: self.term,
+                version: self.followers.version + 1,
+                peers,
+            };
         }
     }
 
-    pub fn remember_follower(&mut self, follower: &Peer, is_empty: bool) {
-        let known_id = self.find_follower(follower, is_empty);
-        match self
-            .followers
-            .iter_mut()
-            .find(|peer| Some(peer.node_id) == known_id)
-        {
-            Some(peer) => *peer = follower.clone(),
-            None => self.followers.push(follower.clone()),
-        }
-        if self.followers.len() > MAX_REMEMBERED_FOLLOWERS {
-            self.followers.remove(0);
-        }
+    /// Adds `follower` to the followers of a primary, or updates its address.
+    pub fn add_follower(&mut self, follower: &Peer) {
+        self.update_followers(|peers| {
+            match (peers.iter_mut()).find(|peer| peer.node_id == follower.node_id) {
+                Some(peer) => peer.clone_from(follower),
+                None => peers.push(follower.clone()),
+            }
+        });
     }
 
     /// Returns the record in `directory`, and whether its file is a copy.
@@ -167,11 +170,18 @@ impl NodeRecord {
         directory: &Path,
     ) -> Result<Option<(Self, bool)>, StorageError> {
         let path = directory.join(NODE_FILE_NAME);
-        let Some(bytes) = FORMAT.read_file(file_system, &path)? else {
+        let decoded = match FORMAT.read_file(file_system, &path) {
+            Err(StorageError::UnsupportedFormat { version: 1, .. }) => {
+                let bytes = version_1::FORMAT.read_file(file_system, &path)?;
+                bytes.map(|bytes| version_1::decode_record(&bytes))
+            }
+            result => result?.map(|bytes| postcard::from_bytes(&bytes)),
+        };
+        let Some(decoded) = decoded else {
             return Ok(None);
         };
-        let (recorded_identity, record): (u128, Self) = postcard::from_bytes(&bytes)
-            .map_err(|error| StorageError::corrupt(&path, 0, error.to_string()))?;
+        let (recorded_identity, record): (u128, Self) =
+            decoded.map_err(|error| StorageError::corrupt(&path, 0, error.to_string()))?;
         let identity = file_system
             .get_file_identity(&path)
             .context("access", &path)?;

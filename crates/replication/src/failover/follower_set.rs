@@ -1,0 +1,64 @@
+//! Keeps the [`FollowerSet`](crate::protocol::FollowerSet) of a running primary current.
+//!
+//! An absent follower leaves the set, so that it blocks no later restart. That needs another
+//! follower which holds all its frames, and which will tell an old disk of later members.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waybill_engine::Database;
+use waybill_wal::Lsn;
+
+use super::tracker::FollowerProgress;
+use crate::{NodeId, NodeState, Peer};
+
+/// The members that have no connection: since when, and the last LSN that each may hold.
+#[derive(Default)]
+pub(super) struct AbsentFollowers(BTreeMap<NodeId, (Duration, Lsn)>);
+
+impl AbsentFollowers {
+    /// Stores the set without the followers that are no longer needed.
+    pub fn update_follower_set(
+        &mut self,
+        now: Duration,
+        node: &NodeState,
+        database: &Database,
+        live: &[FollowerProgress],
+    ) {
+        let (record, connected) = (node.get_record(), node.list_connected_followers());
+        let is_connected = |node_id| connected.iter().any(|peer| peer.node_id == node_id);
+        let memberships = database.get_memberships();
+        let removed_ids = (memberships.last()).map_or(&[][..], |last| &last.membership.removed_ids);
+        let durable_lsn = database.get_log().get_durable_position().lsn;
+        let timeout = node.options.timings.election_timeout;
+        let previous = std::mem::take(&mut self.0);
+        let mut dropped_ids = Vec::new();
+        for Peer { node_id, address } in &record.followers.peers {
+            if is_connected(*node_id) {
+                continue;
+            }
+            let (since, lsn) = *previous.get(node_id).unwrap_or(&(now, durable_lsn));
+            let is_covered =
+                now >= since + timeout && live.iter().any(|other| other.report.durable_lsn >= lsn);
+            let is_replaced = connected.iter().any(|peer| peer.address == *address);
+            if is_covered || is_replaced || removed_ids.contains(node_id) {
+                dropped_ids.push(*node_id);
+            } else {
+                self.0.insert(*node_id, (since, lsn));
+            }
+        }
+        // A follower can connect between the decision to drop it and the write.
+        let is_missing = |peer: &&Peer| {
+            !(record.followers.peers.iter()).any(|member| member.node_id == peer.node_id)
+        };
+        let missing: Vec<&Peer> = connected.iter().filter(is_missing).collect();
+        if !(dropped_ids.is_empty() && missing.is_empty()) {
+            node.try_update_record(|record| {
+                record.update_followers(|peers| {
+                    peers.retain(|peer| !dropped_ids.contains(&peer.node_id));
+                });
+                missing.iter().for_each(|peer| record.add_follower(peer));
+            });
+        }
+    }
+}

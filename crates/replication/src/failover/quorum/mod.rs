@@ -1,0 +1,252 @@
+//! Which sets of voters commit a frame, and which elect a primary. Pure functions.
+//!
+//! With `n` voters and `k` synchronous followers, `k + 1` voters commit, and a majority that also
+//! has at least `n - k` voters elects. A change of membership is joint: until its frame is
+//! committed, commits and elections must also satisfy the earlier memberships.
+//!
+//! A membership names the process of each voter. That process remembers each sync and vote. Any
+//! other process with its node id may run on an old disk, or be one of two. So a count leaves out
+//! one unconfirmed voter, unless it has all voters. Two quorums then intersect in a process that
+//! remembers, or in a node with its own disk, as long as at most one disk is old or cloned.
+
+use std::cmp::Reverse;
+
+use waybill_engine::{LoggedMembership, Membership, NodeId, Peer};
+
+use crate::protocol::{MemberState, Process};
+
+/// How far a process can answer for a voter, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Absent,
+    /// A node with another id has the voter's address, so the voter's disk is lost.
+    Replaced,
+    /// The process has the voter's node id, but the membership names another one.
+    Restarted,
+    Confirmed,
+}
+
+/// Returns the index of the voter for which the process of `peer` can answer, and how far.
+pub fn find_standing(
+    membership: &Membership,
+    peer: &Peer,
+    process: Process,
+) -> Option<(usize, Standing)> {
+    let voters = &membership.voters;
+    let Some(index) = (voters.iter()).position(|voter| voter.node_id == peer.node_id) else {
+        let index = (voters.iter()).position(|voter| voter.address == peer.address)?;
+        return Some((index, Standing::Replaced));
+    };
+    if process.is_trusted || membership.process_ids.get(&peer.node_id) == Some(&process.id) {
+        Some((index, Standing::Confirmed))
+    } else {
+        Some((index, Standing::Restarted))
+    }
+}
+
+/// The voters of one membership that have answered.
+pub struct Tally<'a> {
+    membership: &'a Membership,
+    /// By the index of the voter.
+    standings: Vec<Standing>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new<'b>(
+        membership: &'a Membership,
+        answers: impl IntoIterator<Item = (&'b Peer, Process)>,
+    ) -> Self {
+        let mut tally = Self {
+            membership,
+            standings: vec![Standing::Absent; membership.voters.len()],
+        };
+        for (peer, process) in answers {
+            tally.add_answer(peer, process);
+            // A voter can have moved to the address of a lost one.
+            for (voter, standing) in membership.voters.iter().zip(&mut tally.standings) {
+                if voter.address == peer.address {
+                    *standing = Standing::Replaced.max(*standing);
+                }
+            }
+        }
+        tally
+    }
+
+    fn add_answer(&mut self, peer: &Peer, process: Process) {
+        if let Some((index, standing)) = find_standing(self.membership, peer, process) {
+            self.standings[index] = self.standings[index].max(standing);
+        }
+    }
+
+    /// Returns whether `required_count` voters have answered, whichever one disk is old or cloned.
+    pub fn has_count(&self, required_count: usize) -> bool {
+        let certain_count =
+            self.count_voters(Standing::Confirmed) + self.count_unconfirmed().saturating_sub(1);
+        certain_count >= required_count
+            || (self.is_complete() && self.standings.len() >= required_count)
+    }
+
+    /// Returns whether all voters have answered, or all others and the replacement of one.
+    pub fn is_complete(&self) -> bool {
+        self.count_voters(Standing::Confirmed) + self.count_unconfirmed() == self.standings.len()
+            && self.standings != [Standing::Replaced]
+    }
+
+    /// Returns the addresses of the voters that have `standing`.
+    pub fn list_addresses(&self, standing: Standing) -> Vec<&'a str> {
+        let voters = self.membership.voters.iter().zip(&self.standings);
+        let matches = voters.filter(|(_, other)| **other == standing);
+        matches.map(|(peer, _)| peer.address.as_str()).collect()
+    }
+
+    /// A replacement is known to lack the voter's data, so it can only be the one that is left out.
+    fn count_unconfirmed(&self) -> usize {
+        self.count_voters(Standing::Restarted) + self.count_voters(Standing::Replaced).min(1)
+    }
+
+    fn count_voters(&self, standing: Standing) -> usize {
+        let standings = self.standings.iter();
+        standings.filter(|other| **other == standing).count()
+    }
+}
+
+/// Returns the number of voters that form a majority and intersect every committing set.
+pub fn get_election_size(membership: &Membership) -> usize {
+    let voter_count = membership.voters.len();
+    (voter_count / 2 + 1).max(voter_count.saturating_sub(membership.sync_follower_count))
+}
+
+/// Returns how many voters of `earlier` must hold a frame that `newest` commits, so that `earlier`
+/// cannot elect a primary that lacks it. That can be fewer than `k + 1`, which lets a primary
+/// replace its only follower. While that follower stays a voter it is needed too: otherwise it
+/// could elect the primary's old disk.
+fn get_blocking_size(earlier: &Membership, newest: &Membership) -> usize {
+    let is_retained = |voter: &&Peer| newest.find_voter(voter.node_id).is_some();
+    let retained_count = earlier.voters.iter().filter(is_retained).count();
+    (earlier.voters.len() + 1 - get_election_size(earlier)).max(retained_count.min(2))
+}
+
+/// Returns the highest of the `values` of processes that a committing set of voters has reached.
+pub fn find_quorum_value<T: Ord + Copy>(
+    memberships: &[LoggedMembership],
+    mut values: Vec<(&Peer, Process, T)>,
+) -> Option<T> {
+    values.sort_unstable_by_key(|(.., value)| Reverse(*value));
+    let (newest, earlier) = memberships.split_last()?;
+    let newest = &newest.membership;
+    let find_value = |membership, required_count, values: &[(&Peer, Process, T)]| {
+        let mut tally = Tally::new(membership, []);
+        values.iter().find_map(|&(peer, process, value)| {
+            tally.add_answer(peer, process);
+            tally.has_count(required_count).then_some(value)
+        })
+    };
+    let mut limit = None;
+    for LoggedMembership { membership, .. } in earlier {
+        let value = find_value(membership, get_blocking_size(membership, newest), &values)?;
+        limit = Some(limit.unwrap_or(value).min(value));
+    }
+    values.retain(|(peer, ..)| newest.find_voter(peer.node_id).is_some());
+    let value = find_value(newest, newest.sync_follower_count + 1, &values)?;
+    Some(limit.unwrap_or(value).min(value))
+}
+
+/// The nodes that have voted, or would vote, for a candidate.
+pub struct Support<'a> {
+    /// The memberships in the candidate's log.
+    pub memberships: &'a [LoggedMembership],
+    /// The term of the candidate's last frame.
+    pub log_term: u64,
+    /// The supporters, including the candidate.
+    pub supporters: &'a [&'a MemberState],
+}
+
+impl Support<'_> {
+    /// Returns whether the most advanced log of the supporters holds every acknowledged commit,
+    /// and no other candidate can win the same term.
+    pub fn is_lossless(&self) -> bool {
+        let intersects_commits = |membership: &Membership| {
+            membership.is_synchronous()
+                && (self.create_tally(membership)).has_count(get_election_size(membership))
+        };
+        // Each asynchronous promotion had the vote of a primary, so a voter's old disk hides none.
+        let names_all_primaries = |membership: &Membership| {
+            if membership.is_synchronous() {
+                (self.create_tally(membership)).has_count(membership.voters.len() / 2 + 1)
+            } else {
+                self.is_majority_of(membership)
+            }
+        };
+        let is_unanimous = |membership: &Membership| self.create_tally(membership).is_complete();
+        self.holds_in_each(intersects_commits)
+            || match self.get_standing_of_primaries() {
+                Standing::Confirmed => self.holds_in_each(names_all_primaries),
+                Standing::Restarted => self.holds_in_each(is_unanimous),
+                Standing::Absent | Standing::Replaced => false,
+            }
+    }
+
+    /// Returns whether no other candidate can win the same term. The old primary need not be
+    /// counted, because a majority of the others also intersects every majority of all voters.
+    pub fn is_exclusive(&self) -> bool {
+        self.holds_in_each(|membership| {
+            let supporting_count =
+                self.count_voters(membership) - usize::from(self.includes(membership.primary_id));
+            self.is_majority_of(membership) || 2 * supporting_count >= membership.voters.len()
+        })
+    }
+
+    pub fn includes(&self, node_id: NodeId) -> bool {
+        (self.supporters.iter()).any(|state| state.peer.node_id == node_id)
+    }
+
+    pub fn count_voters(&self, membership: &Membership) -> usize {
+        let voters = membership.voters.iter();
+        voters.filter(|peer| self.includes(peer.node_id)).count()
+    }
+
+    pub fn create_tally<'a>(&self, membership: &'a Membership) -> Tally<'a> {
+        let answers = self.supporters.iter();
+        Tally::new(
+            membership,
+            answers.map(|state| (&state.peer, state.process)),
+        )
+    }
+
+    fn is_majority_of(&self, membership: &Membership) -> bool {
+        2 * self.count_voters(membership) > membership.voters.len()
+    }
+
+    /// Returns the lowest standing of the nodes that may have led since the candidate's log. The
+    /// process of a primary holds all that it has acknowledged. Each primary after the one in that
+    /// log got a vote from one of any majority, so the supporters' votes name them all.
+    fn get_standing_of_primaries(&self) -> Standing {
+        let votes = self.supporters.iter().flat_map(|state| &state.votes);
+        let candidates = (votes.filter(|vote| vote.term > self.log_term))
+            .map(|vote| (vote.candidate.node_id, Some(&vote.process_id)));
+        let primary = self.memberships.last().map(|logged| {
+            let node_id = logged.membership.primary_id;
+            (node_id, logged.membership.process_ids.get(&node_id))
+        });
+        let get_standing = |(node_id, process_id)| {
+            let states = (self.supporters.iter()).filter(|state| state.peer.node_id == node_id);
+            let standings = states.map(|state| {
+                if state.process.is_trusted || Some(&state.process.id) == process_id {
+                    Standing::Confirmed
+                } else {
+                    Standing::Restarted
+                }
+            });
+            standings.max().unwrap_or(Standing::Absent)
+        };
+        (candidates.chain(primary).map(get_standing).min()).unwrap_or(Standing::Absent)
+    }
+
+    fn holds_in_each(&self, condition: impl Fn(&Membership) -> bool) -> bool {
+        !self.memberships.is_empty()
+            && (self.memberships.iter()).all(|logged| condition(&logged.membership))
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests;
