@@ -81,7 +81,10 @@ impl NodeState {
             },
         };
         membership.process_ids.insert(peer.node_id, self.process.id);
-        set_voter(&mut membership, &peer, &[]);
+        match (membership.voters.iter_mut()).find(|voter| voter.node_id == peer.node_id) {
+            Some(voter) => *voter = peer,
+            None => set_voter(&mut membership, &peer, &[]),
+        }
         membership
     }
 

@@ -152,6 +152,12 @@ impl QuorumTracker {
         let lsn = self.database.append_membership(membership);
         if let Some(progress) = &mut *progress {
             progress.lease.change_voters(membership, lsn);
+            // Otherwise the lag would be unknown until the next report of a new voter.
+            for FollowerProgress { peer, report, .. } in progress.followers.values() {
+                if let Some(time) = report.heartbeat_time {
+                    (progress.lease).record_answer(peer.node_id, time, report.durable_lsn);
+                }
+            }
         }
         lsn
     }
