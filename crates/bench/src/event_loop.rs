@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +17,7 @@ use mio::{Events, Interest, Poll, Token};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -25,15 +25,18 @@ use rustix::time::{
 use waybill_client::Connector;
 
 use crate::Statistics;
+use crate::link_route::{LinkRoute, RouteAction};
 use crate::pipeline::{Pipeline, Traffic};
+use crate::routes::{Endpoint, Routes};
 use crate::socket::Socket;
 
 const TIMER_TOKEN: Token = Token(usize::MAX);
 /// Bounds the timer interrupts of a thread, and so also the delay that pacing adds to a request.
 const MIN_TIMER_DELAY: Duration = Duration::from_micros(50);
 /// Bounds the delay of a reconnect, and of noticing that the load has been stopped.
-const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
-const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A connection that has awaited a reply for this long causes a refresh of the routes.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Small, so that requests which become due do not wait for a long batch of replies.
 const MAX_EVENTS_PER_POLL: usize = 32;
@@ -51,6 +54,9 @@ pub(crate) struct Assignment {
     /// The index among all connections of the traffic, the address and the socket of each connection.
     pub sockets: Vec<(u32, String, std::net::TcpStream)>,
     pub connector: Connector,
+    pub routes: Routes,
+    /// How long a connection awaits a reply from a node that is no longer among `routes`.
+    pub reply_timeout: Duration,
     pub depth: u32,
     pub statistics: Arc<Mutex<Statistics>>,
     pub is_stopped: Arc<AtomicBool>,
@@ -58,9 +64,9 @@ pub(crate) struct Assignment {
 
 struct Link<T: Traffic> {
     connection_index: u32,
-    /// The address as it was given, which a certificate must name.
-    address: String,
-    resolved_address: SocketAddr,
+    route: LinkRoute,
+    /// The last time at which the link was opened, received a reply, or had no request in flight.
+    silence_start: Instant,
     /// `None` while waiting to reconnect.
     stream: Option<Socket>,
     pipeline: Pipeline<T>,
@@ -69,6 +75,8 @@ struct Link<T: Traffic> {
 pub(crate) struct EventLoop<T: Traffic> {
     traffic: T,
     connector: Connector,
+    routes: Routes,
+    reply_timeout: Duration,
     rng: SmallRng,
     poll: Poll,
     /// `epoll_wait` rounds its timeout up to a millisecond, which would count as latency.
@@ -80,8 +88,7 @@ pub(crate) struct EventLoop<T: Traffic> {
     slot_count: usize,
     /// Links that have new output.
     unflushed_links: Vec<usize>,
-    /// The time of the next connection attempt of each disconnected link, earliest first.
-    reconnects: VecDeque<(Instant, usize)>,
+    next_route_check_time: Instant,
     /// `None` runs a closed loop.
     schedule: Option<Schedule>,
     issued_count: u64,
@@ -99,13 +106,16 @@ impl<T: Traffic> EventLoop<T> {
         let mut links = Vec::new();
         for (connection_index, address, socket) in assignment.sockets {
             socket.set_nonblocking(true)?;
-            let resolved_address = socket.peer_addr()?;
+            let socket_addresses = vec![socket.peer_addr()?];
             let stream = register_stream(&poll, TcpStream::from_std(socket), links.len())?;
             let stream = Socket::new(stream, &address, &assignment.connector)?;
             links.push(Link {
                 connection_index,
-                address,
-                resolved_address,
+                route: LinkRoute::new(Endpoint {
+                    address,
+                    socket_addresses,
+                }),
+                silence_start: Instant::now(),
                 stream: Some(stream),
                 pipeline: Pipeline::new(),
             });
@@ -117,6 +127,8 @@ impl<T: Traffic> EventLoop<T> {
         Ok(Self {
             traffic,
             connector: assignment.connector,
+            routes: assignment.routes,
+            reply_timeout: assignment.reply_timeout,
             rng: SmallRng::from_rng(&mut rand::rng()),
             poll,
             timer,
@@ -125,7 +137,7 @@ impl<T: Traffic> EventLoop<T> {
             slot_count,
             links,
             unflushed_links: Vec::new(),
-            reconnects: VecDeque::new(),
+            next_route_check_time: Instant::now(),
             schedule: None,
             issued_count: 0,
             receive_buffer: vec![0; RECEIVE_BUFFER_BYTES].into(),
@@ -153,7 +165,9 @@ impl<T: Traffic> EventLoop<T> {
             if stop_time.elapsed() > DRAIN_TIMEOUT {
                 let count = self.slot_count - self.free_slots.len();
                 let message = format!("{count} requests got no reply within {DRAIN_TIMEOUT:?}");
-                self.statistics.lock().errors.record(message);
+                let mut statistics = self.statistics.lock();
+                statistics.errors.record(message);
+                statistics.unanswered_count += count as u64;
                 break;
             }
             self.handle_events(&mut events)?;
@@ -179,6 +193,9 @@ impl<T: Traffic> EventLoop<T> {
             // If output remains, the link is either listed or waiting to become writable.
             if link.pipeline.output.is_empty() {
                 self.unflushed_links.push(link_index);
+            }
+            if link.pipeline.get_unanswered_count() == 0 {
+                link.silence_start = now;
             }
             let request = (self.traffic).generate_request(&mut self.rng, link.connection_index);
             link.pipeline.add_request(request, due_time);
@@ -211,7 +228,10 @@ impl<T: Traffic> EventLoop<T> {
     }
 
     fn handle_events(&mut self, events: &mut Events) -> io::Result<()> {
-        match self.poll.poll(events, Some(MAX_POLL_TIMEOUT)) {
+        let timeout = self
+            .next_route_check_time
+            .saturating_duration_since(Instant::now());
+        match self.poll.poll(events, Some(timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             result => result?,
         }
@@ -225,13 +245,43 @@ impl<T: Traffic> EventLoop<T> {
                 self.flush_link(link_index);
             }
         }
-        while let Some(&(time, link_index)) = self.reconnects.front()
-            && time <= Instant::now()
+        let now = Instant::now();
+        if now >= self.next_route_check_time || self.routes.endpoints.has_changed().unwrap_or(false)
         {
-            self.reconnects.pop_front();
-            self.reconnect_link(link_index);
+            self.next_route_check_time = now + ROUTE_CHECK_INTERVAL;
+            self.check_routes(now);
         }
         Ok(())
+    }
+
+    fn check_routes(&mut self, now: Instant) {
+        let endpoints: Vec<Endpoint> = self.routes.endpoints.borrow_and_update().clone();
+        let mut needs_refresh = false;
+        for link_index in 0..self.links.len() {
+            let link = &mut self.links[link_index];
+            let silence: Duration = match link.pipeline.get_unanswered_count() {
+                0 => Duration::ZERO,
+                _ => now - link.silence_start,
+            };
+            needs_refresh |= link.stream.is_none() || silence > SILENCE_THRESHOLD;
+            match link
+                .route
+                .choose_action(&endpoints, silence > self.reply_timeout, now)
+            {
+                RouteAction::Keep => {}
+                RouteAction::Connect => self.reconnect_link(link_index, now),
+                RouteAction::Abandon => {
+                    let cause = format!(
+                        "no reply for {silence:.0?}, and the client has chosen another node"
+                    );
+                    self.disconnect_link(link_index, &cause);
+                    self.next_route_check_time = now;
+                }
+            }
+        }
+        if needs_refresh {
+            self.routes.request_refresh();
+        }
     }
 
     fn read_link(&mut self, link_index: usize, is_closing: bool) {
@@ -255,10 +305,13 @@ impl<T: Traffic> EventLoop<T> {
             }
         };
         let answered_count = initial_count - link.pipeline.get_unanswered_count();
-        (self.free_slots).extend(std::iter::repeat_n(
-            (link_index, Instant::now()),
-            answered_count,
-        ));
+        if answered_count > 0 {
+            link.route.record_reply();
+            link.silence_start = Instant::now();
+            let slot = (link_index, link.silence_start);
+            self.free_slots
+                .extend(std::iter::repeat_n(slot, answered_count));
+        }
         if let Err(cause) = result {
             self.disconnect_link(link_index, &cause);
         }
@@ -276,17 +329,22 @@ impl<T: Traffic> EventLoop<T> {
     fn disconnect_link(&mut self, link_index: usize, cause: &str) {
         let link = &mut self.links[link_index];
         link.stream = None;
-        let description = format!("{}: {cause}", link.address);
+        link.route.record_disconnect(Instant::now());
+        let description = format!("{}: {cause}", link.route.endpoint.address);
         self.statistics.lock().errors.record(description);
-        (self.reconnects).push_back((Instant::now() + RECONNECT_DELAY, link_index));
     }
 
-    fn reconnect_link(&mut self, link_index: usize) {
+    fn reconnect_link(&mut self, link_index: usize, now: Instant) {
         let link = &mut self.links[link_index];
         link.pipeline.restart();
-        let stream = TcpStream::connect(link.resolved_address);
+        link.silence_start = now;
+        let endpoint: &Endpoint = &link.route.endpoint;
+        let stream = match endpoint.socket_addresses.choose(&mut self.rng) {
+            Some(&address) => TcpStream::connect(address),
+            None => Err(io::ErrorKind::AddrNotAvailable.into()),
+        };
         let stream = stream.and_then(|stream| register_stream(&self.poll, stream, link_index));
-        match stream.and_then(|stream| Socket::new(stream, &link.address, &self.connector)) {
+        match stream.and_then(|stream| Socket::new(stream, &endpoint.address, &self.connector)) {
             Ok(stream) => link.stream = Some(stream),
             Err(error) => self.disconnect_link(link_index, &error.to_string()),
         }

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use serde::Serialize;
-use waybill_client::{Client, Import, Lsn, Query, Row};
+use waybill_client::{Import, Lsn, Query, Row};
 
 use crate::ledger::{TrackingNumber, append_rows, put_shipments};
+use crate::node_probe::NodeProbe;
 use crate::plain_commit::commit_import;
 use crate::text::{Text, format_hex};
 use crate::{Failures, RowStyle, Topology};
@@ -74,6 +75,8 @@ pub struct ImportReport {
     pub probe_count: u64,
     /// Nodes that showed a part of the import, or showed it at other LSNs than from its commit on.
     pub wrong_answers: Failures,
+    /// Nodes that failed a probe, and were not probed further.
+    pub errors: Failures,
 }
 
 /// What the probes of one node have seen.
@@ -83,6 +86,7 @@ struct Observations {
     last_absent_lsn: Option<Lsn>,
     first_present_lsn: Option<Lsn>,
     first_partial_lsn: Option<Lsn>,
+    error: Option<waybill_client::Error>,
 }
 
 impl Observations {
@@ -111,15 +115,13 @@ impl Observations {
 }
 
 /// Imports the shipments that have `indexes`, which must not be empty, while probing every
-/// node. Returns when every node has applied the import.
+/// node. Returns when every node has applied the import or failed a probe.
 pub async fn run_checked_import(
     topology: &Topology,
     indexes: Range<u64>,
     style: RowStyle,
     mode: ImportMode,
 ) -> Result<ImportReport> {
-    let nodes = topology.get_addresses();
-    let nodes = try_join_all(nodes.map(|address| topology.connect_client(address))).await?;
     let row_count = indexes.end - indexes.start;
     let get_probe = |position| {
         let index = indexes.start + (row_count - 1) * position / (PROBE_ROW_COUNT - 1);
@@ -129,20 +131,30 @@ pub async fn run_checked_import(
 
     let commit_lsn = Cell::new(None);
     let send_import = async {
-        let primary = topology.connect_client(&topology.primary).await?;
+        let primary = topology.connect_cluster_client().await?;
         let start = Instant::now();
         let mut import = primary.begin_import().await?;
         mode.send_rows(&mut import, indexes.clone(), style).await?;
         let lsn = commit_import(&primary, import).await?;
         commit_lsn.set(Some(lsn));
-        Ok((lsn, start.elapsed()))
+        anyhow::Ok((lsn, start.elapsed()))
     };
-    let probes = nodes.iter();
-    let probes = try_join_all(probes.map(|node| probe_node(node, &queries, mode, &commit_lsn)));
-    let ((lsn, duration), observations) = tokio::try_join!(send_import, probes)?;
+    let probes = join_all(topology.get_addresses().map(|address| {
+        probe_node(
+            NodeProbe::new(address, &topology.connector),
+            &queries,
+            mode,
+            &commit_lsn,
+        )
+    }));
+    let ((lsn, duration), observations) =
+        tokio::try_join!(send_import, async { Ok(probes.await) })?;
 
-    let mut wrong_answers = Failures::default();
+    let (mut wrong_answers, mut errors) = (Failures::default(), Failures::default());
     for (address, observations) in topology.get_addresses().zip(&observations) {
+        if let Some(error) = &observations.error {
+            errors.record(format!("import probe of {address}: {error}"));
+        }
         if let Some(violation) = observations.find_violation(lsn) {
             wrong_answers.record(format!("{address}: {violation}"));
         }
@@ -153,19 +165,28 @@ pub async fn run_checked_import(
         duration_s: duration.as_secs_f64(),
         probe_count: observations.iter().map(|node| node.probe_count).sum(),
         wrong_answers,
+        errors,
     })
 }
 
-/// Probes `node` until it has answered at or above `commit_lsn`.
+/// Probes `node` until it has answered at or above `commit_lsn`, or has failed.
 async fn probe_node(
-    node: &Client,
+    mut node: NodeProbe<'_>,
     queries: &[Query],
     mode: ImportMode,
     commit_lsn: &Cell<Option<Lsn>>,
-) -> waybill_client::Result<Observations> {
+) -> Observations {
     let mut observations = Observations::default();
     loop {
-        let reply = node.read(queries).await?;
+        let reply = match node.read_at(commit_lsn.get().unwrap_or(0), queries).await {
+            Ok(reply) => reply,
+            Err(error) => {
+                return Observations {
+                    error: Some(error),
+                    ..observations
+                };
+            }
+        };
         let rows = reply
             .results
             .iter()
@@ -173,8 +194,8 @@ async fn probe_node(
             .filter(|row| mode.is_applied_to(row));
         observations.record_probe(reply.lsn, rows.count() as u64);
         match commit_lsn.get() {
-            Some(lsn) if reply.lsn >= lsn => return Ok(observations),
-            Some(lsn) => node.observe_lsn(lsn),
+            Some(lsn) if reply.lsn >= lsn => return observations,
+            Some(_) => {}
             None => tokio::time::sleep(PROBE_INTERVAL).await,
         }
     }

@@ -4,13 +4,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::{MissedTickBehavior, interval};
-use waybill_client::{Client, Lsn, Row};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use waybill_client::{Backoff, Client, Lsn, Query, Row};
 
 use crate::ledger::get_unix_micros;
+use crate::node_probe::NodeProbe;
 use crate::plain_commit::commit_operations;
 use crate::{Statistics, Topology};
 
@@ -26,56 +27,61 @@ struct Heartbeat {
 }
 
 /// Records one latency per heartbeat and follower in `statistics`, until `is_stopped` is set and
-/// every follower has returned the last heartbeat.
+/// every follower has returned the last heartbeat or is down.
 pub(crate) async fn measure_lag(
     topology: &Topology,
     statistics: &Mutex<Statistics>,
     is_stopped: &AtomicBool,
 ) -> Result<()> {
-    let primary = topology.connect_client(&topology.primary).await?;
-    let followers = topology.followers.iter();
-    let followers = try_join_all(followers.map(|address| topology.connect_client(address))).await?;
+    let client = topology.connect_cluster_client().await?;
     let (sender, _) = broadcast::channel(MAX_QUEUED_HEARTBEATS);
-    let watchers = followers.iter();
-    let watchers = watchers.map(|client| watch_follower(client, sender.subscribe(), statistics));
-    let watchers = join_all(watchers);
-    let (result, _) = tokio::join!(write_heartbeats(&primary, sender, is_stopped), watchers);
-    result
+    let watchers = join_all(topology.followers.iter().map(|address| {
+        let follower = NodeProbe::new(address, &topology.connector);
+        watch_follower(follower, sender.subscribe(), statistics)
+    }));
+    tokio::join!(
+        write_heartbeats(&client, sender, statistics, is_stopped),
+        watchers
+    );
+    Ok(())
 }
 
 async fn write_heartbeats(
-    primary: &Client,
+    client: &Client,
     sender: broadcast::Sender<Heartbeat>,
+    statistics: &Mutex<Statistics>,
     is_stopped: &AtomicBool,
-) -> Result<()> {
+) {
     let mut timer = interval(HEARTBEAT_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut sequence = get_unix_micros() as i64;
     while sender.receiver_count() > 0 && !is_stopped.load(Ordering::Relaxed) {
         timer.tick().await;
         sequence += 1;
-        let lsn = commit_operations(primary, |command| {
+        let result = commit_operations(client, |command| {
             command.add("PUT").add("heartbeat").add("0");
             command.add("1").add("sequence").add_integer(sequence);
         })
-        .await?;
-        // This fails only if every follower has been given up, which ends the loop.
-        let _ = sender.send(Heartbeat {
-            sequence,
-            lsn,
-            acknowledged_at: Instant::now(),
-        });
+        .await;
+        match result {
+            Ok(lsn) => drop(sender.send(Heartbeat {
+                sequence,
+                lsn,
+                acknowledged_at: Instant::now(),
+            })),
+            Err(error) => (statistics.lock().errors).record(format!("heartbeat: {error}")),
+        }
     }
-    Ok(())
 }
 
-/// Gives up on a follower that does not return a heartbeat within the client's retry timeout.
+/// A failed read counts as an error, and skips the heartbeats until the next attempt.
 async fn watch_follower(
-    follower: &Client,
+    mut follower: NodeProbe<'_>,
     mut heartbeats: broadcast::Receiver<Heartbeat>,
     statistics: &Mutex<Statistics>,
 ) {
     let (mut visible_sequence, mut read_at) = (0, Instant::now());
+    let mut backoff = Backoff::new();
     loop {
         let heartbeat = match heartbeats.recv().await {
             Ok(heartbeat) => heartbeat,
@@ -85,26 +91,31 @@ async fn watch_follower(
         let mut result = Ok(visible_sequence);
         if visible_sequence < heartbeat.sequence {
             // The follower holds the read until it has applied the LSN, so no polling is needed.
-            follower.observe_lsn(heartbeat.lsn);
-            result = read_sequence(follower).await;
+            result = read_sequence(&mut follower, heartbeat.lsn).await;
             read_at = Instant::now();
         }
-        let mut statistics = statistics.lock();
-        statistics
-            .latency
-            .record(read_at.saturating_duration_since(heartbeat.acknowledged_at));
+        let lag = read_at.saturating_duration_since(heartbeat.acknowledged_at);
+        statistics.lock().latency.record(lag);
         match result {
             Ok(sequence) if sequence >= heartbeat.sequence => visible_sequence = sequence,
-            Ok(sequence) => statistics.wrong_answers.record(format!(
+            Ok(sequence) => statistics.lock().wrong_answers.record(format!(
                 "a read with MINLSN {} returned heartbeat {sequence}, expected at least {}",
                 heartbeat.lsn, heartbeat.sequence
             )),
-            Err(error) => return statistics.errors.record(format!("lag probe: {error}")),
+            Err(error) => {
+                (statistics.lock().errors).record(format!("lag probe: {error}"));
+                sleep(backoff.next_delay()).await;
+                heartbeats = heartbeats.resubscribe();
+            }
         }
     }
 }
 
-async fn read_sequence(follower: &Client) -> waybill_client::Result<i64> {
-    let row = follower.get::<Row>("heartbeat", "0").await?;
+async fn read_sequence(follower: &mut NodeProbe<'_>, min_lsn: Lsn) -> waybill_client::Result<i64> {
+    let queries = [Query::get("heartbeat", "0")];
+    let row = follower
+        .read_at(min_lsn, &queries)
+        .await?
+        .take_row::<Row>(0)?;
     row.map_or(Ok(0), |row| row.get("sequence"))
 }

@@ -16,6 +16,7 @@ use crate::lag::measure_lag;
 use crate::ledger::EventId;
 use crate::pipeline::Traffic;
 use crate::reads::ReadTraffic;
+use crate::routes::{Destination, Routes};
 use crate::statistics::Failures;
 use crate::{LoadOptions, Rate, Statistics};
 
@@ -43,6 +44,22 @@ impl Topology {
     /// Returns a client that reads from the node at `address`.
     pub async fn connect_client(&self, address: &str) -> waybill_client::Result<Client> {
         Client::connect_with([address], &self.connector).await
+    }
+
+    /// Returns a client of all nodes, which follows a failover.
+    pub(crate) async fn connect_cluster_client(&self) -> waybill_client::Result<Client> {
+        Client::connect_with(self.get_addresses(), &self.connector).await
+    }
+
+    /// Returns the same nodes with their current roles.
+    pub(crate) async fn refresh_roles(&self) -> waybill_client::Result<Self> {
+        let primary: String = self.connect_cluster_client().await?.find_primary().await?;
+        let followers = self.get_addresses().filter(|&address| *address != primary);
+        Ok(Self {
+            followers: followers.cloned().collect(),
+            primary,
+            connector: self.connector.clone(),
+        })
     }
 
     fn get_read_addresses(&self) -> &[String] {
@@ -94,7 +111,9 @@ impl LoadStatistics {
 /// The settings that commits and reads have in common.
 struct TrafficShape<'a> {
     addresses: &'a [String],
-    connector: &'a Connector,
+    topology: &'a Topology,
+    destination: Destination,
+    reply_timeout: Duration,
     rate: Rate,
     connection_count: u32,
     depth: u32,
@@ -141,7 +160,7 @@ struct Worker {
     thread: BackgroundThread<()>,
 }
 
-/// Running commits, reads and lag probes. They reconnect and resend when a node fails.
+/// Running commits, reads and lag probes. They follow a failover, and resend their requests.
 pub struct Load {
     is_stopped: Arc<AtomicBool>,
     commit_workers: Vec<Worker>,
@@ -157,7 +176,10 @@ impl Load {
         let reads = ReadTraffic::new(options, first_event_id)?;
         let commit_shape = TrafficShape {
             addresses: std::slice::from_ref(&topology.primary),
-            connector: &topology.connector,
+            topology,
+            destination: Destination::Primary,
+            // The replies of a replaced primary are void.
+            reply_timeout: Duration::ZERO,
             rate: options.commit_rate,
             connection_count: options.commit_connections,
             depth: options.commit_depth,
@@ -165,7 +187,9 @@ impl Load {
         };
         let read_shape = TrafficShape {
             addresses: topology.get_read_addresses(),
-            connector: &topology.connector,
+            topology,
+            destination: Destination::Readers,
+            reply_timeout: Duration::from_millis(options.read_timeout_ms.into()),
             rate: options.read_rate,
             connection_count: options.read_connections,
             depth: options.read_depth,
@@ -218,12 +242,15 @@ impl Load {
         shape: &TrafficShape,
     ) -> Result<Vec<Worker>> {
         let socket_groups = shape.open_sockets()?;
+        let routes = Routes::start(shape.topology, shape.destination)?;
         let thread_count = socket_groups.len() as f64;
         let start_worker = |(thread_index, sockets)| {
             let statistics = Arc::<Mutex<Statistics>>::default();
             let assignment = Assignment {
                 sockets,
-                connector: shape.connector.clone(),
+                connector: shape.topology.connector.clone(),
+                routes: routes.clone(),
+                reply_timeout: shape.reply_timeout,
                 depth: shape.depth,
                 statistics: statistics.clone(),
                 is_stopped: self.is_stopped.clone(),

@@ -97,6 +97,10 @@ pub struct LoadOptions {
     /// Generator threads for reads [default: by rate and core count].
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub read_threads: Option<u32>,
+    /// Milliseconds without a reply after which reads leave a node that the client avoids. That
+    /// counts as an error.
+    #[arg(long, default_value_t = 1000, value_name = "MS")]
+    pub read_timeout_ms: u32,
     /// Shipments that commits and reads address. Missing ones are created first.
     #[arg(long, default_value_t = 2_000_000, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 31))]
     pub shipments: u64,

@@ -34,6 +34,7 @@ pub(crate) struct TrafficReport {
     rate: u64,
     latency_ms: Percentiles,
     send_delay_ms: Percentiles,
+    unanswered_count: u64,
 }
 
 impl TrafficReport {
@@ -41,6 +42,7 @@ impl TrafficReport {
         Self {
             rate: (statistics.success_count as f64 / duration.as_secs_f64()).round() as u64,
             latency_ms: statistics.latency.get_percentiles(),
+            unanswered_count: statistics.unanswered_count,
             send_delay_ms: statistics.send_delay.get_percentiles(),
         }
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep, sleep_until};
-use waybill_client::Client;
 
 use crate::background::BackgroundThread;
 use crate::ledger::get_unix_micros;
@@ -37,7 +36,8 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
         options.load.shape.get_counter_table()
     };
     // This also waits until every follower has the shipments.
-    let initial_sums = sum_counters_by_node(topology, &primary, table).await?;
+    let initial_sums = sum_counters_by_node(topology, table).await?;
+    let initial_sums: Vec<u64> = initial_sums.into_iter().collect::<Result<_>>()?;
 
     let load = Load::start(topology, &options.load)?;
     sleep(Duration::from_secs(options.warm_up.into())).await;
@@ -53,14 +53,17 @@ pub async fn run_benchmark(topology: &Topology, options: &BenchOptions) -> Resul
     let figures = PeriodReport::new(&measurement.statistics, duration, duration);
     total.merge(measurement.statistics);
 
-    let (errors, mut wrong_answers) = (total.get_errors(), total.get_wrong_answers());
+    let (mut errors, mut wrong_answers) = (total.get_errors(), total.get_wrong_answers());
+    errors.merge(measurement.failed_imports);
     for import in &measurement.imports {
+        errors.merge(import.errors.clone());
         wrong_answers.merge(import.wrong_answers.clone());
     }
     let commit_count = total.commits.success_count;
     if !options.load.read_only {
         let expected_sum = initial_sums[0] + commit_count;
-        wrong_answers.merge(check_counters(topology, &primary, table, expected_sum).await?);
+        let topology = topology.refresh_roles().await?;
+        wrong_answers.merge(check_counters(&topology, table, expected_sum, &mut errors).await?);
     }
 
     let import_durations = measurement.imports.iter().map(|import| import.duration_s);
@@ -96,6 +99,7 @@ struct Measurement<'a> {
     window_count: u32,
     failed_window_count: u32,
     imports: Vec<ImportReport>,
+    failed_imports: Failures,
 }
 
 impl<'a> Measurement<'a> {
@@ -108,6 +112,7 @@ impl<'a> Measurement<'a> {
             window_count: 0,
             failed_window_count: 0,
             imports: Vec::new(),
+            failed_imports: Failures::default(),
         }
     }
 
@@ -137,9 +142,13 @@ impl<'a> Measurement<'a> {
                     running_import = Some(start_import(topology, self.options)?);
                 }
                 Some(result) = async { Some(running_import.as_mut()?.join().await) } => {
-                    let report = result.context("an import failed")?;
-                    print_record(&Record::Import(&report), self.options)?;
-                    self.imports.push(report);
+                    match result {
+                        Ok(report) => {
+                            print_record(&Record::Import(&report), self.options)?;
+                            self.imports.push(report);
+                        }
+                        Err(error) => self.failed_imports.record(format!("import: {error:#}")),
+                    }
                     running_import = None;
                 }
             }
@@ -149,7 +158,8 @@ impl<'a> Measurement<'a> {
     fn get_next_import_start(&self) -> Option<Duration> {
         let interval = Duration::from_secs(self.options.import_interval.into());
         let has_imports = !interval.is_zero() && !self.options.load.read_only;
-        has_imports.then(|| FIRST_IMPORT_DELAY + interval * self.imports.len() as u32)
+        let ended_count = self.imports.len() as u32 + self.failed_imports.count as u32;
+        has_imports.then(|| FIRST_IMPORT_DELAY + interval * ended_count)
     }
 
     fn record_window(&mut self, statistics: LoadStatistics, end: Duration) -> Result<()> {
@@ -191,34 +201,37 @@ fn start_import(
 }
 
 /// Returns the sum of the counters of each node, once it has the primary's current state.
-async fn sum_counters_by_node(
-    topology: &Topology,
-    primary: &Client,
-    table: &str,
-) -> Result<Vec<u64>> {
-    let mut sums = vec![sum_counters(primary, table).await?];
+/// Fails if the primary does.
+async fn sum_counters_by_node(topology: &Topology, table: &str) -> Result<Vec<Result<u64>>> {
+    let primary = topology.connect_client(&topology.primary).await?;
+    let mut sums = vec![Ok(sum_counters(&primary, table).await?)];
     for address in &topology.followers {
-        let follower = topology.connect_client(address).await?;
-        follower.observe_lsn(primary.get_session_lsn());
-        let sum = sum_counters(&follower, table).await;
-        sums.push(sum.with_context(|| format!("cannot read the counters of {address}"))?);
+        let sum = async {
+            let follower = topology.connect_client(address).await?;
+            follower.observe_lsn(primary.get_session_lsn());
+            sum_counters(&follower, table).await
+        };
+        sums.push((sum.await).with_context(|| format!("cannot read the counters of {address}")));
     }
     Ok(sums)
 }
 
+/// Returns the mismatches, and adds the followers that cannot be read to `errors`.
 async fn check_counters(
     topology: &Topology,
-    primary: &Client,
     table: &str,
     expected: u64,
+    errors: &mut Failures,
 ) -> Result<Failures> {
     let mut mismatches = Failures::default();
-    let sums = sum_counters_by_node(topology, primary, table).await?;
+    let sums = sum_counters_by_node(topology, table).await?;
     for (address, sum) in topology.get_addresses().zip(sums) {
-        if sum != expected {
-            mismatches.record(format!(
+        match sum {
+            Ok(sum) if sum == expected => {}
+            Ok(sum) => mismatches.record(format!(
                 "the counters of {address} sum to {sum}, expected {expected}"
-            ));
+            )),
+            Err(error) => errors.record(format!("{error:#}")),
         }
     }
     Ok(mismatches)

@@ -107,6 +107,8 @@ pub struct Statistics {
     pub send_delay: Durations,
     /// Requests whose reply passed all checks.
     pub success_count: u64,
+    /// Requests that still had no reply when the generator exited.
+    pub unanswered_count: u64,
     /// The events of the acknowledged commits.
     pub committed_events: EventSet,
     /// The events that reads returned.
@@ -123,6 +125,7 @@ impl Statistics {
         self.latency.drain_from(&mut other.latency);
         self.send_delay.drain_from(&mut other.send_delay);
         self.success_count += std::mem::take(&mut other.success_count);
+        self.unanswered_count += std::mem::take(&mut other.unanswered_count);
         self.returned_event_count += std::mem::take(&mut other.returned_event_count);
         (self.committed_events).merge(std::mem::take(&mut other.committed_events));
         self.errors.merge(std::mem::take(&mut other.errors));

@@ -13,7 +13,7 @@ use crate::harness::{
 const NO_ELECTION: &str = "--election-timeout 1h";
 
 /// Returns a primary with the table `t`, and its followers, once all of them are voters.
-fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) -> [Node; N] {
+pub fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) -> [Node; N] {
     let primary = Node::create_primary(arguments);
     let follower = |_| Node::create_follower_on(Disk::create_plain(), &primary.address, arguments);
     let mut nodes: Vec<_> = (1..N).map(follower).collect();

@@ -2,10 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustix::process::Signal;
 use tempfile::tempdir;
 use waybill_client::{Client, Row, Scan, Transaction};
 
-use crate::harness::{TestCluster, build_command, run_command, wait_until};
+use crate::failover::start_cluster;
+use crate::harness::{Node, TestCluster, build_command, run_command, wait_until};
 
 const SMALL_LOAD: &str = "bench --json --shipments 100 --commit-rate 500 --commit-connections 8 \
                           --read-rate 1000 --read-connections 4 --import-rows 5000 --warm-up 0";
@@ -91,6 +93,40 @@ async fn bench_reports_missing_events() {
         description.contains("contradicts scan_count"),
         "{description}"
     );
+}
+
+#[test]
+fn bench_continues_after_a_node_dies_or_freezes() {
+    for (node_index, signal) in [
+        (0, Signal::KILL),
+        (0, Signal::STOP),
+        (1, Signal::KILL),
+        (1, Signal::STOP),
+    ] {
+        let nodes: [Node; 3] = start_cluster(1, "");
+        let mut command = build_command(&format!("{SMALL_LOAD} --duration 5"));
+        command.args(["--address", &nodes[0].address]);
+        let output = std::thread::scope(|scope| {
+            let bench = scope.spawn(|| run_command(&mut command));
+            wait_until("the load has begun", || {
+                nodes[2]
+                    .connect()
+                    .execute("READ SCAN events LIMIT 20")
+                    .matches("detail")
+                    .count()
+                    == 20
+            });
+            nodes[node_index].send_signal(signal);
+            bench.join().unwrap()
+        });
+        let summary = output.expect_status(4).parse_json_lines().pop().unwrap();
+        assert!(summary["errors"]["count"].as_u64() > Some(0), "{summary}");
+
+        // A read or commit that had stayed with the failed node would have no reply.
+        for traffic in ["commits", "reads"] {
+            assert_eq!(summary[traffic]["unanswered_count"], 0, "{summary}");
+        }
+    }
 }
 
 #[test]

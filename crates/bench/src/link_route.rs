@@ -1,0 +1,115 @@
+//! Decides when a connection is replaced, and by one to which node. Performs no I/O.
+
+use std::time::Instant;
+
+use rand::seq::IndexedRandom;
+use waybill_client::Backoff;
+
+use crate::routes::Endpoint;
+
+/// What the event loop must do with a connection.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum RouteAction {
+    Keep,
+    /// Close it and record an error.
+    Abandon,
+    /// Replace it with one to [`LinkRoute::endpoint`].
+    Connect,
+}
+
+pub(crate) struct LinkRoute {
+    /// The first node. The link returns to it, so that a node which recovers gets its share again.
+    initial_address: String,
+    pub endpoint: Endpoint,
+    backoff: Backoff,
+    /// The time of the next connection attempt; `None` while there is a connection.
+    retry_time: Option<Instant>,
+}
+
+impl LinkRoute {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self {
+            initial_address: endpoint.address.clone(),
+            endpoint,
+            backoff: Backoff::new(),
+            retry_time: None,
+        }
+    }
+
+    pub fn record_reply(&mut self) {
+        self.backoff = Backoff::new();
+    }
+
+    pub fn record_disconnect(&mut self, now: Instant) {
+        self.retry_time = Some(now + self.backoff.next_delay());
+    }
+
+    /// `has_timed_out` means that the node has left a request unanswered for the reply timeout.
+    pub fn choose_action(
+        &mut self,
+        routes: &[Endpoint],
+        has_timed_out: bool,
+        now: Instant,
+    ) -> RouteAction {
+        let find_route = |address: &str| routes.iter().find(|route| route.address == address);
+        let initial: Option<&Endpoint> = find_route(&self.initial_address);
+        let target: &Endpoint = initial
+            .or_else(|| find_route(&self.endpoint.address))
+            .or_else(|| routes.choose(&mut rand::rng()))
+            .unwrap_or(&self.endpoint);
+        let is_other_node: bool = target.address != self.endpoint.address;
+        match self.retry_time {
+            Some(time) if is_other_node || time <= now => {}
+            None if is_other_node && has_timed_out => return RouteAction::Abandon,
+            None if is_other_node && initial.is_some() => {}
+            _ => return RouteAction::Keep,
+        }
+        self.endpoint = target.clone();
+        self.retry_time = None;
+        RouteAction::Connect
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::RouteAction::{Abandon, Connect, Keep};
+    use super::*;
+
+    fn create_endpoints() -> [Endpoint; 2] {
+        ["first:1", "second:1"].map(|address| Endpoint {
+            address: address.to_owned(),
+            socket_addresses: Vec::new(),
+        })
+    }
+
+    #[test]
+    fn leaves_an_unrouted_node_after_a_timeout_and_returns_when_it_is_routed_again() {
+        let (endpoints, now) = (create_endpoints(), Instant::now());
+        let mut route = LinkRoute::new(endpoints[0].clone());
+        assert_eq!(route.choose_action(&endpoints, true, now), Keep);
+        assert_eq!(route.choose_action(&endpoints[1..], false, now), Keep);
+        assert_eq!(route.choose_action(&endpoints[1..], true, now), Abandon);
+        route.record_disconnect(now);
+        assert_eq!(route.choose_action(&endpoints[1..], true, now), Connect);
+        assert_eq!(route.endpoint.address, "second:1");
+        assert_eq!(route.choose_action(&endpoints, false, now), Connect);
+        assert_eq!(route.endpoint.address, "first:1");
+    }
+
+    #[test]
+    fn backs_off_from_a_node_that_refuses_connections() {
+        let (endpoints, start) = (create_endpoints(), Instant::now());
+        let mut route = LinkRoute::new(endpoints[0].clone());
+        route.record_disconnect(start);
+        let mut attempt_count: u32 = 0;
+        for now in (0..10_000).map(|millis| start + Duration::from_millis(millis)) {
+            if route.choose_action(&endpoints[..1], true, now) == Connect {
+                attempt_count += 1;
+                route.record_disconnect(now);
+            }
+        }
+        assert!((40..90).contains(&attempt_count), "{attempt_count}");
+    }
+}
