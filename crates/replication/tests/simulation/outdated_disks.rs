@@ -80,6 +80,8 @@ fn rolled_back_voter_elects_no_primary_that_lacks_a_commit() {
     let backup = cluster.machines[FOLLOWER].disk.clone_disk();
     cluster.set_reachable(2, false);
     cluster.log_command(&format!("COMMIT - {}", format_put("acknowledged", 10)));
+    let commit_lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_view().get_lsn() == commit_lsn);
     cluster.wait_for_convergence(FOLLOWER);
     let digest = get_digest(&cluster.get_database(PRIMARY));
     cluster.crash_node(PRIMARY);
