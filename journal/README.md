@@ -13,6 +13,7 @@ current ones.
 | | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
+| | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
 | | [Import pacing](import-pacing.md) | How fast may an import run beside commits? |
 | Storage | [State store](state-store.md) | Our own files or RocksDB? |
