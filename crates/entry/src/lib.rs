@@ -122,6 +122,10 @@ pub struct FoldedEntry {
     kind: EntryValue<()>,
     bytes: Vec<u8>,
     scratch: Vec<u8>,
+    /// An older row with a lower version is absent for the operand in `bytes`.
+    expiry_lsn: u64,
+    /// The newer operands, which wait until this entry is a row, whose version they must check.
+    deferred: Option<Box<FoldedEntry>>,
 }
 
 impl Default for FoldedEntry {
@@ -138,14 +142,15 @@ impl FoldedEntry {
             kind: value.map(|_| ()),
             bytes: value.into_bytes().unwrap_or_default().to_vec(),
             scratch: Vec::new(),
+            expiry_lsn: 0,
+            deferred: None,
         }
     }
 
     /// As [`Self::new`], but reuses the buffers.
     pub fn reset(&mut self, version: u64, value: EntryValue<&[u8]>) {
-        self.version = version;
-        self.bytes.clear();
-        self.kind = value.map(|bytes| self.bytes.extend_from_slice(bytes));
+        (self.expiry_lsn, self.deferred) = (0, None);
+        self.set_entry(version, value);
     }
 
     /// Folds in the next older entry. Does nothing unless the result so far is an operand.
@@ -162,22 +167,57 @@ impl FoldedEntry {
         output.clear();
         output.reserve(operand.len() * 2 + value.into_bytes().map_or(0, <[u8]>::len));
         let (outcome, kind) = match value {
+            // The version of the row is not known yet, because an operand may leave it unchanged.
+            EntryValue::Merge(_) if self.expiry_lsn > 0 => {
+                let newer = mem::replace(self, Self::new(version, value));
+                self.deferred = Some(Box::new(newer));
+                return;
+            }
             EntryValue::Merge(older) => (
                 operator.combine(older, operand, output),
                 EntryValue::Merge(()),
             ),
-            _ => (
-                operator.apply(value.into_bytes(), operand, output),
-                EntryValue::Put(()),
-            ),
+            _ => {
+                let row = value.into_bytes().filter(|_| version >= self.expiry_lsn);
+                (operator.apply(row, operand, output), EntryValue::Put(()))
+            }
         };
         match outcome {
             MergeOutcome::Merged => {
                 self.kind = kind;
                 mem::swap(&mut self.bytes, &mut self.scratch);
             }
-            MergeOutcome::Unchanged => self.reset(version, value),
+            MergeOutcome::Unchanged => self.set_entry(version, value),
         }
+        if let Some(mut newer) = self.deferred.take() {
+            newer.add_older(operator, self.version, self.get_value());
+            *self = *newer;
+        }
+    }
+
+    /// States that the rows with a version below `expiry_lsn` expired after all older entries were
+    /// written, and before those that were added so far.
+    #[inline]
+    pub fn add_expiry(&mut self, operator: &dyn MergeOperator, expiry_lsn: u64) {
+        // An operand that names its base was written over a live row.
+        if expiry_lsn > self.expiry_lsn
+            && self.kind.is_operand()
+            && operator.get_base_version(&self.bytes).is_none()
+        {
+            self.expiry_lsn = expiry_lsn;
+        }
+    }
+
+    /// Returns whether no single entry has the effect of those added so far, because an expiry lies
+    /// among or below them. Older entries must then be added until the result is a row.
+    pub fn needs_older_entries(&self) -> bool {
+        self.kind.is_operand() && (self.expiry_lsn > 0 || self.deferred.is_some())
+    }
+
+    fn set_entry(&mut self, version: u64, value: EntryValue<&[u8]>) {
+        self.version = version;
+        self.bytes.clear();
+        self.kind = value.map(|bytes| self.bytes.extend_from_slice(bytes));
     }
 
     /// States that the key has no older entry, which turns an operand into a row.

@@ -46,8 +46,12 @@ impl Checkpoint {
     ) -> Self {
         let records = tables.iter().map(|(&id, table)| {
             let runs = table.runs.iter().map(|run| run.record.clone()).collect();
-            let options = table.options;
-            (id, TableRecord { options, runs })
+            let record = TableRecord {
+                options: table.options,
+                expiry_lsn: table.expiry_lsn,
+                runs,
+            };
+            (id, record)
         });
         let manifest = Manifest {
             lsn,

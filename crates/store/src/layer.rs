@@ -80,6 +80,12 @@ impl Layer {
         }
     }
 
+    /// See [`Run::get_expiry_lsn`].
+    #[inline]
+    pub fn get_expiry_lsn(&self, key: &[u8]) -> u64 {
+        self.as_run().map_or(0, |run| run.get_expiry_lsn(key))
+    }
+
     #[inline]
     pub fn get_range_tombstones(&self) -> &RangeTombstones {
         match self {

@@ -23,6 +23,8 @@ const MAX_PENDING_CHECKPOINT_COUNT: usize = 4;
 #[derive(Clone)]
 pub(crate) struct DurableTable {
     pub options: TableOptions,
+    /// The rows with a lower version have expired.
+    pub expiry_lsn: u64,
     /// Newest first.
     pub runs: Vec<Arc<Run>>,
 }
@@ -32,6 +34,7 @@ pub(crate) type DurableTables = BTreeMap<TableId, DurableTable>;
 #[derive(Clone)]
 struct RecentTable {
     options: TableOptions,
+    expiry_lsn: u64,
     /// Newest first.
     slots: VecDeque<Arc<LayerSlot>>,
 }
@@ -61,8 +64,12 @@ impl PendingCheckpoint {
             let new_runs = new_runs.filter(|run| !run.is_empty());
             let old_runs = durable.get(&id).into_iter().flat_map(|table| &table.runs);
             let runs = new_runs.chain(old_runs.cloned()).collect();
-            let options = table.options;
-            (id, DurableTable { options, runs })
+            let table = DurableTable {
+                options: table.options,
+                expiry_lsn: table.expiry_lsn,
+                runs,
+            };
+            (id, table)
         });
         tables.collect()
     }
@@ -72,6 +79,7 @@ impl PendingCheckpoint {
 pub(crate) enum Edit {
     CreateTable(TableId, TableOptions),
     DropTable(TableId),
+    SetExpiryLsn(TableId, u64),
     /// Adds the newest layer of its table.
     AddLayer(Arc<LayerSlot>),
     /// Replaces the range tombstones of a slot that is not yet queued for a flush.
@@ -98,7 +106,7 @@ impl State {
             table_views: Arc::default(),
         };
         for (&id, table) in &durable.tables {
-            state.add_table(id, table.options);
+            state.add_table(id, table.options, table.expiry_lsn);
             state.refresh_table(id);
         }
         state
@@ -109,11 +117,16 @@ impl State {
             Edit::CreateTable(id, options) => {
                 let is_reused = self.durable.tables.contains_key(&id);
                 assert!(!is_reused, "table id {id} is reused");
-                self.add_table(id, options);
+                self.add_table(id, options, 0);
                 id
             }
             Edit::DropTable(id) => {
                 self.recent_tables.remove(&id);
+                id
+            }
+            Edit::SetExpiryLsn(id, expiry_lsn) => {
+                let table = self.recent_tables.get_mut(&id).expect("the table exists");
+                table.expiry_lsn = expiry_lsn;
                 id
             }
             Edit::AddLayer(slot) => {
@@ -142,6 +155,7 @@ impl State {
             TableView {
                 id,
                 key_prefix: table.options.key_prefix,
+                expiry_lsn: table.expiry_lsn,
                 layers: recent_layers.chain(runs.cloned().map(Layer::Run)).collect(),
             }
         });
@@ -192,9 +206,15 @@ impl State {
         }
     }
 
-    fn add_table(&mut self, id: TableId, options: TableOptions) {
+    fn add_table(&mut self, id: TableId, options: TableOptions, expiry_lsn: u64) {
         let slots = VecDeque::new();
-        self.recent_tables
-            .insert(id, RecentTable { options, slots });
+        self.recent_tables.insert(
+            id,
+            RecentTable {
+                options,
+                expiry_lsn,
+                slots,
+            },
+        );
     }
 }

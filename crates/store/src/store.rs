@@ -112,8 +112,12 @@ impl<S> Store<S> {
         for (&id, table) in &checkpoint.manifest.tables {
             let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record);
             let runs = table.runs.iter().map(open_run).collect::<Result<_>>()?;
-            let options = table.options;
-            tables.insert(id, DurableTable { options, runs });
+            let table = DurableTable {
+                options: table.options,
+                expiry_lsn: table.expiry_lsn,
+                runs,
+            };
+            tables.insert(id, table);
         }
         let state = State::new(Arc::new(Checkpoint {
             tables,

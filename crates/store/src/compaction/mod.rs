@@ -4,7 +4,9 @@
 //! above the inputs, and the inputs from the first unmerged key on. That is its whole state: any
 //! thread can continue it, also after a restart, and consumed input files are released at once.
 
+pub(crate) mod expiry;
 mod garbage;
+mod merge;
 mod scheduler;
 pub(crate) mod tiering;
 
@@ -12,21 +14,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::compaction::scheduler::{Conditions, Job, Scheduler};
-use crate::key::KeyRange;
-use crate::layer::Layer;
-use crate::read::iterator_options::IteratorOptions;
-use crate::read::merging_iterator::MergingIterator;
 use crate::run::Run;
-use crate::run::builder::RunBuilder;
 use crate::run::directory::TableFile;
-use crate::{Checkpoint, ReadError, Result, Store, StoreOptions, WriteLoad};
+use crate::{Checkpoint, Result, Store, WriteLoad};
 
 /// The backlog that causes no pressure, as a fraction of `max_run_count`: about one due merge.
 const REGULAR_BACKLOG_FRACTION: f64 = 0.125;
-const CACHE_SAMPLE_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Compactor {
@@ -172,7 +167,10 @@ impl<S> Store<S> {
 
     fn run_job(&self, job: &Job) -> Result<bool> {
         let replacement = match job.is_expired {
-            true => Some(Vec::new()),
+            true => Some(Vec::from_iter(expiry::remove_expired_files(
+                &job.runs[0],
+                job.expiry_lsn,
+            ))),
             false => self.run_merge_step(job)?,
         };
         let Some(replacement) = replacement else {
@@ -198,102 +196,4 @@ impl<S> Store<S> {
         }
         Ok(true)
     }
-
-    /// Returns the runs that replace those of `job`, or `None` if the step was interrupted.
-    fn run_merge_step(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
-        let file_bytes = self.options.file_bytes;
-        let input_bytes = job.runs.iter().map(|run| run.totals.length).sum();
-        let mut builder = RunBuilder::new(
-            &self.directory,
-            job.options.key_prefix,
-            file_bytes,
-            input_bytes,
-        );
-        let mut inputs = &job.runs[..];
-        if inputs[0].record.merge_input_count > 0 {
-            builder.resume(&inputs[0]);
-            inputs = &inputs[1..];
-        }
-        builder.set_min_version(
-            inputs
-                .iter()
-                .fold(u64::MAX, |version, run| version.min(run.record.min_version)),
-        );
-        // Otherwise the output would displace the pages that readers use.
-        let seed = self.directory.get_next_number();
-        if input_bytes >= 2 * file_bytes && is_mostly_uncached(inputs, seed) {
-            builder.set_cold();
-        }
-        let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
-        let mut movable_files =
-            list_movable_files(inputs, job.is_bottom, &self.options).into_iter();
-        let mut position = inputs[0].record.start_key.clone().unwrap_or_default();
-        let next_key = 'step: loop {
-            let movable_file = movable_files.next();
-            let options = IteratorOptions::sequential(KeyRange {
-                lower: &position,
-                upper: movable_file.map(|(_, file)| file.get_first_key()),
-            });
-            let mut iterator =
-                MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
-            while let Some(entry) = iterator.fold_entry(self.operator, job.is_bottom) {
-                if self.is_interrupted() {
-                    return Ok(None);
-                }
-                if builder.get_written_bytes() >= file_bytes.max(1) {
-                    break 'step Some(entry.key.to_vec());
-                }
-                if !(entry.value.is_tombstone() && job.is_bottom) {
-                    builder.add_entry(entry)?;
-                }
-                iterator.advance().map_err(ReadError::into_storage_error)?;
-            }
-            drop(iterator);
-            let Some((run, file)) = movable_file else {
-                break None;
-            };
-            builder.add_file(run, file)?;
-            position = [file.get_last_key(), &[0]].concat();
-        };
-        let (output, written_bytes) = match next_key {
-            Some(_) => builder.finish([], inputs.len())?,
-            None if job.is_bottom => builder.finish([], 0)?,
-            None => builder.finish(inputs.iter().map(|run| &run.range_tombstones), 0)?,
-        };
-        self.compactor
-            .written_bytes
-            .fetch_add(written_bytes, Ordering::Relaxed);
-        let mut replacement = vec![output];
-        match next_key {
-            Some(key) => replacement.extend(inputs.iter().map(|run| run.trim_start(&key))),
-            None => replacement.retain(|run| !run.is_empty()),
-        }
-        Ok(Some(replacement))
-    }
-}
-
-/// Returns whether the page cache lacks most of a sample of the longest of `inputs`. A probe can
-/// load its page, so `seed` must differ between steps.
-fn is_mostly_uncached(inputs: &[Arc<Run>], seed: u64) -> bool {
-    let longest = inputs.iter().max_by_key(|run| run.totals.length);
-    let files = longest.map_or(&[][..], |run| &run.files);
-    let cached_samples = (0..CACHE_SAMPLE_COUNT).filter(|index| {
-        let sample = xxh3_64_with_seed(&index.to_le_bytes(), seed);
-        let file = files.get(index * files.len() / CACHE_SAMPLE_COUNT);
-        file.is_none_or(|file| file.sstable.is_sample_cached(sample))
-    });
-    cached_samples.count() < CACHE_SAMPLE_COUNT / 2
-}
-
-/// Returns, in key order, the files that a merge of `inputs` takes over unchanged, with their runs.
-fn list_movable_files<'a>(
-    inputs: &'a [Arc<Run>],
-    is_bottom: bool,
-    options: &StoreOptions,
-) -> Vec<(&'a Run, &'a Arc<TableFile>)> {
-    let mut files: Vec<_> = garbage::classify_files(inputs, is_bottom, options)
-        .filter_map(|(run, file, is_movable)| is_movable.then_some((run, file)))
-        .collect();
-    files.sort_by_key(|(_, file)| file.get_first_key());
-    files
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::compaction::garbage;
 use crate::compaction::tiering::{self, MAX_MERGE_INPUT_COUNT, TableState, WriteLoad};
+use crate::compaction::{expiry, garbage};
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables};
 use crate::{StoreOptions, TableId, TableOptions};
@@ -17,8 +17,14 @@ pub(crate) struct Job {
     pub runs: Vec<Arc<Run>>,
     /// Whether no older run exists, so that tombstones have nothing left to hide.
     pub is_bottom: bool,
-    /// Whether the runs are removed instead of merged.
+    /// Whether the expired files of the only run are removed, instead of a merge.
     pub is_expired: bool,
+    /// The rows with a lower version have expired.
+    pub expiry_lsn: u64,
+    /// The runs above `runs` that can have operands of expired rows in them.
+    pub operand_runs: Vec<Arc<Run>>,
+    /// The runs below `runs`, if the merge can have to read them.
+    pub older_runs: Vec<Arc<Run>>,
 }
 
 /// The conditions that the owner of the store sets.
@@ -108,12 +114,29 @@ impl Scheduler {
         options: &StoreOptions,
     ) -> Vec<Job> {
         let runs = self.get_intact_runs(table);
-        let create_job = |range: Range<usize>, is_expired| Job {
-            table: id,
-            options: table.options,
-            is_bottom: range.end == table.runs.len(),
-            runs: runs[range].to_vec(),
-            is_expired,
+        let expiry_lsn = match table.options.expires {
+            true => conditions.expiry_lsn.max(table.expiry_lsn),
+            false => table.expiry_lsn,
+        };
+        let create_job = |range: Range<usize>, is_expired| {
+            let is_bottom = range.end == table.runs.len();
+            let operand_runs = runs[..range.start].iter().filter(|run| {
+                is_bottom && expiry_lsn > 0 && expiry::has_live_operands(run, expiry_lsn)
+            });
+            let has_marker = runs[range.clone()]
+                .iter()
+                .any(|run| run.record.expiry_lsn > 0);
+            let older_runs = table.runs[range.end..].iter().filter(|_| has_marker);
+            Job {
+                table: id,
+                options: table.options,
+                is_bottom,
+                is_expired,
+                expiry_lsn,
+                operand_runs: operand_runs.cloned().collect(),
+                older_runs: older_runs.cloned().collect(),
+                runs: runs[range].to_vec(),
+            }
         };
         let is_busy = |run: &Run| self.busy_runs.contains(&run.record.id);
         let table_state = describe_table(table, runs, conditions.write_load, options);
@@ -130,16 +153,15 @@ impl Scheduler {
             let free_runs = stretches.into_iter().next().unwrap_or_default();
             let end = start + free_runs.len();
             let is_bottom = end == table.runs.len();
-            // Only the oldest runs are removed, because others may hide older rows.
-            let is_expired = |run: &&Arc<Run>| {
-                table.options.expires && is_bottom && run.totals.max_version < conditions.expiry_lsn
-            };
-            let expired_count = free_runs.iter().rev().take_while(is_expired).count();
-            if expired_count > 0 {
-                jobs.push(create_job(end - expired_count..end, true));
+            if is_bottom && expiry::can_remove_files(runs, expiry_lsn) {
+                jobs.push(create_job(end - 1..end, true));
             } else {
                 let lengths: Vec<u64> = free_runs.iter().map(|run| run.totals.length).collect();
+                let oldest_runs = if is_bottom { free_runs } else { &[] };
                 let range = tiering::choose_merge(&lengths, table_state, options)
+                    .or_else(|| {
+                        expiry::choose_merge(oldest_runs, sum_lengths(runs), table.expiry_lsn)
+                    })
                     .or_else(|| garbage::choose_merge(free_runs, is_bottom, options));
                 jobs.extend(
                     range.map(|range| create_job(start + range.start..start + range.end, false)),
@@ -158,7 +180,8 @@ fn describe_table(
     options: &StoreOptions,
 ) -> TableState {
     TableState {
-        expiring_bytes: table.options.expires.then(|| sum_lengths(intact_runs)),
+        expiring_bytes: (table.options.expires || table.expiry_lsn > 0)
+            .then(|| sum_lengths(intact_runs)),
         write_load,
         has_too_many_runs: count_runs(intact_runs) >= options.max_run_count,
     }

@@ -32,6 +32,8 @@ pub(crate) struct Manifest {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TableRecord {
     pub options: TableOptions,
+    /// The rows with a lower version have expired.
+    pub expiry_lsn: u64,
     /// Newest first.
     pub runs: Vec<Arc<RunRecord>>,
 }
@@ -56,6 +58,10 @@ pub(crate) struct RunRecord {
     pub max_suffix: Vec<u8>,
     /// No write that went into the run, even an overwritten one, had a lower version.
     pub min_version: u64,
+    /// The newer layers were written after the rows with a lower version had expired.
+    pub expiry_lsn: u64,
+    /// Compaction has removed the expired rows below this version. It serves only for estimates.
+    pub purged_lsn: u64,
 }
 
 impl RunRecord {
@@ -70,6 +76,7 @@ impl RunRecord {
 pub(crate) struct FileRecord {
     pub number: u64,
     pub max_version: u64,
+    pub operand_count: u64,
     pub info: SstableInfo,
 }
 

@@ -70,6 +70,7 @@ impl From<TableRecord> for super::TableRecord {
                 key_prefix: table.key_prefix,
                 expires: table.expires,
             },
+            expiry_lsn: 0,
             runs: runs.map(|run| Arc::new(run.into())).collect(),
         }
     }
@@ -80,6 +81,8 @@ impl From<RunRecord> for super::RunRecord {
         let convert_file = |file: FileRecord| Arc::new(file.into());
         Self {
             min_version: 0,
+            expiry_lsn: 0,
+            purged_lsn: 0,
             id: run.id,
             origin: run.origin,
             start_key: run.start_key,
@@ -97,6 +100,7 @@ impl From<FileRecord> for super::FileRecord {
         Self {
             number: file.number,
             max_version: file.max_version,
+            operand_count: 0,
             info: SstableInfo {
                 length: file.length,
                 checksum: file.checksum,

@@ -43,6 +43,9 @@ pub(crate) async fn find_entry<'a>(
     // The runs whose entries all follow this version hold nothing that `operands` lacks.
     let mut base_version = u64::MAX;
     for (index, layer) in layers.iter().enumerate() {
+        if let Some(folded) = &mut operands {
+            folded.add_expiry(operator, layer.get_expiry_lsn(bytes));
+        }
         let fragment = layer.get_range_tombstones().find_covering(bytes);
         let mut entry = None;
         if let Layer::Memory(memtable, _) = layer {

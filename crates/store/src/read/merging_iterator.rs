@@ -120,20 +120,27 @@ impl<'a> MergingIterator<'a> {
         if !self.sources[*self.order.last()?].is_at_operand {
             return self.get_entry();
         }
-        self.fold_operands(operator, is_bottom);
+        let (key, folded) = self.fold_operands(operator, is_bottom);
         Some(IteratorEntry {
-            key: self.get_entry()?.key,
-            version: self.folded.get_version(),
-            value: self.folded.get_value(),
+            key,
+            version: folded.get_version(),
+            value: folded.get_value(),
         })
     }
 
-    fn fold_operands(&mut self, operator: &dyn MergeOperator, is_bottom: bool) {
+    /// As [`Self::fold_entry`], if the newest entry is an operand. Unless `is_bottom`, the result can
+    /// [need older entries](FoldedEntry::needs_older_entries).
+    pub fn fold_operands(
+        &mut self,
+        operator: &dyn MergeOperator,
+        is_bottom: bool,
+    ) -> (&[u8], &mut FoldedEntry) {
         let current = self.order[self.order.len() - 1];
         let newest = self.sources[current]
             .get_entry()
             .expect("the source is valid");
         self.folded.reset(newest.version, newest.value);
+        let mut last_folded = current;
         for rank in (0..self.order.len() - 1).rev() {
             let index = self.order[rank];
             if self.sources[index]
@@ -143,15 +150,34 @@ impl<'a> MergingIterator<'a> {
                 break;
             }
             if self.find_hiding_fragment(index).is_some() {
-                return self.folded.finish(operator);
+                self.folded.finish(operator);
+                break;
             }
+            self.fold_expiries(operator, last_folded, self.sources[index].layer_index + 1);
             let older = self.sources[index]
                 .get_entry()
                 .expect("the source is valid");
             self.folded.add_older(operator, older.version, older.value);
+            last_folded = index;
         }
-        if is_bottom {
-            self.folded.finish(operator);
+        match is_bottom {
+            true => self.folded.finish(operator),
+            false => self.fold_expiries(operator, last_folded, self.layers.len()),
+        }
+        (self.sources[current].get_key(), &mut self.folded)
+    }
+
+    /// Folds in the expiries of the layers after that of a source and before `end_layer_index`.
+    fn fold_expiries(
+        &mut self,
+        operator: &dyn MergeOperator,
+        source_index: usize,
+        end_layer_index: usize,
+    ) {
+        let source = &self.sources[source_index];
+        for layer in &self.layers[source.layer_index + 1..end_layer_index] {
+            self.folded
+                .add_expiry(operator, layer.get_expiry_lsn(source.get_key()));
         }
     }
 

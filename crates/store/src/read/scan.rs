@@ -42,11 +42,12 @@ impl<'a> UnopenedLayer<'a> {
 }
 
 /// Calls `visit` with the key, version and value of each row of `options` until it returns `Break`.
-/// Returns the spans that the scan has passed.
+/// Omits the rows with a version below `expiry_lsn`. Returns the spans that the scan has passed.
 pub(crate) async fn scan_layers<'a>(
     layers: &'a [Layer],
     options: IteratorOptions<'a>,
     operator: &dyn MergeOperator,
+    expiry_lsn: u64,
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
 ) -> Result<Vec<TombstoneSpan>, ReadError> {
     // The layers that are due first come last.
@@ -89,7 +90,11 @@ pub(crate) async fn scan_layers<'a>(
         let Some(entry) = iterator.fold_entry(operator, true) else {
             break;
         };
-        match entry.value.into_bytes() {
+        match entry
+            .value
+            .into_bytes()
+            .filter(|_| entry.version >= expiry_lsn)
+        {
             Some(value) if visit(entry.key, entry.version, value).is_break() => break,
             Some(_) => iterator.span_finder.end_span(),
             None => iterator.count_skipped_entry()?,

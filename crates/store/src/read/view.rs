@@ -25,6 +25,8 @@ pub const LOOKUP_BATCH_LENGTH: usize = 16;
 pub(crate) struct TableView {
     pub id: TableId,
     pub key_prefix: KeyPrefix,
+    /// The rows with a lower version have expired.
+    pub expiry_lsn: u64,
     /// Newest first.
     pub layers: Arc<[Layer]>,
 }
@@ -100,7 +102,8 @@ impl<S> View<S> {
         let key = LookupKey::new(table.key_prefix, key);
         let result = find_entry(&table.layers, key, self.sequence, mode, self.operator).await;
         let entry = result.inspect_err(|error| self.record_error(error))?;
-        Ok(entry.and_then(|entry| Row::from_entry(entry, self.operator)))
+        let row = entry.and_then(|entry| Row::from_entry(entry, self.operator));
+        Ok(row.filter(|row| row.get_version() >= table.expiry_lsn))
     }
 
     /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
@@ -145,7 +148,14 @@ impl<S> View<S> {
             },
             min_tombstone_span_length: Some(self.span_queue.min_tombstone_span_length),
         };
-        let result = scan_layers(&table.layers, options, self.operator, visit).await;
+        let result = scan_layers(
+            &table.layers,
+            options,
+            self.operator,
+            table.expiry_lsn,
+            visit,
+        )
+        .await;
         for span in result.inspect_err(|error| self.record_error(error))? {
             self.span_queue.push(SpanReport {
                 table: table.id,

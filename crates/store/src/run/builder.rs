@@ -21,6 +21,7 @@ const MAX_FILE_ENTRY_COUNT: u64 = 2 << 20;
 struct FileBuilder {
     sstable: SstableBuilder,
     max_version: u64,
+    operand_count: u64,
     entry_count: u64,
     guard: FileGuard,
 }
@@ -31,6 +32,7 @@ impl FileBuilder {
         Ok(Self {
             sstable,
             max_version: 0,
+            operand_count: 0,
             entry_count: 0,
             guard,
         })
@@ -40,6 +42,7 @@ impl FileBuilder {
         let record = FileRecord {
             number: self.guard.number,
             max_version: self.max_version,
+            operand_count: self.operand_count,
             info: self.sstable.finish()?,
         };
         directory.open_file(Arc::new(record), self.guard)
@@ -95,6 +98,11 @@ impl<'a> RunBuilder<'a> {
         self.record.min_version = min_version;
     }
 
+    /// Sets [`RunRecord::expiry_lsn`] and [`RunRecord::purged_lsn`].
+    pub fn set_expiry_lsns(&mut self, expiry_lsn: u64, purged_lsn: u64) {
+        (self.record.expiry_lsn, self.record.purged_lsn) = (expiry_lsn, purged_lsn);
+    }
+
     pub fn set_origin(&mut self, origin: u64) {
         self.record.origin = origin;
     }
@@ -126,6 +134,7 @@ impl<'a> RunBuilder<'a> {
         };
         file.sstable.add(entry.key, entry.version, entry.value)?;
         file.max_version = file.max_version.max(entry.version);
+        file.operand_count += u64::from(entry.value.is_operand());
         if let Some(suffix) = get_suffix(self.key_prefix, entry.key) {
             self.record.include_suffix(suffix);
         }

@@ -27,6 +27,7 @@ pub(crate) struct RunTotals {
     pub length: u64,
     pub entry_count: u64,
     pub tombstone_count: u64,
+    pub operand_count: u64,
     pub max_version: u64,
 }
 
@@ -67,6 +68,7 @@ impl Run {
             totals.length += file.info.length;
             totals.entry_count += file.info.entry_count;
             totals.tombstone_count += file.info.tombstone_count;
+            totals.operand_count += file.operand_count;
             totals.max_version = totals.max_version.max(file.max_version);
         }
         let abbreviate_range = |file: &Arc<TableFile>| {
@@ -110,7 +112,7 @@ impl Run {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.files.is_empty() && self.range_tombstones.is_empty()
+        self.files.is_empty() && self.range_tombstones.is_empty() && self.record.expiry_lsn == 0
     }
 
     pub fn iter_files(&self) -> impl Iterator<Item = &Arc<TableFile>> {
@@ -122,6 +124,15 @@ impl Run {
     pub fn is_trimmed(&self, key: &[u8]) -> bool {
         self.has_start_key
             && (self.record.start_key.as_deref()).is_some_and(|start_key| key < start_key)
+    }
+
+    /// Returns [`RunRecord::expiry_lsn`], or 0 if the output of an unfinished merge has it for `key`.
+    #[inline]
+    pub fn get_expiry_lsn(&self, key: &[u8]) -> u64 {
+        match self.is_trimmed(key) {
+            true => 0,
+            false => self.record.expiry_lsn,
+        }
     }
 
     /// Returns `record.max_suffix`.

@@ -1,5 +1,8 @@
 //! Decides when a checkpoint is due.
 
+use std::ops::Range;
+
+use crate::compaction::expiry::estimate_expired_bytes;
 use crate::layer::Layer;
 
 /// The number of layers from stagings at which a checkpoint is due, so that compaction gets them.
@@ -12,8 +15,8 @@ pub(super) struct CheckpointBacklog {
     pub staged_layer_count: usize,
     /// Only a checkpoint releases the files of a dropped table.
     pub has_dropped_table: bool,
-    /// An estimate of the stored rows that range deletes have hidden. Compaction can free them only
-    /// after a checkpoint.
+    /// An estimate of the stored rows that range deletes and expiries have hidden. Compaction can free
+    /// them only after a checkpoint.
     deleted_bytes: u64,
 }
 
@@ -25,6 +28,14 @@ impl CheckpointBacklog {
             || self.has_dropped_table
             // The checkpoint then frees more than it writes.
             || self.deleted_bytes > self.memory_bytes.max(checkpoint_bytes / 8)
+    }
+
+    /// Counts the rows in the runs of `layers` that have one of `versions`.
+    pub fn add_expired_versions(&mut self, layers: &[Layer], versions: Range<u64>) {
+        for run in layers.iter().filter_map(Layer::as_run) {
+            self.deleted_bytes += estimate_expired_bytes(run, versions.end)
+                - estimate_expired_bytes(run, versions.start);
+        }
     }
 
     /// Counts the rows with `from <= key < before` in the runs of `layers`, unless an earlier range

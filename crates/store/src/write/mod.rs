@@ -7,6 +7,7 @@
 mod active_layer;
 mod checkpoint_backlog;
 mod coalescing;
+mod expiry;
 pub(crate) mod flush;
 mod parallel_insert;
 pub(crate) mod staging;
@@ -48,14 +49,20 @@ struct WriterTable {
     active_layer: Option<ActiveLayer>,
     /// All writes with a higher sequence number are in the active layer.
     sealed_sequence: SequenceNumber,
+    /// The rows with a lower version have expired.
+    expiry_lsn: u64,
+    /// The `expiry_lsn` of the last marker that this writer has added to the table.
+    marked_expiry_lsn: u64,
 }
 
 impl WriterTable {
-    fn new(options: TableOptions) -> Self {
+    fn new(options: TableOptions, expiry_lsn: u64) -> Self {
         Self {
             options,
             active_layer: None,
             sealed_sequence: SequenceNumber::ZERO,
+            expiry_lsn,
+            marked_expiry_lsn: 0,
         }
     }
 }
@@ -83,7 +90,7 @@ impl<S> StoreWriter<S> {
         let tables = checkpoint
             .tables
             .iter()
-            .map(|(&id, table)| (id, WriterTable::new(table.options)));
+            .map(|(&id, table)| (id, WriterTable::new(table.options, table.expiry_lsn)));
         let key_prefixes = tables
             .clone()
             .map(|(id, table)| (id, table.options.key_prefix));
@@ -109,7 +116,7 @@ impl<S> StoreWriter<S> {
 
     /// Creates an empty table. Panics if `id` was used before.
     pub fn create_table(&mut self, id: TableId, options: TableOptions) {
-        let previous = self.tables.insert(id, WriterTable::new(options));
+        let previous = self.tables.insert(id, WriterTable::new(options, 0));
         assert!(previous.is_none(), "table {id} exists");
         let key_prefixes = &self.store.stagings.key_prefixes;
         key_prefixes.lock().insert(id, options.key_prefix);

@@ -1,6 +1,6 @@
 //! Transactions that are too large to buffer: their rows go into private layers as they arrive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
 use std::sync::{Arc, Weak};
@@ -28,6 +28,7 @@ pub struct Staging {
     origin: u64,
     memtables: Arc<StagedMemtables>,
     view: StagedView,
+    tables_with_operands: BTreeSet<TableId>,
 }
 
 impl Staging {
@@ -133,6 +134,7 @@ impl<S> Store<S> {
         let staging = Staging {
             origin: self.directory.allocate_number(),
             memtables: Arc::default(),
+            tables_with_operands: BTreeSet::new(),
             view: StagedView {
                 slots: Arc::default(),
                 operator: self.operator,
@@ -150,6 +152,9 @@ impl<S> Store<S> {
             let Some(key_prefix) = self.stagings.key_prefixes.lock().get(&id).copied() else {
                 continue;
             };
+            if entries.iter().any(|entry| entry.value.is_operand()) {
+                staging.tables_with_operands.insert(id);
+            }
             let mut memtables = staging.memtables.lock();
             let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
             let memtable = memtables.entry(id).or_insert_with(|| {
@@ -188,6 +193,9 @@ impl<S> StoreWriter<S> {
                 continue;
             }
             (self.store.result_cache.prefix_versions).stamp_table(slot.table, sequence);
+            if staging.tables_with_operands.contains(&slot.table) {
+                self.add_expiry_marker(slot.table);
+            }
             let is_open = |memtable: &OpenMemtable| Arc::ptr_eq(&memtable.slot, slot);
             if open_memtables.get(&slot.table).is_some_and(is_open)
                 && let Some(memtable) = open_memtables.remove(&slot.table)

@@ -5,11 +5,11 @@ use waybill_store::{IoMode, TableOptions};
 use crate::fixture::*;
 
 /// Returns `count` indexes that are scattered over the key space and differ in each `round`.
-fn scatter_indexes(round: u64, count: u64) -> impl Iterator<Item = u64> {
+pub fn scatter_indexes(round: u64, count: u64) -> impl Iterator<Item = u64> {
     (round * count..(round + 1) * count).map(|index| index * 7_654_321 % 100_000_000)
 }
 
-fn checkpoint_and_compact(fixture: &mut Fixture) {
+pub fn checkpoint_and_compact(fixture: &mut Fixture) {
     fixture.complete_checkpoint();
     fixture.run_compactions();
 }

@@ -219,6 +219,15 @@ impl Fixture {
         }
     }
 
+    /// Commits the expiry of the rows with a version below `expiry_lsn`.
+    pub fn expire_rows(&mut self, table: TableId, expiry_lsn: u64) {
+        self.lsn += 1;
+        self.writer.expire_rows(table, expiry_lsn, self.lsn);
+        let rows = self.model.get_mut(&table).unwrap();
+        let old_rows = std::mem::take(rows).into_iter();
+        rows.extend(old_rows.filter(|(_, (version, _))| *version >= expiry_lsn));
+    }
+
     /// Commits and publishes a 100-byte row in [`TABLE`] for each index.
     pub fn put_rows(&mut self, indexes: impl IntoIterator<Item = u64>) {
         self.lsn += 1;

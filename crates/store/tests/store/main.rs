@@ -2,6 +2,7 @@
 
 mod behavior;
 mod compaction;
+mod expiry;
 mod faults;
 mod fixture;
 mod model;

@@ -32,6 +32,10 @@ pub struct Workload {
     deletion_divisor: u32,
 }
 
+fn is_expiring(table: TableId) -> bool {
+    table % 3 != 1
+}
+
 /// Returns one of about 1,500 keys, some of which are prefixes of others.
 fn generate_key(random: &mut SmallRng) -> Vec<u8> {
     let group = random.random_range(0..50);
@@ -220,6 +224,7 @@ impl Workload {
                 self.fixture.publish();
                 self.fixture.writer.cover_gaps();
             }
+            (Some(table), 160..168) if is_expiring(table) => self.expire_rows(table),
             _ if self.fixture.writer.is_checkpoint_due() => self.fixture.begin_checkpoint(),
             _ => self.fixture.publish(),
         }
@@ -290,17 +295,27 @@ impl Workload {
                 let (from, before) = generate_range(&mut self.random);
                 self.fixture.delete_range(table, &from, &before);
             } else {
-                for (key, value) in self.generate_rows() {
+                for (key, mut value) in self.generate_rows() {
                     // No range delete of a commit may follow an operand.
-                    let value = match remaining_step_count {
-                        0 => value,
-                        _ => value.into_bytes().into(),
-                    };
+                    if remaining_step_count > 0
+                        || (is_expiring(table) && !self.fixture.model[&table].contains_key(&key))
+                    {
+                        value = value.into_bytes().into();
+                    }
                     self.fixture
                         .write_entry(table, &key, value.as_ref().map(Vec::as_slice));
                 }
             }
         }
+    }
+
+    fn expire_rows(&mut self, table: TableId) {
+        let staged_rows = self.stagings.iter().flat_map(|open| &open.rows);
+        let staged_versions =
+            staged_rows.filter_map(|(key, row)| (key.0 == table).then_some(row.0));
+        let lsn = (self.fixture.lsn + 1).saturating_sub(self.random.random_range(0..60));
+        self.fixture
+            .expire_rows(table, staged_versions.fold(lsn, u64::min));
     }
 
     fn stage_rows(&mut self, table: TableId) {

@@ -1,0 +1,188 @@
+//! One step of a merge, which writes about one file.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use waybill_prefetch::interleave::run_to_completion;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::compaction::scheduler::Job;
+use crate::compaction::{expiry, garbage};
+use crate::key::{KeyRange, LookupKey};
+use crate::layer::{Layer, Row};
+use crate::read::iterator_options::IteratorOptions;
+use crate::read::layer_iterator::IteratorEntry;
+use crate::read::lookup::find_entry;
+use crate::read::merging_iterator::MergingIterator;
+use crate::run::Run;
+use crate::run::builder::RunBuilder;
+use crate::run::directory::TableFile;
+use crate::{FoldedEntry, IoMode, ReadError, Result, SequenceNumber, Store, StoreOptions};
+
+const CACHE_SAMPLE_COUNT: usize = 16;
+
+impl<S> Store<S> {
+    /// Returns the runs that replace those of `job`, or `None` if the step was interrupted.
+    pub(super) fn run_merge_step(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
+        let (mut builder, inputs) = self.begin_output(job);
+        let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
+        let mut movable_files = list_movable_files(job, inputs, &self.options).into_iter();
+        let mut position = inputs[0].record.start_key.clone().unwrap_or_default();
+        let next_key = 'step: loop {
+            let movable_file = movable_files.next();
+            let options = IteratorOptions::sequential(KeyRange {
+                lower: &position,
+                upper: movable_file.map(|(_, file)| file.get_first_key()),
+            });
+            let mut iterator =
+                MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
+            while let Some(entry) = iterator.get_entry() {
+                if self.is_interrupted() {
+                    return Ok(None);
+                }
+                if builder.get_written_bytes() >= self.options.file_bytes.max(1) {
+                    break 'step Some(entry.key.to_vec());
+                }
+                if entry.value.is_operand() {
+                    let (key, folded) = iterator.fold_operands(self.operator, job.is_bottom);
+                    self.complete_fold(job, key, folded)?;
+                    let (version, value) = (folded.get_version(), folded.get_value());
+                    add_entry_if_needed(
+                        &mut builder,
+                        job,
+                        IteratorEntry {
+                            key,
+                            version,
+                            value,
+                        },
+                    )?;
+                } else {
+                    add_entry_if_needed(&mut builder, job, entry)?;
+                }
+                iterator.advance().map_err(ReadError::into_storage_error)?;
+            }
+            drop(iterator);
+            let Some((run, file)) = movable_file else {
+                break None;
+            };
+            builder.add_file(run, file)?;
+            position = [file.get_last_key(), &[0]].concat();
+        };
+        let (output, written_bytes) = match next_key {
+            Some(_) => builder.finish([], inputs.len())?,
+            None if job.is_bottom => builder.finish([], 0)?,
+            None => builder.finish(inputs.iter().map(|run| &run.range_tombstones), 0)?,
+        };
+        self.compactor
+            .written_bytes
+            .fetch_add(written_bytes, Ordering::Relaxed);
+        let mut replacement = vec![output];
+        match next_key {
+            Some(key) => replacement.extend(inputs.iter().map(|run| run.trim_start(&key))),
+            None => replacement.retain(|run| !run.is_empty()),
+        }
+        Ok(Some(replacement))
+    }
+
+    /// Returns the builder of the output of `job`, and the inputs.
+    fn begin_output<'a>(&self, job: &'a Job) -> (RunBuilder<'_>, &'a [Arc<Run>]) {
+        let file_bytes = self.options.file_bytes;
+        let input_bytes = job.runs.iter().map(|run| run.totals.length).sum();
+        let mut builder = RunBuilder::new(
+            &self.directory,
+            job.options.key_prefix,
+            file_bytes,
+            input_bytes,
+        );
+        let mut inputs = &job.runs[..];
+        if inputs[0].record.merge_input_count > 0 {
+            builder.resume(&inputs[0]);
+            inputs = &inputs[1..];
+        } else {
+            let records = inputs.iter().map(|run| &run.record);
+            let min_versions = records.clone().map(|record| record.min_version);
+            builder.set_min_version(min_versions.fold(u64::MAX, u64::min));
+            let expiry_lsn = records.map(|record| record.expiry_lsn).fold(0, u64::max);
+            builder.set_expiry_lsns(expiry_lsn, if job.is_bottom { job.expiry_lsn } else { 0 });
+        }
+        // Otherwise the output would displace the pages that readers use.
+        let seed = self.directory.get_next_number();
+        if input_bytes >= 2 * file_bytes && is_mostly_uncached(inputs, seed) {
+            builder.set_cold();
+        }
+        (builder, inputs)
+    }
+
+    /// Makes a row of an operand that cannot move below the expiry markers among the inputs.
+    fn complete_fold(&self, job: &Job, key: &[u8], folded: &mut FoldedEntry) -> Result<()> {
+        if !folded.needs_older_entries() {
+            return Ok(());
+        }
+        let layers: Vec<_> = job.older_runs.iter().cloned().map(Layer::Run).collect();
+        let key = LookupKey::new(job.options.key_prefix, key);
+        let lookup = find_entry(
+            &layers,
+            key,
+            SequenceNumber::MAX,
+            IoMode::Blocking,
+            self.operator,
+        );
+        let entry = run_to_completion(lookup).map_err(ReadError::into_storage_error)?;
+        let row = entry.and_then(|entry| Row::from_entry(entry, self.operator));
+        let version = row.as_ref().map_or(0, Row::get_version);
+        folded.add_older(
+            self.operator,
+            version,
+            row.as_ref().map(Row::get_value).into(),
+        );
+        Ok(())
+    }
+}
+
+/// Omits the tombstones and the expired rows of the oldest run.
+#[inline]
+fn add_entry_if_needed(
+    builder: &mut RunBuilder<'_>,
+    job: &Job,
+    entry: IteratorEntry<'_>,
+) -> Result<()> {
+    if job.is_bottom && entry.value.is_tombstone() {
+        return Ok(());
+    }
+    if job.is_bottom && entry.version < job.expiry_lsn {
+        let key = LookupKey::new(job.options.key_prefix, entry.key);
+        let is_base = expiry::has_live_operand(&job.operand_runs, &key, job.expiry_lsn);
+        if !is_base.map_err(ReadError::into_storage_error)? {
+            return Ok(());
+        }
+    }
+    builder.add_entry(entry)
+}
+
+/// Returns whether the page cache lacks most of a sample of the longest of `inputs`. A probe can
+/// load its page, so `seed` must differ between steps.
+fn is_mostly_uncached(inputs: &[Arc<Run>], seed: u64) -> bool {
+    let longest = inputs.iter().max_by_key(|run| run.totals.length);
+    let files = longest.map_or(&[][..], |run| &run.files);
+    let cached_samples = (0..CACHE_SAMPLE_COUNT).filter(|index| {
+        let sample = xxh3_64_with_seed(&index.to_le_bytes(), seed);
+        let file = files.get(index * files.len() / CACHE_SAMPLE_COUNT);
+        file.is_none_or(|file| file.sstable.is_sample_cached(sample))
+    });
+    cached_samples.count() < CACHE_SAMPLE_COUNT / 2
+}
+
+/// Returns, in key order, the files that a merge of `inputs` takes over unchanged, with their runs.
+fn list_movable_files<'a>(
+    job: &Job,
+    inputs: &'a [Arc<Run>],
+    options: &StoreOptions,
+) -> Vec<(&'a Run, &'a Arc<TableFile>)> {
+    let has_expired_rows = |run: &Run| job.is_bottom && run.record.min_version < job.expiry_lsn;
+    let mut files: Vec<_> = garbage::classify_files(inputs, job.is_bottom, options)
+        .filter(|&(run, _, is_movable)| is_movable && !has_expired_rows(run))
+        .map(|(run, file, _)| (run, file))
+        .collect();
+    files.sort_by_key(|(_, file)| file.get_first_key());
+    files
+}

@@ -1,0 +1,74 @@
+//! The disk space and the written bytes of tables whose rows expire.
+
+use waybill_store::EntryValue;
+
+use crate::compaction::{checkpoint_and_compact, scatter_indexes};
+use crate::fixture::*;
+
+const LIVE_ROUND_COUNT: u64 = 40;
+
+/// Returns the fixture and its peak disk use, relative to that of the live rows.
+fn run_steady_expiry(update_rows: impl Fn(&mut Fixture, u64)) -> (Fixture, f64) {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    let (mut live_bytes, mut peak_bytes) = (0, 0);
+    for round in 0..4 * LIVE_ROUND_COUNT {
+        fixture.put_rows(scatter_indexes(round, 100));
+        update_rows(&mut fixture, round);
+        fixture.expire_rows(
+            TABLE,
+            fixture.lsn.saturating_sub(2 * LIVE_ROUND_COUNT).max(1),
+        );
+        checkpoint_and_compact(&mut fixture);
+        let used_bytes = fixture.get_table_statistics().file_bytes;
+        peak_bytes = peak_bytes.max(used_bytes);
+        if round == LIVE_ROUND_COUNT {
+            live_bytes = used_bytes;
+        }
+    }
+    assert_matches_model(&fixture.store.get_view());
+    (fixture, peak_bytes as f64 / live_bytes as f64)
+}
+
+#[test]
+fn steady_expiry_of_inserts_frees_whole_files() {
+    let (mut fixture, space_amplification) = run_steady_expiry(|_, _| {});
+    assert!(space_amplification < 1.5, "{space_amplification}");
+    let compacted_bytes = fixture.store.get_statistics().compacted_bytes;
+    fixture.expire_rows(TABLE, fixture.lsn);
+    checkpoint_and_compact(&mut fixture);
+    assert!(fixture.list_sorted_files().is_empty());
+    assert_eq!(
+        fixture.store.get_statistics().compacted_bytes,
+        compacted_bytes
+    );
+}
+
+#[test]
+fn steady_expiry_keeps_the_bases_of_live_operands() {
+    let (fixture, space_amplification) = run_steady_expiry(|fixture, round| {
+        // The rows of the first round never expire.
+        for index in scatter_indexes(0, 100)
+            .skip(round as usize % 20)
+            .step_by(20)
+        {
+            fixture.write_entry(TABLE, &format_key(index), EntryValue::Merge(b"+"));
+        }
+    });
+    assert!(space_amplification < 1.5, "{space_amplification}");
+    assert_eq!(fixture.model[&TABLE][&format_key(0)].1.len(), 108);
+}
+
+#[test]
+fn expiry_of_a_part_of_one_run_frees_its_space() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for round in 0..20 {
+        fixture.put_rows(scatter_indexes(round, 1000));
+    }
+    checkpoint_and_compact(&mut fixture);
+    let full_bytes = fixture.file_system.get_used_bytes();
+    fixture.expire_rows(TABLE, fixture.lsn - 7);
+    assert!(fixture.writer.is_checkpoint_due());
+    checkpoint_and_compact(&mut fixture);
+    assert!(fixture.file_system.get_used_bytes() < full_bytes / 2);
+    fixture.recover(fixture.file_system.simulate_power_loss());
+}
