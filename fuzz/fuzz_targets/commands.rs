@@ -15,6 +15,7 @@ use waybill_store::IoMode;
 
 /// Keywords, names and numbers, alone and in valid sequences.
 const PHRASES: &str = "COMMIT a,COMMIT b,COMMIT -,COMMIT.RESOLVE,TABLE.CREATE,TABLE.ADDCOLUMN t,\
+    TABLE.EXPIRE - t AGE,TABLE.EXPIRE - t BEFORE,1s,\
     TABLE.DROP -,IMPORT.BEGIN,IMPORT.PART 3,IMPORT.ABORT,READ,PUT t,INSERT t,UPDATE t,INCR t,\
     DELETE t,DELETERANGE t,CHECK t,REQUIRE t,IF t,IMPORT 3,PUT u,GET t,SCAN t,PREFIX,FROM,AFTER,\
     BEFORE,REV,LIMIT,MINLSN,TIMEOUT,MAXLAG,SNAPSHOT,KEYPREFIX,INT,TEXT,BYTES,EQ,NE,LT,GE,*,t,u,a,b,\
@@ -35,6 +36,9 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
         Command::ResolveCommit { id, .. } => batch.add_resolve(id),
         Command::CreateTable(definition) => batch.add_create_table(definition),
         Command::AddColumn { table, column } => batch.add_column(table, column),
+        Command::ExpireRows {
+            id, table, bound, ..
+        } => batch.add_expiry(id, table, bound),
         Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
         Command::BeginImport => return Some(WriteRequest::BeginImport),
         Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),

@@ -3,6 +3,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from datetime import timedelta
 
 import pytest
 from conftest import Shipment
@@ -16,6 +17,7 @@ from waybill import (
     Delete,
     DeleteRange,
     DropTable,
+    Expire,
     Get,
     PipelineError,
     Put,
@@ -33,6 +35,17 @@ def test_row_round_trips_with_its_types(client, shipments):
     assert client.get(shipments, b"\xff") == Row(b"\xff", lsn, full)
     assert client.get(shipments, "é").value == sparse
     assert client.get(shipments, "absent") is None
+
+
+def test_expiry_deletes_only_old_rows(client, shipments):
+    client.commit(Transaction().put(shipments, "old", Shipment(1)))
+    lsn = client.commit(Transaction().put(shipments, "new", Shipment(2)))
+    client.expire_rows_before(shipments, lsn)
+    client.expire_rows(shipments, timedelta(days=1))
+    assert [row.key for row in client.scan(Scan(shipments, limit=10))] == [b"new"]
+    client.expire_rows(shipments, timedelta(0))
+    assert client.get(shipments, "new") is None
+    assert client.open_feed(lsn).read_page()[0].changes == [Expire(shipments.name, lsn)]
 
 
 @pytest.mark.parametrize("row", [Shipment(1.5), Shipment(status=b"x"), Shipment(label=3)])

@@ -43,6 +43,8 @@ pub enum Change {
     },
     /// Drops a table with its rows.
     DropTable { table: String },
+    /// The rows with a version below `before_lsn` were deleted.
+    Expire { table: String, before_lsn: Lsn },
 }
 
 /// A committed transaction, or a part of a large one.
@@ -171,6 +173,10 @@ fn parse_change(reply: Value) -> Result<Change> {
             table: table.into_string()?,
             column: take_field()?.into_string()?,
             column_type: parse_column_type(take_field()?)?,
+        },
+        b"expire" => Change::Expire {
+            table: table.into_string()?,
+            before_lsn: take_field()?.into_u64()?,
         },
         b"drop_table" => Change::DropTable {
             table: table.into_string()?,

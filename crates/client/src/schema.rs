@@ -1,5 +1,7 @@
 //! Table definitions and the commands that change them.
 
+use std::time::Duration;
+
 use crate::{Client, ColumnType, Command, Error, Lsn, Result, Value};
 
 pub(crate) fn parse_column_type(reply: Value) -> Result<ColumnType> {
@@ -70,6 +72,25 @@ impl Client {
         let commit_id = self.create_commit_id().await?;
         let mut arguments = Command::default();
         self.execute_commit("TABLE.DROP", commit_id.as_bytes(), arguments.add(table))
+            .await
+    }
+
+    /// Deletes the rows of `table` whose last write is at least `age` old.
+    pub async fn expire_rows(&self, table: &str, age: Duration) -> Result<Lsn> {
+        let age = format!("{}ms", age.as_nanos().div_ceil(1_000_000));
+        self.execute_expiry(table, "AGE", &age).await
+    }
+
+    /// Deletes the rows of `table` whose version is below `lsn`.
+    pub async fn expire_rows_before(&self, table: &str, lsn: Lsn) -> Result<Lsn> {
+        self.execute_expiry(table, "BEFORE", &lsn.to_string()).await
+    }
+
+    async fn execute_expiry(&self, table: &str, keyword: &str, bound: &str) -> Result<Lsn> {
+        let commit_id = self.create_commit_id().await?;
+        let mut arguments = Command::default();
+        arguments.add(table).add(keyword).add(bound);
+        self.execute_commit("TABLE.EXPIRE", commit_id.as_bytes(), &arguments)
             .await
     }
 

@@ -208,6 +208,11 @@ impl Catalog {
                 table.added_column_lsns.push(lsn);
                 table.column_indexes.take();
             }
+            SchemaChange::ExpireRows(id, expiry_lsn) => {
+                if !self.tables.contains_key(id) || *expiry_lsn > lsn {
+                    return Err(reject());
+                }
+            }
             SchemaChange::DropTable(id) => {
                 let table = self.tables.remove(id).ok_or_else(reject)?;
                 self.ids_by_name.remove(table.definition.name.as_bytes());

@@ -67,6 +67,10 @@ pub enum Change<'a> {
     CreateTable(&'a TableDefinition),
     AddColumn(&'a TableDefinition, &'a Column),
     DropTable(&'a TableDefinition),
+    Expire {
+        table: &'a TableDefinition,
+        before_lsn: Lsn,
+    },
 }
 
 /// Receives one page of the feed.
@@ -287,6 +291,10 @@ impl<'a> PageReader<'a> {
                 SchemaChange::AddColumn(id, column) => {
                     Change::AddColumn(self.find_table(*id)?, column)
                 }
+                &SchemaChange::ExpireRows(id, before_lsn) => Change::Expire {
+                    table: self.find_table(id)?,
+                    before_lsn,
+                },
                 SchemaChange::DropTable(id) => Change::DropTable(self.find_table(*id)?),
             },
         };

@@ -4,8 +4,8 @@ use std::fmt;
 
 use crate::limits::MAX_COMMIT_ID_BYTES;
 use crate::{
-    Arguments, Column, Error, ErrorCode, FeedRequest, ProtocolVersion, Quoted, ReadOptions,
-    TableDefinition,
+    Arguments, Column, Error, ErrorCode, ExpiryBound, FeedRequest, ProtocolVersion, Quoted,
+    ReadOptions, TableDefinition,
 };
 
 const DEFAULT_SLOW_LOG_COUNT: usize = 10;
@@ -64,6 +64,12 @@ pub enum Command<'a> {
         id: Option<&'a [u8]>,
         after_lsn: u64,
         table: &'a [u8],
+    },
+    ExpireRows {
+        id: Option<&'a [u8]>,
+        after_lsn: u64,
+        table: &'a [u8],
+        bound: ExpiryBound,
     },
     ListTables,
     ListTableSizes,
@@ -178,6 +184,12 @@ impl<'a> Command<'a> {
                 id: arguments.take_commit_id()?,
                 after_lsn: arguments.take_after_lsn()?,
                 table: arguments.take_bytes("table; TABLE.DROP takes an id, or -, before it")?,
+            },
+            b"TABLE.EXPIRE" => Self::ExpireRows {
+                id: arguments.take_commit_id()?,
+                after_lsn: arguments.take_after_lsn()?,
+                table: arguments.take_bytes("table")?,
+                bound: arguments.take_expiry_bound()?,
             },
             b"TABLE.LIST" => Self::ListTables,
             b"TABLE.STATS" => Self::ListTableSizes,

@@ -3,6 +3,7 @@
 mod arguments;
 mod command;
 mod error;
+mod expiry;
 mod feed;
 pub mod limits;
 mod operation;
@@ -14,6 +15,7 @@ mod schema;
 pub use arguments::{Arguments, OwnedArguments};
 pub use command::{Command, Credentials, Hello};
 pub use error::{Error, ErrorCode, Quoted};
+pub use expiry::ExpiryBound;
 pub use feed::{FeedCursor, FeedRequest};
 pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operation, RowAction};
 pub use query::{KeyRange, Query, ReadOptions};

@@ -13,6 +13,10 @@ const COMMANDS: &[(&str, &str)] = &[
         "table column type: adds a nullable column",
     ),
     ("table.drop", "id [AFTER lsn] table: drops a table"),
+    (
+        "table.expire",
+        "id [AFTER lsn] table AGE duration | BEFORE lsn: deletes the old rows of a table",
+    ),
     ("table.list", "lists the tables and their columns"),
     (
         "commit",

@@ -92,6 +92,7 @@ impl Role {
             | Command::ResolveCommit { .. }
             | Command::CreateTable(_)
             | Command::AddColumn { .. }
+            | Command::ExpireRows { .. }
             | Command::BeginImport
             | Command::AddImportPart { .. }
             | Command::AbortImport { .. } => Self::Write,

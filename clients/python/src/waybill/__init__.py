@@ -20,6 +20,7 @@ from waybill.feed import (
     Delete,
     DeleteRange,
     DropTable,
+    Expire,
     FeedTransaction,
     Put,
 )
@@ -43,6 +44,7 @@ __all__ = [
     "DeleteRange",
     "DisconnectedError",
     "DropTable",
+    "Expire",
     "FeedTransaction",
     "Get",
     "Import",

@@ -5,6 +5,7 @@ from __future__ import annotations
 import copy
 import itertools
 from collections.abc import Iterable, Sequence
+from datetime import timedelta
 from typing import Any
 
 from waybill.commits import Committer, check_commit_ids
@@ -99,6 +100,16 @@ class Client:
         lsn = self._session.execute_commit(b"TABLE.DROP", None, [table.encoded_name])
         self._session.schemas.clear()
         return lsn
+
+    def expire_rows(self, table: Table[Any], age: timedelta) -> int:
+        """Deletes the rows of `table` whose last write is at least `age` old."""
+        arguments = [table.encoded_name, b"AGE", b"%dus" % (age // timedelta(microseconds=1))]
+        return self._session.execute_commit(b"TABLE.EXPIRE", None, arguments)
+
+    def expire_rows_before(self, table: Table[Any], lsn: int) -> int:
+        """Deletes the rows of `table` whose version is below `lsn`."""
+        arguments = [table.encoded_name, b"BEFORE", b"%d" % lsn]
+        return self._session.execute_commit(b"TABLE.EXPIRE", None, arguments)
 
     def commit(self, transaction: Transaction, commit_id: Key | None = None) -> int:
         """Applies `transaction` exactly once, and returns its LSN when it is durable.

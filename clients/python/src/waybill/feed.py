@@ -54,6 +54,14 @@ class DeleteRange:
 
 
 @dataclass(slots=True)
+class Expire:
+    """Deletes the rows whose version is below `before_lsn`."""
+
+    table: str
+    before_lsn: int
+
+
+@dataclass(slots=True)
 class CreateTable:
     """Creates a table. `columns` maps each name to `INT`, `TEXT` or `BYTES`."""
 
@@ -78,7 +86,7 @@ class DropTable:
     table: str
 
 
-Change = Put | Delete | DeleteRange | CreateTable | AddColumn | DropTable
+Change = Put | Delete | DeleteRange | Expire | CreateTable | AddColumn | DropTable
 """One effect of a transaction. Applying the changes in order reproduces the database."""
 
 
@@ -109,6 +117,8 @@ def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
             return CreateTable(table, columns, fields[1])
         case b"add_column":
             return AddColumn(table, fields[0].decode(), fields[1].decode())
+        case b"expire":
+            return Expire(table, fields[0])
         case b"drop_table":
             return DropTable(table)
     raise WaybillError(f"the feed has the unknown change {kind!r}; upgrade the client")

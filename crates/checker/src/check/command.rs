@@ -26,6 +26,11 @@ pub enum Command<'a> {
         id: &'a [u8],
         table: &'a [u8],
     },
+    ExpireRows {
+        id: &'a [u8],
+        table: &'a [u8],
+        before_lsn: u64,
+    },
     /// `TABLE.CREATE` or `TABLE.ADDCOLUMN`, which have no id but may be repeated.
     DefineColumns {
         table: &'a [u8],
@@ -129,6 +134,17 @@ impl<'a> Command<'a> {
                 id: rest.take_bytes()?,
                 table: rest.take_bytes()?,
             },
+            b"TABLE.EXPIRE" => {
+                let (id, table) = rest.take_pair()?;
+                let Some(before_lsn) = rest.take_option(b"BEFORE") else {
+                    bail!("the model of TABLE.EXPIRE needs BEFORE");
+                };
+                Self::ExpireRows {
+                    id,
+                    table,
+                    before_lsn: parse_number(before_lsn)?,
+                }
+            }
             b"TABLE.CREATE" | b"TABLE.ADDCOLUMN" => Self::DefineColumns {
                 table: rest.take_bytes()?,
                 columns: rest,

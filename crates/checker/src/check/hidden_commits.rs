@@ -48,7 +48,9 @@ impl HiddenCommits {
             }
         }
         for commit in &outcomes.commits {
-            if let Command::Commit { id, .. } | Command::DropTable { id, .. } = commit.entry.command
+            if let Command::Commit { id, .. }
+            | Command::DropTable { id, .. }
+            | Command::ExpireRows { id, .. } = commit.entry.command
             {
                 fence_windows.remove(id);
             }

@@ -120,6 +120,7 @@ impl<'a> Timeline<'a> {
                 Command::Commit { .. }
                     | Command::Resolve { .. }
                     | Command::DropTable { .. }
+                    | Command::ExpireRows { .. }
                     | Command::DefineColumns { .. }
             ) {
                 acknowledged_floor.add_reply(lsn, exchange);

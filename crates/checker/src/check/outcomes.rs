@@ -13,7 +13,7 @@ use crate::resp::{Value, is_null};
 /// The commit id that asks for no deduplication.
 const ANONYMOUS_ID: &[u8] = b"-";
 
-/// A `COMMIT` or `TABLE.DROP` that took effect.
+/// A command with an id that took effect.
 pub struct Commit<'a> {
     pub lsn: u64,
     /// The earliest attempt that may have taken effect.
@@ -22,7 +22,7 @@ pub struct Commit<'a> {
     pub is_only_attempt: bool,
 }
 
-/// A `COMMIT` or `TABLE.DROP` that got `CONFLICT` or `ERR`, which some state has to justify.
+/// A command with an id that got `CONFLICT` or `ERR`, which some state has to justify.
 pub struct RejectedAttempt<'a> {
     pub entry: &'a Entry<'a>,
     /// The LSN at which another attempt committed. From there on, deduplication must answer.
@@ -42,6 +42,7 @@ pub fn derive_outcomes<'a>(entries: &'a [Entry<'a>], report: &mut Report) -> Res
     for entry in entries {
         if let Command::Commit { id, .. }
         | Command::DropTable { id, .. }
+        | Command::ExpireRows { id, .. }
         | Command::Resolve { id } = entry.command
         {
             match id {

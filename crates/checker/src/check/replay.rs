@@ -189,6 +189,14 @@ impl<'a> Replay<'a, '_> {
             Command::DefineColumns { table, columns } => {
                 self.model.define_columns(table, columns.parse_columns()?)
             }
+            // The load chooses no LSN that divides the versions of one transaction.
+            Command::ExpireRows {
+                table, before_lsn, ..
+            } => {
+                let table = self.model.tables.get_mut(table);
+                let rows = &mut table.context("the table does not exist")?.rows;
+                rows.retain(|_, row| row.commit_lsn >= before_lsn);
+            }
             Command::DropTable { table, .. } => {
                 self.model
                     .tables
@@ -264,7 +272,9 @@ impl<'a> Replay<'a, '_> {
                 }
                 Claim::Rejected(self.imports.expand_commit(operations, exchange)?, rejection)
             }
-            Command::DropTable { table, .. } => Claim::TableAbsent(vec![table]),
+            Command::DropTable { table, .. } | Command::ExpireRows { table, .. } => {
+                Claim::TableAbsent(vec![table])
+            }
             Command::Read { queries, .. } => {
                 Claim::TableAbsent(queries.parse_queries()?.iter().map(get_table).collect())
             }

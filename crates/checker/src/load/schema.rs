@@ -1,4 +1,4 @@
-//! A client that creates, alters and drops tables, and reuses their names.
+//! A client that creates, alters, expires and drops tables, and reuses their names.
 
 use std::time::Duration;
 
@@ -61,6 +61,14 @@ fn run_table_life_cycle(
         import.publish(client);
     }
     *stale_import = Some(import);
+    write_and_read(client, table, lsn);
+
+    let id = client.generate_name();
+    let request = Request::new("TABLE.EXPIRE")
+        .add_bytes(&id)
+        .add_words(&format!("{table} BEFORE {lsn}"))
+        .encode();
+    let lsn = client.execute_commit(&Commit { id, request })?;
     write_and_read(client, table, lsn);
 
     let id = client.generate_name();

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use waybill_protocol::{Arguments, Column, Error, Operation, TableDefinition};
+use waybill_protocol::{Arguments, Column, Error, ExpiryBound, Operation, TableDefinition};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -72,6 +72,7 @@ pub(super) enum CommitBody {
     CreateTable(Box<TableDefinition>),
     AddColumn(Span, Box<Column>),
     DropTable(Span),
+    ExpireRows(Span, ExpiryBound),
 }
 
 #[derive(Debug)]
@@ -193,6 +194,17 @@ impl CommitBatch {
         self.push_commit(id, xxh3_64_with_seed(table, 1), Ok(body));
     }
 
+    /// Adds a `TABLE.EXPIRE`.
+    pub fn add_expiry(&mut self, id: Option<&[u8]>, table: &[u8], bound: ExpiryBound) {
+        let (seed, value) = match bound {
+            ExpiryBound::Age(age) => (2, age.as_nanos()),
+            ExpiryBound::BeforeLsn(lsn) => (3, lsn.into()),
+        };
+        let fingerprint = xxh3_64_with_seed(&value.to_le_bytes(), xxh3_64_with_seed(table, seed));
+        let body = CommitBody::ExpireRows(Span::append(&mut self.arena, table), bound);
+        self.push_commit(id, fingerprint, Ok(body));
+    }
+
     /// Reads a byte of each cache line at the start of the batch; the processor prefetches the rest.
     pub(super) fn load_into_cache(&self) {
         let arena_bytes = self
@@ -232,7 +244,7 @@ impl CommitBatch {
     /// Commits that free space or settle an outcome with little log are allowed to use the reserve.
     pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody) -> bool {
         match body {
-            CommitBody::DropTable(_) | CommitBody::Resolve => true,
+            CommitBody::DropTable(_) | CommitBody::ExpireRows(..) | CommitBody::Resolve => true,
             CommitBody::Transaction(Transaction {
                 import: None,
                 operations,

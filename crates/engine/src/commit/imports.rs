@@ -161,6 +161,18 @@ fn reject_unknown_import(import_id: u64) -> Error {
 }
 
 impl OpenImports {
+    /// Returns the id of the oldest import, which is below the versions of all staged rows.
+    #[inline]
+    pub fn find_oldest_import(&self) -> Option<Lsn> {
+        self.imports.keys().next().copied()
+    }
+
+    /// Returns the id of the oldest import that has a row of `table`.
+    pub fn find_oldest_import_into(&self, table: TableId) -> Option<Lsn> {
+        let mut imports = self.imports.iter();
+        imports.find_map(|(&id, import)| import.tables.contains(&table).then_some(id))
+    }
+
     pub fn has_queued_parts(&self) -> bool {
         !self.queue.is_empty()
     }

@@ -4,6 +4,7 @@
 //! A row prefetched at or above `floor_lsn` can therefore be brought up to date exactly.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
@@ -27,6 +28,17 @@ pub(crate) type PrefetchPins = ArcSwap<()>;
 /// The version and value of a row, or `None` if it is absent.
 pub type RowImage<'a> = Option<(Lsn, Cow<'a, [u8]>)>;
 
+/// For each table that has had an expiry in this epoch, the version below which its rows are absent.
+#[derive(Clone, Default)]
+struct ExpiryLsns(Arc<BTreeMap<TableId, Lsn>>);
+
+impl ExpiryLsns {
+    #[inline]
+    fn get_lsn(&self, table: TableId) -> Lsn {
+        self.0.get(&table).copied().unwrap_or(0)
+    }
+}
+
 struct RecentRow {
     hash: u64,
     table: TableId,
@@ -45,8 +57,8 @@ struct Generation {
     /// The LSN of the last range delete that covers each key.
     deleted_ranges: RangeMap<(TableId, Vec<u8>), Lsn>,
     deleted_range_bytes: usize,
-    /// Published imports with their commit LSNs, oldest first.
-    imports: Vec<(Lsn, StagedView)>,
+    /// Published imports with their commit LSNs and the expiries before them, oldest first.
+    imports: Vec<(Lsn, StagedView, ExpiryLsns)>,
     last_lsn: Lsn,
 }
 
@@ -82,13 +94,13 @@ impl Generation {
         {
             (newest_lsn, newest) = (lsn, Some(None));
         }
-        for (_, import) in self
+        for (_, import, expiry_lsns) in self
             .imports
             .iter()
             .rev()
             .take_while(|import| import.0 > newest_lsn)
         {
-            fold_imported_row(import, slot.table, key, imported)?;
+            fold_imported_row(import, expiry_lsns, slot.table, key, imported)?;
         }
         Ok(newest)
     }
@@ -135,18 +147,22 @@ impl RecentRow {
 /// file's filter matches, and only for commits that were in flight when the import committed.
 fn fold_imported_row(
     import: &StagedView,
+    expiry_lsns: &ExpiryLsns,
     table: TableId,
     key: &[u8],
     newer: &mut Option<FoldedEntry>,
 ) -> Result<(), Error> {
     let imported = (import.get(table, key, IoMode::Blocking))
         .map_err(|error| convert_storage_error(&error.into_storage_error()))?;
-    match (newer, imported) {
+    match (&mut *newer, imported) {
         (Some(newer), Some(older)) => {
             newer.add_older(&RowMerger, older.get_version(), older.get_value())
         }
         (Some(_), None) => {}
         (newer, imported) => *newer = imported,
+    }
+    if let Some(folded) = newer {
+        folded.add_expiry(&RowMerger, expiry_lsns.get_lsn(table));
     }
     Ok(())
 }
@@ -156,6 +172,7 @@ pub struct RecentWrites {
     current: Generation,
     previous: Generation,
     floor_lsn: Lsn,
+    expiry_lsns: ExpiryLsns,
     /// The pin of the prefetches that began before all of `previous` was applied.
     retired_pin: Option<Arc<()>>,
     budget_bytes: usize,
@@ -171,6 +188,7 @@ impl RecentWrites {
         Self {
             current: create_generation(),
             previous: create_generation(),
+            expiry_lsns: ExpiryLsns::default(),
             floor_lsn,
             retired_pin: None,
             budget_bytes,
@@ -195,7 +213,7 @@ impl RecentWrites {
         let key = slot.key.get_bytes(arena);
         let mut imported = None;
         if let Some(import) = import {
-            fold_imported_row(import, slot.table, key, &mut imported)?;
+            fold_imported_row(import, &self.expiry_lsns, slot.table, key, &mut imported)?;
         }
         let mut image =
             (slot.prefetched).map(|(version, value)| (version, value.get_bytes(arena).into()));
@@ -205,14 +223,16 @@ impl RecentWrites {
                 break;
             }
         }
+        let expiry_lsn = self.expiry_lsns.get_lsn(slot.table);
         let Some(mut imported) = imported else {
-            return Ok(image);
+            return Ok(image.filter(|(version, _)| *version >= expiry_lsn));
         };
         match &image {
             Some((version, row)) => imported.add_older(&RowMerger, *version, EntryValue::Put(row)),
             None => imported.finish(&RowMerger),
         }
         Ok((imported.get_value().into_bytes())
+            .filter(|_| imported.get_version() >= expiry_lsn)
             .map(|row| (imported.get_version(), row.to_vec().into())))
     }
 
@@ -270,7 +290,16 @@ impl RecentWrites {
 
     pub fn record_import(&mut self, import: StagedView, commit_lsn: Lsn) {
         self.current.last_lsn = commit_lsn;
-        self.current.imports.push((commit_lsn, import));
+        self.current
+            .imports
+            .push((commit_lsn, import, self.expiry_lsns.clone()));
+    }
+
+    pub fn record_expiry(&mut self, table: TableId, expiry_lsn: Lsn) {
+        let lsn = Arc::make_mut(&mut self.expiry_lsns.0)
+            .entry(table)
+            .or_default();
+        *lsn = expiry_lsn.max(*lsn);
     }
 
     /// Drops the older generation if it is applied and either unpinned or over the budget. In the

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_protocol::{Error, ErrorCode, Quoted};
+use waybill_protocol::{Error, ErrorCode, ExpiryBound, Quoted};
 use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Lsn};
 
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
@@ -19,7 +19,7 @@ use crate::catalog::{Catalog, SchemaPlan};
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
-use crate::replay::{ReplayState, StagedImports};
+use crate::replay::{CommitTimes, ReplayState, StagedImports};
 
 /// What the sequencer knows about the rest of the node during one step.
 pub struct SequencerInput<'a> {
@@ -59,6 +59,8 @@ pub struct Sequencer {
     deferred: Vec<Submission>,
     backlog: Backlog,
     uptime_clock: UptimeClock,
+    /// Includes the commits that are not applied yet.
+    commit_times: CommitTimes,
     /// The uptime of the current step.
     uptime_ms: u64,
 }
@@ -71,6 +73,8 @@ impl Sequencer {
         options: &DatabaseOptions,
         now: Duration,
     ) -> Self {
+        let mut commit_times = state.commit_times.clone();
+        commit_times.begin_epoch();
         Self {
             builder: BatchBuilder::new(position),
             log_offset: 0,
@@ -84,6 +88,7 @@ impl Sequencer {
             deferred: Vec::new(),
             backlog: Backlog::default(),
             uptime_ms: state.commit_ids.uptime_ms,
+            commit_times,
             uptime_clock: UptimeClock::new(
                 Duration::from_millis(state.commit_ids.uptime_ms),
                 options.commit_id_retention,
@@ -349,12 +354,18 @@ impl Sequencer {
                     .plan_add_column(table.get_bytes(&batch.arena), column)?,
                 header,
             ),
+            CommitBody::ExpireRows(table, bound) => {
+                self.commit_expiry(table.get_bytes(&batch.arena), *bound, header)?
+            }
             CommitBody::DropTable(table) => {
                 let table = self.catalog.find_table(table.get_bytes(&batch.arena))?.id;
                 self.imports.abort_imports_into(&mut self.builder, table);
                 self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
             }
         };
+        let next_lsn = self.builder.get_last().lsn + 1;
+        let before_lsn = self.imports.find_oldest_import().unwrap_or(next_lsn);
+        self.commit_times.record_commit(&header, before_lsn);
         if let Some(CommitId {
             row, fingerprint, ..
         }) = &commit.id
@@ -411,6 +422,36 @@ impl Sequencer {
             &mut self.recent_writes,
         );
         Ok(commit_lsn)
+    }
+
+    fn commit_expiry(
+        &mut self,
+        table: &[u8],
+        bound: ExpiryBound,
+        header: CommitHeader<'_>,
+    ) -> Result<Lsn, Error> {
+        let table = self.catalog.find_table(table)?.id;
+        let expiry_lsn = match bound {
+            ExpiryBound::Age(age) => self.commit_times.find_expiry_lsn(&header, age),
+            ExpiryBound::BeforeLsn(lsn) => lsn,
+        };
+        let next_lsn = self.builder.get_last().lsn + 1;
+        if expiry_lsn > next_lsn {
+            return Err(Error::invalid(format_args!(
+                "BEFORE {expiry_lsn} is above the next LSN, {next_lsn}"
+            )));
+        }
+        if let Some(import_id) = self.imports.find_oldest_import_into(table)
+            && import_id < expiry_lsn
+        {
+            let message = format_args!(
+                "the open import {import_id} can have rows with a version below {expiry_lsn}"
+            );
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        self.recent_writes.record_expiry(table, expiry_lsn);
+        let change = SchemaChange::ExpireRows(table, expiry_lsn);
+        Ok(self.commit_schema_plan(SchemaPlan::Change(change), header))
     }
 
     fn commit_schema_plan(&mut self, plan: SchemaPlan, header: CommitHeader<'_>) -> Lsn {

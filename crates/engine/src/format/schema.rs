@@ -5,13 +5,16 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use waybill_protocol::{Column, ColumnType, TableDefinition};
 use waybill_store::TableId;
+use waybill_wal::Lsn;
 
-/// A logged change of the catalog. The variant order is part of the log format.
+/// A logged change of a whole table. The variant order is part of the log format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaChange {
     CreateTable(TableId, #[serde(with = "definition")] TableDefinition),
     AddColumn(TableId, #[serde(with = "column")] Column),
     DropTable(TableId),
+    /// Deletes the rows whose version is below the LSN. No later write has such a version.
+    ExpireRows(TableId, Lsn),
 }
 
 /// The variant order is part of the format. A row tells only integers from bytes, so another type

@@ -7,6 +7,7 @@
 //! - Readers see the effects of a batch only after all of it is applied and published.
 
 mod chain;
+mod commit_times;
 mod state;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
 use crate::format::{Decoder, FormatError};
 use chain::{Chain, LargeCommit, StagedImport};
+pub use commit_times::CommitTimes;
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
 /// The staged frames of each open import, by import id.
@@ -259,6 +261,7 @@ impl Replayer {
         }
         let epoch = Epoch::new(header, lsn, self.position.lsn);
         self.state.epochs.push(epoch);
+        self.state.commit_times.begin_epoch();
         self.state.commit_ids.retention_ms = header.commit_id_retention_ms;
         self.large_commit = None;
         self.imports.clear();
@@ -324,6 +327,8 @@ impl Replayer {
             pending.commit_ids.push((key, fingerprint, lsn));
         }
         self.state.commit_ids.record_commit(header.uptime_ms, lsn);
+        let oldest_import = self.imports.keys().next().copied();
+        (self.state.commit_times).record_commit(header, oldest_import.unwrap_or(lsn + 1));
         self.state.commit_lsn = lsn;
         Ok(())
     }
@@ -397,6 +402,9 @@ impl Replayer {
                 );
             }
             SchemaChange::AddColumn(..) => {}
+            SchemaChange::ExpireRows(id, expiry_lsn) => {
+                self.writer.expire_rows(*id, *expiry_lsn, lsn)
+            }
             SchemaChange::DropTable(id) => self.writer.drop_table(*id),
         }
         Ok(())

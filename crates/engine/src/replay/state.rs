@@ -9,6 +9,7 @@ use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
 use waybill_wal::{LogPosition, Lsn};
 
+use super::CommitTimes;
 use crate::LoggedMembership;
 use crate::catalog::Catalog;
 use crate::format::payload::EpochHeader;
@@ -48,6 +49,9 @@ pub struct ReplayState {
     pub epochs: Vec<Epoch>,
     pub membership: Option<LoggedMembership>,
     pub commit_ids: CommitIdExpiry,
+    /// Stored apart, because format version 1 lacks it.
+    #[serde(skip)]
+    pub commit_times: CommitTimes,
 }
 
 /// The metadata of a checkpoint.
@@ -70,6 +74,7 @@ impl CheckpointMetadata {
             epochs: Vec::new(),
             membership: None,
             commit_ids: CommitIdExpiry::default(),
+            commit_times: CommitTimes::default(),
         };
         Self {
             state,
@@ -79,15 +84,20 @@ impl CheckpointMetadata {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        let parts = (self, &self.state.commit_times);
         match &self.state.membership {
-            Some(logged) => postcard::to_stdvec(&(self, &logged.membership.process_ids)),
-            None => postcard::to_stdvec(self),
+            Some(logged) => postcard::to_stdvec(&(parts, &logged.membership.process_ids)),
+            None => postcard::to_stdvec(&parts),
         }
         .expect("checkpoint metadata is serializable")
     }
 
+    /// Format version 1 ends after the first part.
     fn decode_bytes(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut metadata, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        let (mut metadata, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !rest.is_empty() {
+            (metadata.state.commit_times, rest) = postcard::take_from_bytes(rest)?;
+        }
         if let Some(logged) = &mut metadata.state.membership {
             logged.membership.decode_process_ids(rest)?;
         }

@@ -143,6 +143,9 @@ impl Primary {
             Command::ResolveCommit { id, .. } => batch.add_resolve(id),
             Command::CreateTable(definition) => batch.add_create_table(definition),
             Command::AddColumn { table, column } => batch.add_column(table, column),
+            Command::ExpireRows {
+                id, table, bound, ..
+            } => batch.add_expiry(id, table, bound),
             Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
             Command::BeginImport => return Ok(WriteRequest::BeginImport),
             Command::AbortImport { import_id } => return Ok(WriteRequest::AbortImport(import_id)),

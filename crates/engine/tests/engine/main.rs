@@ -3,6 +3,7 @@
 mod checkpoints;
 mod commit_ids;
 mod disk_space;
+mod expiry;
 mod harness;
 mod imports;
 mod large_rows;

@@ -223,6 +223,9 @@ impl FeedSink for Page {
             Change::AddColumn(table, column) => {
                 write_column_definition(&mut self.begin_change("add_column", table, 2), column);
             }
+            Change::Expire { table, before_lsn } => self
+                .begin_change("expire", table, 1)
+                .write_integer(before_lsn),
             Change::DropTable(table) => {
                 self.begin_change("drop_table", table, 0);
             }

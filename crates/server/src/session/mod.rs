@@ -188,6 +188,20 @@ impl<'a> Session<'a> {
                 })
                 .await?
             }
+            Command::ExpireRows {
+                id,
+                after_lsn,
+                table,
+                bound,
+            } => {
+                let client = &self.slot.client;
+                tracing::info!(table = %Quoted(table), ?bound, %client, "TABLE.EXPIRE requested");
+                self.commit_alone(|_, batch| {
+                    batch.add_expiry(id, table, bound);
+                    batch.set_after_lsn(after_lsn);
+                })
+                .await?
+            }
             Command::BeginImport => self.submit(WriteRequest::BeginImport)?,
             Command::AddImportPart {
                 import_id,

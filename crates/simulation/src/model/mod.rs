@@ -96,6 +96,15 @@ impl Model {
         self.entries.get(&lsn)
     }
 
+    /// Returns an LSN that divides the frames of no transaction, at least `frame_count` frames
+    /// before the end of the history.
+    pub fn find_transaction_boundary(&self, frame_count: usize) -> Lsn {
+        let mut entries = self.entries.iter().rev().skip(frame_count);
+        let boundary = entries
+            .find(|(lsn, entry)| entry.commit_lsn == **lsn && entry.state.open_imports.is_empty());
+        boundary.map_or(0, |(lsn, _)| lsn + 1)
+    }
+
     pub fn contains_position(&self, position: LogPosition) -> bool {
         self.get_entry(position.lsn)
             .is_some_and(|entry| entry.position == position)

@@ -103,6 +103,10 @@ pub enum Request {
     AddColumn {
         table: String,
     },
+    ExpireRows {
+        table: String,
+        before_lsn: Lsn,
+    },
     DropTable {
         table: String,
     },
@@ -192,7 +196,7 @@ impl Request {
     pub fn has_id(&self) -> bool {
         matches!(
             self,
-            Self::Commit { has_id: true, .. } | Self::DropTable { .. }
+            Self::Commit { has_id: true, .. } | Self::DropTable { .. } | Self::ExpireRows { .. }
         )
     }
 
@@ -235,6 +239,9 @@ impl Request {
                 command
             }
             Self::AddColumn { table } => Command::new(&[&"TABLE.ADDCOLUMN", table, &tag, &"INT"]),
+            Self::ExpireRows { table, before_lsn } => {
+                Command::new(&[&"TABLE.EXPIRE", &tag, table, &"BEFORE", before_lsn])
+            }
             Self::DropTable { table } => Command::new(&[&"TABLE.DROP", &tag, table]),
         }
     }

@@ -76,6 +76,12 @@ impl State {
                 column_names.push(tag);
                 is_new
             }
+            Request::ExpireRows { table, before_lsn } => {
+                let rows = &mut state.get_table(table)?.rows;
+                let old_rows = std::mem::take(rows).into_iter();
+                rows.extend(old_rows.filter(|(_, row)| row.version_bounds.get().0 >= *before_lsn));
+                true
+            }
             Request::DropTable { table } => state.tables.remove(table).is_some(),
         };
         is_valid.then_some(state).ok_or(ErrorCode::Invalid)

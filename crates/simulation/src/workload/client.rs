@@ -127,6 +127,9 @@ impl Client {
                 protocol::Command::ResolveCommit { id, .. } => batch.add_resolve(id),
                 protocol::Command::CreateTable(definition) => batch.add_create_table(definition),
                 protocol::Command::AddColumn { table, column } => batch.add_column(table, column),
+                protocol::Command::ExpireRows {
+                    id, table, bound, ..
+                } => batch.add_expiry(id, table, bound),
                 protocol::Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
                 command => unreachable!("{command:?} is not a commit"),
             });

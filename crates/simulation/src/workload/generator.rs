@@ -58,6 +58,12 @@ pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
     if world.choose_one_in(200) {
         return Ok(Request::DropTable { table });
     }
+    // The other tables grow, as those without expiry do.
+    if table == TABLE_NAMES[1] && world.choose_one_in(12) {
+        let frame_count = world.choose_size(0..200) as usize;
+        let before_lsn = world.model.find_transaction_boundary(frame_count);
+        return Ok(Request::ExpireRows { table, before_lsn });
+    }
     let mut operations = generate_operations(world, view)?;
     let is_chained = world.choose_one_in(world.settings.chained_commit_interval);
     if is_chained {

@@ -51,6 +51,9 @@ impl Replica {
                 Change::CreateTable { table, .. } => {
                     assert!(self.tables.insert(table.name, BTreeMap::new()).is_none());
                 }
+                Change::Expire { table, before_lsn } => self
+                    .get_rows(&table)
+                    .retain(|_, row| row.version >= before_lsn),
                 Change::AddColumn { table, .. } => assert!(self.tables.contains_key(&table)),
                 Change::DropTable { table } => assert!(self.tables.remove(&table).is_some()),
             }
@@ -85,6 +88,8 @@ async fn replaying_feed_from_alternating_nodes_reproduces_rows_and_versions() {
         "TABLE.DROP - u",
         "TABLE.CREATE u new TEXT",
         "TABLE.ADDCOLUMN u added INT",
+        "COMMIT - PUT u expired 0",
+        "TABLE.EXPIRE - u AGE 0s",
         "COMMIT - PUT u b 1 new x UPDATE u b 1 added -7",
         "COMMIT - PUT t r/1 0 PUT t r/2 0 DELETERANGE t r/ r0 PUT t r/3 0",
     ] {

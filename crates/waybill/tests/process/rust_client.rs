@@ -56,6 +56,16 @@ async fn every_operation_reaches_the_node() -> Result<()> {
     assert_eq!(error.code, ErrorCode::Conflict);
     assert_eq!(error.get_operation_index(), Some(1));
 
+    let lsn = client
+        .commit(Transaction::new().increment("t", "expiring", "n", 1))
+        .await?;
+    client.expire_rows_before("t", lsn).await?;
+    client
+        .expire_rows("t", std::time::Duration::from_secs(3600))
+        .await?;
+    assert!(client.get("t", "expiring").await?.is_some());
+    client.expire_rows("t", std::time::Duration::ZERO).await?;
+    assert!(client.get("t", "expiring").await?.is_none());
     client.drop_table("t").await?;
     assert!(client.list_tables().await?.is_empty());
     Ok(())

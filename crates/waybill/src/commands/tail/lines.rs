@@ -46,6 +46,9 @@ enum ChangeFields<'a> {
         column_type: &'a str,
     },
     DropTable,
+    Expire {
+        before_lsn: u64,
+    },
 }
 
 /// Prints the selected changes. Each line waits for the next one or for the end of its
@@ -185,6 +188,12 @@ fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {
                 },
             )
         }
+        Change::Expire { table, before_lsn } => (
+            table,
+            ChangeFields::Expire {
+                before_lsn: *before_lsn,
+            },
+        ),
         Change::DropTable { table } => (table, ChangeFields::DropTable),
     }
 }

@@ -1,0 +1,87 @@
+//! `TABLE.EXPIRE`.
+
+use waybill_engine::Stage;
+
+use crate::harness::Primary;
+
+#[test]
+fn age_is_that_of_the_last_write_also_after_a_restart() {
+    for has_checkpoint in [false, true] {
+        let primary = Primary::create();
+        let text = "x".repeat(300);
+        primary.commit(&format!("COMMIT - PUT t a 1 n 1 PUT t b 2 n 1 s {text}"));
+        primary.clock.advance(100);
+        primary.commit("COMMIT - INCR t b n 1");
+        if has_checkpoint {
+            primary.take_checkpoint();
+        }
+        primary.clock.advance(50);
+        let primary = primary.restart_after_power_loss();
+        primary.commit("TABLE.EXPIRE - t AGE 151s");
+        assert_eq!(primary.list_rows().len(), 2);
+        let lsn = primary.commit("TABLE.EXPIRE first t AGE 150s");
+        primary.take_checkpoint();
+        let primary = primary.restart_after_power_loss();
+        primary.clock.advance(100);
+        assert_eq!(primary.commit("TABLE.EXPIRE first t AGE 150s"), lsn);
+        assert_eq!(primary.list_rows(), [format!("b=2,{text}")]);
+        primary.commit("TABLE.EXPIRE second t AGE 150s");
+        assert!(primary.list_rows().is_empty());
+    }
+}
+
+#[test]
+fn prefetched_commit_sees_expiry_and_merging_import_in_commit_order() {
+    for (is_import_first, expected) in [(true, ["a=6,new", "b=1"]), (false, ["a=1,new", "b=8"])] {
+        let primary = Primary::create();
+        let lsn = primary.commit("COMMIT - PUT t a 1 n 5 PUT t b 1 n 5 PUT t c 1 n 5");
+        let import_id =
+            primary.stage_import("MERGE t a 1 s new PUTIFABSENT t b 1 n 7 MERGE t c 1 s new");
+        let prefetched = primary.prepare("COMMIT - INCR t a n 1 INCR t b n 1");
+        let mut commands = [
+            format!("TABLE.EXPIRE - t BEFORE {}", lsn + 1),
+            format!("COMMIT - IMPORT {import_id} 1"),
+        ];
+        commands.rotate_left(is_import_first.into());
+        for command in &commands {
+            drop(primary.submit(command));
+            primary.run_stages(&[Stage::Sequence]);
+        }
+        primary.finish(prefetched);
+        let rows = primary.list_rows();
+        assert_eq!(rows[..2], expected);
+        assert_eq!(rows[2], if is_import_first { "c=5,new" } else { "c=new" });
+    }
+}
+
+#[test]
+fn rows_of_an_import_do_not_age_before_its_commit() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    let import_id = primary.stage_import("PUT t b 1 n 2");
+    let lsn = primary.commit("COMMIT - DELETE t c");
+    primary.clock.advance(30);
+    let reply = primary.execute(&format!("TABLE.EXPIRE - t BEFORE {lsn}"));
+    assert!(reply.starts_with("TRYAGAIN the open import"), "{reply}");
+    primary.commit("TABLE.EXPIRE - t AGE 10s");
+    primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    primary.commit("TABLE.EXPIRE - t AGE 10s");
+    assert_eq!(primary.list_rows(), ["b=2"]);
+}
+
+#[test]
+fn invalid_expiry_deletes_nothing() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    for (arguments, expected) in [
+        ("- t AGE 0", "ERR AGE must be a duration with a unit"),
+        ("- t AGE -1s", "ERR AGE must be a duration with a unit"),
+        ("- t BEFORE 1000", "ERR BEFORE 1000 is above the next LSN"),
+        ("- u AGE 0s", "ERR no such table"),
+        ("t AGE 0s", "ERR expected AGE or BEFORE after the id"),
+    ] {
+        let reply = primary.execute(&format!("TABLE.EXPIRE {arguments}"));
+        assert!(reply.starts_with(expected), "{reply}");
+    }
+    assert_eq!(primary.list_rows(), ["a=1"]);
+}
