@@ -20,6 +20,7 @@ current ones.
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
+| | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |
 | Reads | [Warm read path](read-path.md) | Where does a cached read spend its time? |
 | | [Cold reads](cold-reads.md) | How do cache misses avoid delaying hits? |

@@ -7,6 +7,7 @@ Rows come in groups of 10 under one prefix. Every scan's result is checked.
   queue         increasing prefixes, one DELETE per row
   small-ranges  scattered prefixes, one DELETERANGE per group
   large-ranges  increasing prefixes, one DELETERANGE per quarter of the live rows
+  age           scattered prefixes, one TABLE.EXPIRE per hundredth of the live rows
 """
 
 import argparse
@@ -18,6 +19,7 @@ import time
 GROUP_ROW_COUNT = 10
 COMMIT_GROUP_COUNT = 50
 VALUE_BYTES = 180
+SCATTERED_MODES = ("rows", "small-ranges", "age")
 
 
 class Connection:
@@ -46,10 +48,11 @@ class Workload:
     def __init__(self, connection, mode, live_group_count):
         self.connection, self.mode, self.live_group_count = connection, mode, live_group_count
         self.live_groups = range(0)
+        self.commit_lsns = []
         connection.run_command(b"TABLE.CREATE", b"rows", b"value", b"BYTES")
 
     def get_prefix(self, group):
-        if self.mode in ("rows", "small-ranges"):
+        if self.mode in SCATTERED_MODES:
             group = group * 0x9E3779B97F4A7C15 % 2**64
         return b"%016x/" % group
 
@@ -70,6 +73,12 @@ class Workload:
             else:
                 bounds = self.get_prefix(expired.start), self.get_prefix(expired.stop)
                 operations += b"DELETERANGE", b"rows", *bounds
+        elif self.mode == "age":
+            if len(expired) < self.live_group_count // 100:
+                expired = range(start, start)
+            else:
+                lsn = self.commit_lsns[expired.stop // COMMIT_GROUP_COUNT]
+                self.connection.run_command(b"TABLE.EXPIRE", b"-", b"rows", b"BEFORE", b"%d" % lsn)
         elif self.mode == "small-ranges":
             for prefix in map(self.get_prefix, expired):
                 operations += b"DELETERANGE", b"rows", prefix, prefix + b"\xff"
@@ -77,7 +86,7 @@ class Workload:
             for group in expired:
                 for key in self.list_keys(group):
                     operations += b"DELETE", b"rows", key
-        self.connection.run_command(b"COMMIT", b"-", *operations)
+        self.commit_lsns.append(self.connection.run_command(b"COMMIT", b"-", *operations))
         self.live_groups = range(expired.stop, stop)
 
     def measure_scan(self, is_prefix_scan):
@@ -88,7 +97,7 @@ class Workload:
         reply = self.connection.run_command(b"READ", b"SCAN", b"rows", *bounds, b"LIMIT", b"10")
         duration = time.perf_counter() - start_time
         keys = [row[0] for row in reply[1][0]]
-        if not is_prefix_scan and self.mode in ("rows", "small-ranges"):
+        if not is_prefix_scan and self.mode in SCATTERED_MODES:
             group = int(keys[0][:16], 16) * pow(0x9E3779B97F4A7C15, -1, 2**64) % 2**64
         if group not in self.live_groups or keys != self.list_keys(group):
             raise RuntimeError(f"wrong scan result {keys} with live_groups={self.live_groups}")
@@ -106,7 +115,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("address", help="the primary, as HOST:PORT")
-    parser.add_argument("mode", choices=["rows", "queue", "small-ranges", "large-ranges"])
+    parser.add_argument("mode", choices=[*SCATTERED_MODES, "queue", "large-ranges"])
     parser.add_argument("--rate", type=int, default=40_000, help="rows per second")
     parser.add_argument("--live-rows", type=int, default=2_000_000)
     parser.add_argument("--duration", type=int, default=600, help="in seconds")

@@ -116,6 +116,7 @@ pub(crate) fn classify_files<'a>(
     let min_length = options.file_bytes / 4;
     inputs.iter().enumerate().flat_map(move |(index, run)| {
         let (newer, older) = (&inputs[..index], &inputs[index + 1..]);
+        let is_above_expiry = older.iter().any(|run| run.record.expiry_lsn > 0);
         run.files.iter().map(move |file| {
             let (first_key, last_key) = (file.get_first_key(), file.get_last_key());
             let has_rows = |other: &Arc<Run>| other.find_file(first_key, last_key).is_some();
@@ -124,6 +125,7 @@ pub(crate) fn classify_files<'a>(
             let must_rewrite = file.get_length() < min_length
                 || run.is_trimmed(first_key)
                 || (is_bottom && file.record.info.tombstone_count > 0)
+                || (is_above_expiry && file.record.operand_count > 0)
                 || newer.iter().chain(older).any(has_rows)
                 || newer.iter().any(hides_rows);
             (&**run, file, !must_rewrite)

@@ -118,6 +118,11 @@ impl<S> Store<S> {
         if !folded.needs_older_entries() {
             return Ok(());
         }
+        let is_deleting = |run: &Arc<Run>| run.range_tombstones.find_covering(key).is_some();
+        if job.runs.iter().any(is_deleting) {
+            folded.finish(self.operator);
+            return Ok(());
+        }
         let layers: Vec<_> = job.older_runs.iter().cloned().map(Layer::Run).collect();
         let key = LookupKey::new(job.options.key_prefix, key);
         let lookup = find_entry(

@@ -63,9 +63,19 @@ async fn every_operation_reaches_the_node() -> Result<()> {
     client
         .expire_rows("t", std::time::Duration::from_secs(3600))
         .await?;
-    assert!(client.get("t", "expiring").await?.is_some());
+    assert!(
+        client
+            .get::<waybill_client::Row>("t", "expiring")
+            .await?
+            .is_some()
+    );
     client.expire_rows("t", std::time::Duration::ZERO).await?;
-    assert!(client.get("t", "expiring").await?.is_none());
+    assert!(
+        client
+            .get::<waybill_client::Row>("t", "expiring")
+            .await?
+            .is_none()
+    );
     client.drop_table("t").await?;
     assert!(client.list_tables().await?.is_empty());
     Ok(())
