@@ -175,6 +175,9 @@ impl NodeState {
         };
         let wait = self.update_startup_check(|check| {
             check.record_report(follower, hello.process, &hello.followers);
+            for peer in &hello.descendants {
+                check.exempt_address(&peer.address);
+            }
             check.describe_wait()
         });
         if let Some(wait) = wait {

@@ -58,6 +58,8 @@ pub struct FollowerStatus {
     pub downstream_backlog_bytes: u64,
     /// Whether frames are compressed, because the link was recently too slow for them.
     pub is_compressed: bool,
+    /// The nodes that stream through the follower.
+    pub descendants: Vec<Peer>,
 }
 
 /// The progress of a checkpoint copy.
@@ -235,6 +237,7 @@ mod tests {
                 idle_time: Duration::ZERO,
                 downstream_backlog_bytes: 500,
                 is_compressed: false,
+                descendants: Vec::new(),
             };
             follower.get_path_backlog_bytes(unsent_bytes)
         };

@@ -1,5 +1,8 @@
 //! Keeps the [`FollowerSet`](crate::protocol::FollowerSet) of a running primary current.
 //!
+//! Cascaded followers are members, because one that loses its relay moves to the primary when no
+//! other member may be there to learn that.
+//!
 //! An absent follower leaves the set, so that it blocks no later restart. That needs another
 //! follower which holds all its frames, and which will tell an old disk of later members.
 
@@ -25,7 +28,7 @@ impl AbsentFollowers {
         database: &Database,
         live: &[FollowerProgress],
     ) {
-        let (record, connected) = (node.get_record(), node.list_connected_followers());
+        let (record, connected) = (node.get_record(), node.list_descendants());
         let is_connected = |node_id| connected.iter().any(|peer| peer.node_id == node_id);
         let memberships = database.get_memberships();
         let removed_ids = (memberships.last()).map_or(&[][..], |last| &last.membership.removed_ids);

@@ -8,7 +8,7 @@
 mod report;
 mod shared;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -218,10 +218,17 @@ impl NodeState {
         }
     }
 
-    pub(crate) fn list_connected_followers(&self) -> Vec<Peer> {
-        let shared = self.shared.lock();
-        let followers = shared.followers.values();
-        followers.map(|follower| follower.peer.clone()).collect()
+    /// Returns the direct and cascaded followers. Of those with one address only the newest counts,
+    /// as the connection of an ended process can stay open.
+    pub(crate) fn list_descendants(&self) -> Vec<Peer> {
+        let (node_id, shared) = (self.get_record().node_id, self.shared.lock());
+        let cascaded = (shared.followers.values()).flat_map(|follower| &follower.descendants);
+        let direct = shared.followers.values().map(|follower| &follower.peer);
+        let peers: BTreeMap<_, _> = (cascaded.chain(direct))
+            .filter(|peer| peer.node_id != node_id)
+            .map(|peer| (&peer.address, peer))
+            .collect();
+        peers.into_values().cloned().collect()
     }
 
     pub(crate) fn get_record(&self) -> Arc<NodeRecord> {

@@ -6,7 +6,8 @@
 //!                            <-     Accept, then SeedOffer if the follower needs a seed; or Close
 //!   SeedRequest              ->
 //!                            <-     Ancestors, Followers, Heartbeat, Frames, FileChunk ...
-//!   Report ..., SeedVerified ->
+//!   Report, Descendants ..., ->
+//!   SeedVerified
 //!
 //!   Request                  ->
 //!                            <-     Response
@@ -110,9 +111,11 @@ pub enum Message {
     },
     /// The current followers of the primary that sends this.
     Followers(FollowerSet),
+    /// The nodes that stream through the follower that sends this. Each may move to the primary.
+    Descendants(Vec<Peer>),
 }
 
-/// The direct followers that may hold the last frames of a primary, and for which it waits when it
+/// The followers that may hold the last frames of a primary, and for which it waits when it
 /// restarts. Each of them stores the set too, so that an old disk of the primary learns of changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerSet {
@@ -137,6 +140,8 @@ pub struct Hello {
     pub process: Process,
     /// The last set that it has received from a primary.
     pub followers: FollowerSet,
+    /// The nodes that stream through it, and so hold no frame that it lacks.
+    pub descendants: Vec<Peer>,
     /// The follower's clock.
     pub sent_at: Timestamp,
     /// What the follower has stored, or `None` if it has no database.

@@ -65,6 +65,7 @@ pub(crate) struct Receiver {
     last_heartbeat: Option<Heartbeat>,
     /// The durable LSN and the heartbeat time in the last report.
     reported: (Lsn, Option<Timestamp>),
+    reported_descendants: Vec<Peer>,
     /// A quorum LSN of the upstream, and when it arrived.
     catch_up_target: Option<(Lsn, Duration)>,
     caught_up_at: Option<Duration>,
@@ -96,6 +97,7 @@ impl Receiver {
             upstream: None,
             last_heartbeat: None,
             reported: (0, None),
+            reported_descendants: Vec::new(),
             stage: Stage::AwaitingAccept,
             last_received_at: now,
             received_bytes: 0,

@@ -53,6 +53,13 @@ impl Receiver {
         if self.channel.output.has_remaining() {
             return;
         }
+        let descendants = self.node.list_descendants();
+        if descendants != self.reported_descendants {
+            self.reported_descendants.clone_from(&descendants);
+            self.channel
+                .output
+                .push_message(&Message::Descendants(descendants));
+        }
         let durable_lsn =
             database.map_or(0, |database| database.get_log().get_durable_position().lsn);
         let offers_vote = database.is_some_and(|database| self.offers_vote(database));

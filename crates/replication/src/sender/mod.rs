@@ -266,6 +266,10 @@ impl Sender {
                     return fail("SeedRequest does not match an offered checkpoint");
                 }
             }
+            (Stage::Streaming(stream), Message::Descendants(peers)) => {
+                peers.iter().try_for_each(check_address).or_else(fail)?;
+                stream.status.descendants = peers;
+            }
             (Stage::Streaming(stream), Message::SeedVerified) => stream.seed = None,
             (Stage::Streaming(stream), Message::Close(reason)) => {
                 let follower = &stream.status.peer;

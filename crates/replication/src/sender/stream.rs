@@ -65,6 +65,7 @@ impl Stream {
             idle_time: Duration::ZERO,
             downstream_backlog_bytes: 0,
             is_compressed: false,
+            descendants: Vec::new(),
         };
         Self {
             source,

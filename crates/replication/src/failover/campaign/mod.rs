@@ -181,7 +181,12 @@ impl Campaign {
             }
             Stage::Surveying { address_count } if survey.is_complete() => {
                 // The answers can name earlier candidates, whose votes a proof may need.
-                let addresses = self.node.list_member_addresses();
+                let mut addresses = self.node.list_member_addresses();
+                if !database.is_synchronous() {
+                    let states = survey.get_answers().iter().chain([&own]);
+                    let followers = states.flat_map(|state| &state.followers.peers);
+                    addresses.extend(followers.map(|peer| peer.address.clone()));
+                }
                 match addresses.len() > *address_count {
                     true => start_survey(now, addresses, survey),
                     false => self.plan_attempt(now, survey.get_answers(), follower)?,

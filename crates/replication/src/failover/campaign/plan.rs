@@ -50,9 +50,11 @@ impl Campaign {
                 .iter()
                 .any(|vote| vote.candidate.node_id == state.peer.node_id)
         };
-        let others = answers
-            .iter()
-            .filter(|state| state.log.is_some() && (is_voter(state) || is_candidate(state)));
+        // Any follower may hold the last commits of an asynchronous primary.
+        let is_synchronous = self.node.shared.lock().is_synchronous();
+        let others = answers.iter().filter(|state| {
+            state.log.is_some() && (is_voter(state) || is_candidate(state) || !is_synchronous)
+        });
         let supporters: Vec<_> = others.chain([&own]).collect();
         let highest_term = answers
             .iter()

@@ -233,13 +233,31 @@ impl Support<'_> {
             let standings = states.map(|state| {
                 if state.process.is_trusted || Some(&state.process.id) == process_id {
                     Standing::Confirmed
-                } else {
+                } else if self.includes_followers_of(node_id) {
                     Standing::Restarted
+                } else {
+                    Standing::Absent
                 }
             });
             standings.max().unwrap_or(Standing::Absent)
         };
         (candidates.chain(primary).map(get_standing).min()).unwrap_or(Standing::Absent)
+    }
+
+    /// Returns whether the supporters hold each frame that the restarted `primary_id` has sent and
+    /// acknowledged. In asynchronous mode, only a follower without a vote may hold some.
+    fn includes_followers_of(&self, primary_id: NodeId) -> bool {
+        let sets = self.supporters.iter().map(|state| &state.followers);
+        let newest = (sets.filter(|set| set.primary_id == Some(primary_id)))
+            .max_by_key(|set| (set.term, set.version));
+        (self.memberships.iter()).any(|logged| logged.membership.is_synchronous())
+            || newest.is_none_or(|set| set.peers.iter().all(|peer| self.includes_follower(peer)))
+    }
+
+    /// A follower that has lost its disk is recognized by its address.
+    fn includes_follower(&self, peer: &Peer) -> bool {
+        self.includes(peer.node_id)
+            || (self.supporters.iter()).any(|state| state.peer.address == peer.address)
     }
 
     fn holds_in_each(&self, condition: impl Fn(&Membership) -> bool) -> bool {
