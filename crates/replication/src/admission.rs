@@ -153,6 +153,13 @@ impl NodeState {
             {
                 None
             }
+            // A snapshot of this running primary's disk can hold frames that it has yet to sync.
+            Decision::Reject {
+                reason: CloseReason::Ahead { follower_lsn, .. },
+                ..
+            } if follower_lsn <= source.database.get_appended_position().lsn => {
+                return postpone("the upstream is behind this follower");
+            }
             Decision::Reject {
                 reason,
                 is_upstream_outdated,
@@ -175,9 +182,6 @@ impl NodeState {
         };
         let wait = self.update_startup_check(|check| {
             check.record_report(follower, hello.process, &hello.followers);
-            for peer in &hello.descendants {
-                check.exempt_address(&peer.address);
-            }
             check.describe_wait()
         });
         if let Some(wait) = wait {

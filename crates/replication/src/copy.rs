@@ -130,7 +130,6 @@ impl CopyStream {
                 is_trusted: false,
             },
             followers: FollowerSet::default(),
-            descendants: Vec::new(),
             follower: Peer {
                 node_id: NodeId(0),
                 address: "copy".to_owned(),

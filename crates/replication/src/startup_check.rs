@@ -27,8 +27,8 @@ pub(crate) struct StartupCheck {
     followers: FollowerSet,
     /// The followers that hold no frame that the primary lacks.
     reports: BTreeMap<NodeId, (Peer, Process)>,
-    /// The addresses of nodes that are empty, or stream through a follower that has reported.
-    exempt_addresses: BTreeSet<String>,
+    /// The addresses at which a node without the database has answered.
+    lost_addresses: BTreeSet<String>,
     /// Whether no follower has confirmed a directory that is known to be a copy, and so may have
     /// been taken before the first follower connected.
     is_unconfirmed_copy: bool,
@@ -54,9 +54,9 @@ impl StartupCheck {
         }
     }
 
-    /// Records that the node at `address` can hold no frame that the primary lacks.
-    pub fn exempt_address(&mut self, address: &str) {
-        self.exempt_addresses.insert(address.to_owned());
+    /// Records that the node at `address` holds no frame. It may follow a relay, and never report.
+    pub fn record_lost_disk(&mut self, address: &str) {
+        self.lost_addresses.insert(address.to_owned());
     }
 
     /// Returns the address that must answer before any follower is asked.
@@ -75,7 +75,7 @@ impl StartupCheck {
         let has_reported = |member: &Peer| {
             let mut peers = self.reports.values().map(|(peer, _)| peer);
             peers.any(|peer| peer.node_id == member.node_id || peer.address == member.address)
-                || self.exempt_addresses.contains(&member.address)
+                || self.lost_addresses.contains(&member.address)
         };
         let members = self.followers.peers.iter();
         members
@@ -171,7 +171,7 @@ impl NodeState {
             node_id: record.node_id,
             followers: record.followers.clone(),
             reports: BTreeMap::new(),
-            exempt_addresses: BTreeSet::new(),
+            lost_addresses: BTreeSet::new(),
             is_unconfirmed_copy: record.may_be_outdated && !has_followers,
             previous_address: (logged.map(|peer| peer.address.clone()))
                 .filter(|address| has_followers && *address != self.options.advertise_address),

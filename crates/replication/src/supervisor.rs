@@ -158,7 +158,7 @@ impl Supervisor {
                     }
                     Ok(Message::Close(CloseReason::MissingDatabase(_))) => {
                         self.node
-                            .update_startup_check(|check| check.exempt_address(&call.address));
+                            .update_startup_check(|check| check.record_lost_disk(&call.address));
                         false
                     }
                     Ok(_) => false,

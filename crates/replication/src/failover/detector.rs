@@ -304,6 +304,7 @@ impl FailureDetector {
             memberships: &memberships,
             log_term: own.log?.term,
             supporters: &supporters,
+            empty_addresses: &[],
         };
         let node_id = own.peer.node_id;
         // A primary that answers is replaced only if it cannot commit and its successor could.

@@ -31,9 +31,18 @@ pub fn plan_enrollment(
     followers: &[LiveFollower],
 ) -> Option<Membership> {
     // A change waits for the previous one, unless that one cannot commit without it.
-    if !is_committed && can_commit(current, followers) {
+    let replaces_voter = |follower: &LiveFollower| {
+        matches!(
+            find_standing(current, &follower.peer, follower.process),
+            Some((_, Standing::Replaced))
+        )
+    };
+    let is_blocked = !is_committed && can_commit(current, followers);
+    if is_blocked && current.is_synchronous() {
         return None;
     }
+    let is_eligible =
+        |follower: &&LiveFollower| follower.is_ready && (!is_blocked || replaces_voter(follower));
     let mut next = current.clone();
     confirm_processes(&mut next, followers);
     for LiveFollower {
@@ -41,7 +50,7 @@ pub fn plan_enrollment(
         process,
         is_clone,
         ..
-    } in followers.iter().filter(|other| other.is_ready)
+    } in followers.iter().filter(is_eligible)
     {
         if next != *current && can_commit(&next, followers) {
             break;
@@ -61,7 +70,8 @@ pub fn plan_enrollment(
                     set_voter(&mut next, peer, followers);
                 }
             }
-            None if has_free_voter_slot(&next) && !is_clone => next.voters.push(peer.clone()),
+            None if *is_clone && next.voters.len() > next.sync_follower_count => {}
+            None if has_free_voter_slot(&next) => next.voters.push(peer.clone()),
             None => {}
         }
         confirm_processes(&mut next, followers);

@@ -17,11 +17,17 @@ pub enum Proof {
 }
 
 impl Proof {
-    pub fn is_met_by(&self, database: &Database, supporters: &[&MemberState]) -> bool {
+    pub fn is_met_by(
+        &self,
+        database: &Database,
+        supporters: &[&MemberState],
+        empty_addresses: &[String],
+    ) -> bool {
         let support = Support {
             memberships: &database.get_memberships(),
             log_term: get_log_rank(database).term,
             supporters,
+            empty_addresses,
         };
         match self {
             Self::Lossless => support.is_lossless(),

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
+use crate::protocol::{Action, Channel, CloseReason, MemberState, Message, PROTOCOL_VERSIONS};
 use crate::{NodeState, Role};
 
 /// One message and its answer, on a connection of their own.
@@ -62,6 +62,8 @@ pub(crate) struct Survey {
     latencies: BTreeMap<String, Latency>,
     /// Why the last call to each address of the current round has failed.
     errors: BTreeMap<String, String>,
+    /// The addresses whose last answer was that the node has no database.
+    empty_addresses: BTreeSet<String>,
 }
 
 pub(crate) struct StartedCall {
@@ -90,6 +92,7 @@ impl Survey {
             answers: Vec::new(),
             latencies: BTreeMap::new(),
             errors: BTreeMap::new(),
+            empty_addresses: BTreeSet::new(),
         }
     }
 
@@ -136,6 +139,10 @@ impl Survey {
         result: &io::Result<Message>,
     ) -> StartedCall {
         let call = (self.unfinished.remove(&call_number)).expect("a call finishes once");
+        self.empty_addresses.remove(&call.address);
+        if let Ok(Message::Close(CloseReason::MissingDatabase(_))) = result {
+            self.empty_addresses.insert(call.address.clone());
+        }
         let error = match result {
             Ok(Message::Response(state)) => {
                 self.errors.remove(&call.address);
@@ -184,6 +191,10 @@ impl Survey {
             .map(describe)
             .collect::<Vec<_>>()
             .join(", ")
+    }
+
+    pub fn list_empty_addresses(&self) -> Vec<String> {
+        self.empty_addresses.iter().cloned().collect()
     }
 
     pub fn get_answers(&self) -> &[MemberState] {

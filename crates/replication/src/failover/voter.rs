@@ -199,7 +199,9 @@ impl NodeState {
     /// Returns `false` for a known copy of an asynchronous primary, which refuses service instead:
     /// its original may still exist, with commits that no follower holds.
     pub(crate) fn may_step_down_to_fetch(&self) -> bool {
-        !self.get_record().may_be_outdated || self.shared.lock().is_synchronous()
+        !self.get_record().may_be_outdated
+            || self.options.sync_follower_count > Some(0)
+            || self.shared.lock().is_synchronous()
     }
 
     /// Turns a starting primary into a follower, so that it can fetch the frames that its disk lacks.

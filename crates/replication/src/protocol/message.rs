@@ -140,8 +140,6 @@ pub struct Hello {
     pub process: Process,
     /// The last set that it has received from a primary.
     pub followers: FollowerSet,
-    /// The nodes that stream through it, and so hold no frame that it lacks.
-    pub descendants: Vec<Peer>,
     /// The follower's clock.
     pub sent_at: Timestamp,
     /// What the follower has stored, or `None` if it has no database.

@@ -295,7 +295,6 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
             is_trusted: false,
         },
         followers: FollowerSet::default(),
-        descendants: Vec::new(),
         sent_at: now.into(),
         history: None,
         purpose: Purpose::Stream,

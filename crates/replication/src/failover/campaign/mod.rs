@@ -113,7 +113,9 @@ impl Campaign {
             stage: Stage::Waiting { start_time: now },
             request: None,
         };
-        campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
+        campaign.stage = campaign
+            .plan_attempt(now, supporters, Vec::new(), follower)
+            .ok()?;
         tracing::warn!("no primary is available; starting an election");
         Some(campaign)
     }
@@ -189,7 +191,12 @@ impl Campaign {
                 }
                 match addresses.len() > *address_count {
                     true => start_survey(now, addresses, survey),
-                    false => self.plan_attempt(now, survey.get_answers(), follower)?,
+                    false => self.plan_attempt(
+                        now,
+                        survey.get_answers(),
+                        survey.list_empty_addresses(),
+                        follower,
+                    )?,
                 }
             }
             Stage::Fetching { plan, target, .. } if own_rank >= *target => {
@@ -241,9 +248,11 @@ impl Campaign {
                 return Err(report_competing_candidate(own.term));
             }
             Stage::Settling(plan)
-                if !plan
-                    .proof
-                    .is_met_by(&database, &plan.supporters.iter().collect::<Vec<_>>()) =>
+                if !plan.proof.is_met_by(
+                    &database,
+                    &plan.supporters.iter().collect::<Vec<_>>(),
+                    &plan.empty_addresses,
+                ) =>
             {
                 return Err(AttemptError::Transient(
                     "the fetched frames name other voters".into(),
@@ -314,7 +323,10 @@ impl Campaign {
         }
         let states = answers.iter().chain([own]);
         let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
-        if !plan.proof.is_met_by(database, &supporters) {
+        if !plan
+            .proof
+            .is_met_by(database, &supporters, &plan.empty_addresses)
+        {
             return Err(AttemptError::Transient(format!(
                 "term {} got only {} votes",
                 plan.term,

@@ -24,6 +24,8 @@ pub(super) struct Plan {
     pub primary: Option<Peer>,
     /// The nodes whose votes are expected, including the candidate.
     pub supporters: Vec<MemberState>,
+    /// See [`Support::empty_addresses`].
+    pub empty_addresses: Vec<String>,
 }
 
 impl Campaign {
@@ -32,6 +34,7 @@ impl Campaign {
         &mut self,
         now: Duration,
         answers: &[MemberState],
+        empty_addresses: Vec<String>,
         follower: &mut Follower,
     ) -> Result<Stage, AttemptError> {
         let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
@@ -85,6 +88,7 @@ impl Campaign {
             memberships: &memberships,
             log_term: target.term,
             supporters: &supporters,
+            empty_addresses: &empty_addresses,
         };
         let sync_follower_count = memberships
             .last()
@@ -115,6 +119,7 @@ impl Campaign {
             jump_lsn,
             primary: primary.map(|state| state.peer.clone()),
             supporters: supporters.into_iter().cloned().collect(),
+            empty_addresses,
         };
         Ok(Stage::Fetching {
             plan,

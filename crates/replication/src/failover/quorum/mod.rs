@@ -62,12 +62,6 @@ impl<'a> Tally<'a> {
         };
         for (peer, process) in answers {
             tally.add_answer(peer, process);
-            // A voter can have moved to the address of a lost one.
-            for (voter, standing) in membership.voters.iter().zip(&mut tally.standings) {
-                if voter.address == peer.address {
-                    *standing = Standing::Replaced.max(*standing);
-                }
-            }
         }
         tally
     }
@@ -75,6 +69,12 @@ impl<'a> Tally<'a> {
     fn add_answer(&mut self, peer: &Peer, process: Process) {
         if let Some((index, standing)) = find_standing(self.membership, peer, process) {
             self.standings[index] = self.standings[index].max(standing);
+        }
+        // A voter can have moved to the address of a lost one.
+        for (voter, standing) in self.membership.voters.iter().zip(&mut self.standings) {
+            if voter.address == peer.address {
+                *standing = Standing::Replaced.max(*standing);
+            }
         }
     }
 
@@ -134,20 +134,29 @@ pub fn find_quorum_value<T: Ord + Copy>(
     values.sort_unstable_by_key(|(.., value)| Reverse(*value));
     let (newest, earlier) = memberships.split_last()?;
     let newest = &newest.membership;
-    let find_value = |membership, required_count, values: &[(&Peer, Process, T)]| {
-        let mut tally = Tally::new(membership, []);
-        values.iter().find_map(|&(peer, process, value)| {
-            tally.add_answer(peer, process);
-            tally.has_count(required_count).then_some(value)
-        })
-    };
+    let find_value =
+        |membership, required_count, min_copy_count, values: &[(&Peer, Process, T)]| {
+            let mut tally = Tally::new(membership, []);
+            values.iter().find_map(|&(peer, process, value)| {
+                tally.add_answer(peer, process);
+                let copy_count = tally.count_voters(Standing::Confirmed)
+                    + tally.count_voters(Standing::Restarted);
+                (tally.has_count(required_count) && copy_count >= min_copy_count).then_some(value)
+            })
+        };
     let mut limit = None;
     for LoggedMembership { membership, .. } in earlier {
-        let value = find_value(membership, get_blocking_size(membership, newest), &values)?;
+        let value = find_value(
+            membership,
+            get_blocking_size(membership, newest),
+            0,
+            &values,
+        )?;
         limit = Some(limit.unwrap_or(value).min(value));
     }
     values.retain(|(peer, ..)| newest.find_voter(peer.node_id).is_some());
-    let value = find_value(newest, newest.sync_follower_count + 1, &values)?;
+    let commit_size = newest.sync_follower_count + 1;
+    let value = find_value(newest, commit_size, commit_size, &values)?;
     Some(limit.unwrap_or(value).min(value))
 }
 
@@ -159,6 +168,8 @@ pub struct Support<'a> {
     pub log_term: u64,
     /// The supporters, including the candidate.
     pub supporters: &'a [&'a MemberState],
+    /// The addresses of nodes without a database, which cannot vote and hold no frame.
+    pub empty_addresses: &'a [String],
 }
 
 impl Support<'_> {
@@ -257,6 +268,7 @@ impl Support<'_> {
     /// A follower that has lost its disk is recognized by its address.
     fn includes_follower(&self, peer: &Peer) -> bool {
         self.includes(peer.node_id)
+            || self.empty_addresses.contains(&peer.address)
             || (self.supporters.iter()).any(|state| state.peer.address == peer.address)
     }
 

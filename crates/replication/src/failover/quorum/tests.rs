@@ -75,6 +75,7 @@ fn list_winning_sets(memberships: &[LoggedMembership], wins: fn(&Support) -> boo
     let has_won = |mask: &u64| {
         let states: Vec<_> = list_indexes(*mask).map(create_state).collect();
         wins(&Support {
+            empty_addresses: &[],
             memberships,
             log_term: 1,
             supporters: &states.iter().collect::<Vec<_>>(),
@@ -149,6 +150,7 @@ fn vote_for_absent_candidate_voids_the_proof_by_the_primary() {
     let (primary, mut follower) = (create_state(0), create_state(1));
     assert!(
         Support {
+            empty_addresses: &[],
             memberships,
             log_term: 1,
             supporters: &[&primary, &follower]
@@ -162,6 +164,7 @@ fn vote_for_absent_candidate_voids_the_proof_by_the_primary() {
     });
     assert!(
         !Support {
+            empty_addresses: &[],
             memberships,
             log_term: 1,
             supporters: &[&primary, &follower]
@@ -203,6 +206,7 @@ fn quorums_share_a_voter_that_remembers_whichever_disk_is_old_or_cloned() {
         let is_electing = |states: &[MemberState]| {
             let supporters = &states.iter().collect::<Vec<_>>();
             Support {
+                empty_addresses: &[],
                 memberships,
                 log_term: 1,
                 supporters,
@@ -242,6 +246,7 @@ fn quorums_share_a_voter_that_remembers_whichever_disk_is_old_or_cloned() {
 #[test]
 fn sole_voter_gives_no_exclusive_promotion() {
     let support = Support {
+        empty_addresses: &[],
         memberships: &[create_logged(1, 0)],
         log_term: 1,
         supporters: &[&create_state(1)],
