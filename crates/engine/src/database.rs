@@ -307,6 +307,7 @@ impl Database {
         self.pipeline.gate.lock().record_frames(&batch);
         self.pipeline.append(batch);
         self.signals.wake_stage(Stage::Write);
+        self.wake_stalled_apply();
     }
 
     /// Returns whether memory and disk space allow another [`Self::append_frames`].

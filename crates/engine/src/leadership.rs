@@ -114,6 +114,7 @@ impl Database {
         );
         self.pipeline.is_paused.store(false, SeqCst);
         *self.pipeline.role.lock() = Role::Primary;
+        self.wake_stalled_apply();
         *sequencer = Some(Sequencer::new(
             &state,
             self.get_appended_position(),

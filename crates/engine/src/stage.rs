@@ -146,7 +146,7 @@ impl Database {
             self.record_background_result(stage, result)
                 .map(StepResult::from_work)
         };
-        match stage {
+        let result = match stage {
             Stage::Sequence => Ok(self.run_sequence()),
             Stage::Load => Ok(self.run_load()),
             Stage::Write => self.run_write().inspect_err(fail),
@@ -154,20 +154,17 @@ impl Database {
             Stage::Apply => self.run_apply().inspect_err(fail),
             Stage::Flush => report(
                 self.run_flush(),
-                &[
-                    Stage::Apply,
-                    Stage::Compact,
-                    Stage::CheckDisk,
-                    Stage::Maintain,
-                ],
+                &[Stage::Compact, Stage::CheckDisk, Stage::Maintain],
             ),
-            Stage::Compact => report(self.run_compaction(), &[Stage::Apply]),
+            Stage::Compact => report(self.run_compaction(), &[]),
             Stage::CheckDisk => {
                 let space_result = self.run_space_check();
                 report(self.verify_files_exist_if_due().and(space_result), &[])
             }
             Stage::Maintain => report(self.run_maintenance(), &[]),
             Stage::Scrub => report(self.run_scrub(), &[]),
-        }
+        };
+        self.wake_stalled_apply();
+        result
     }
 }

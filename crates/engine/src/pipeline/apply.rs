@@ -124,17 +124,32 @@ impl Database {
         true
     }
 
+    /// Returns whether replay must wait for flushes and merges.
+    fn must_apply_wait(&self) -> bool {
+        // On a low disk, the flush may be unable to lower the pressure until a remedy is applied. A
+        // primary then logs little else.
+        let is_applying_remedy = || self.is_primary() && self.get_disk_level() > DiskLevel::Normal;
+        self.store.get_pressure() >= 1.0 && !is_applying_remedy()
+    }
+
+    /// Must follow each change of the store's pressure, the disk level or the role.
+    pub(crate) fn wake_stalled_apply(&self) {
+        if self.pipeline.is_apply_stalled.load(SeqCst) && !self.must_apply_wait() {
+            self.signals.wake_stage(Stage::Apply);
+        }
+    }
+
     /// Returns the frames for one step. They end at `stop_lsn` at the latest. The last batch is
     /// empty if the LSNs jump past it.
     fn take_committed_frames(&self, stop_lsn: Option<Lsn>) -> Vec<FrameBatch> {
         let (mut batches, mut length) = (Vec::new(), 0);
-        // On a low disk, the flush may be unable to lower the pressure until a remedy is applied. A
-        // primary then logs little else.
-        let is_applying_remedy = || self.is_primary() && self.get_disk_level() > DiskLevel::Normal;
-        if self.store.get_pressure() >= 1.0 && !is_applying_remedy() {
+        let pipeline = &self.pipeline;
+        // Set before the condition is read, so that no wake-up is lost.
+        pipeline.is_apply_stalled.store(true, SeqCst);
+        if self.must_apply_wait() {
             return batches;
         }
-        let pipeline = &self.pipeline;
+        pipeline.is_apply_stalled.store(false, SeqCst);
         // A step is published as a whole, so its frames must not wait for different witnesses.
         let witness_lsns = [
             self.log.get_durable_position().lsn,

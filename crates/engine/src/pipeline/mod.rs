@@ -66,6 +66,8 @@ pub(crate) struct Pipeline {
     pub role: Mutex<Role>,
     /// Whether the sequencer has work that the next apply step may unblock.
     is_sequencer_waiting: AtomicBool,
+    /// Whether the store's pressure has stopped the apply stage.
+    is_apply_stalled: AtomicBool,
     /// Whether submissions are left in their queue. Changes only under the lock of `sequencer`.
     pub is_paused: AtomicBool,
     pub is_checkpoint_requested: AtomicBool,
@@ -106,6 +108,7 @@ impl Pipeline {
             unapplied_bytes: gate.get_held_bytes().into(),
             gate: Mutex::new(gate),
             is_paused: AtomicBool::new(false),
+            is_apply_stalled: AtomicBool::new(false),
             is_sequencer_waiting: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
