@@ -16,6 +16,15 @@ their earlier values. The change was not timed.
 The check's first report was a false alarm: an import's timeout rejects its queued parts, and only the idle poll drives
 that. Steps nested inside another step's I/O are not checked, because the outer step has not returned its wake-ups yet.
 
+It then found a real one, in about one random seed of a thousand. Only flushes and merges woke an apply stage that the store's
+pressure had stopped. A change of the checkpoint scale, the write load, the disk level or the role can end that stall too.
+Each step now tests the stall's condition while the stage is stalled, so no list of causes has to be complete.
+
+## Two transient read errors
+
+Random seed 51 failed a read and its only retry, and the node reported an intact file as damaged. A block now gets three
+retries. That multiplies the time spent on a truly bad sector, and a longer burst of errors still counts as damage.
+
 ## A check that waited for a truncation
 
 The check for deleted log files first held the truncation lock while it tested each path. The simulation ran it inside a

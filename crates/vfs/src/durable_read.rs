@@ -1,7 +1,7 @@
 //! Reads of synced data, for which an absent file, absent bytes and an unreadable block are damage.
 //!
 //! A device with a bad sector, or a file system that verifies its own checksums, fails the read
-//! instead of returning wrong bytes. A block counts as unreadable if a second read of it fails too,
+//! instead of returning wrong bytes. A block counts as unreadable if each retry of it fails too,
 //! and the file is otherwise accessible. Any other failure says nothing about the data.
 
 use std::fmt;
@@ -88,7 +88,7 @@ pub fn read_or_zero_blocks(
     let mut first_unreadable = None;
     let mut offset = offset;
     for block in blocks.filter(|block| !block.is_empty()) {
-        match file.read_exact_at(block, offset) {
+        match retry_block_read(file, block, offset) {
             Err(cause) if is_medium_error(&cause) => {
                 // A file system that has shut down fails every call, not only this block.
                 file.get_length()?;
@@ -100,6 +100,18 @@ pub fn read_or_zero_blocks(
         offset += block.len() as u64;
     }
     first_unreadable.map(Some).ok_or(error)
+}
+
+/// A path to a device can fail several requests in a row, and a report of damage can halt the node.
+fn retry_block_read(file: &dyn File, block: &mut [u8], offset: u64) -> io::Result<()> {
+    const RETRY_COUNT: usize = 3;
+    for _ in 1..RETRY_COUNT {
+        match file.read_exact_at(block, offset) {
+            Err(error) if is_medium_error(&error) => {}
+            result => return result,
+        }
+    }
+    file.read_exact_at(block, offset)
 }
 
 fn is_medium_error(error: &io::Error) -> bool {
