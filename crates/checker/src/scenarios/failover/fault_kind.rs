@@ -69,15 +69,8 @@ impl FaultKind {
     /// Returns whether a run with these settings injects this kind unless `--faults` is given.
     pub fn is_default(self, is_synchronous: bool) -> bool {
         match self {
-            DestroyWithRolledBackFollower
-            | ClusterRestartWithOldDisk
-            | CloneBesideVoter
-            | CloneInPlaceOfVoter
-            | CloneBesidePrimary
-            | EmptyVoter
-            | RollBackAsynchronousPrimary
-            | DeposeAsynchronousPrimary
-            | QuorumOutage => false,
+            QuorumOutage => false,
+            RollBackAsynchronousPrimary | DeposeAsynchronousPrimary => !is_synchronous,
             IsolateFollower | Switchover | RollingRestart => true,
             _ => is_synchronous,
         }
