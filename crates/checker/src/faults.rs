@@ -72,7 +72,7 @@ struct Injector<'a> {
     index: usize,
     random: SmallRng,
     /// An earlier state of the node's disk, and whether it is a block-level copy.
-    old_image: Option<(Image, bool)>,
+    old_image: Option<Image>,
 }
 
 /// Injects faults for `duration`, and adds them to `counts`. All of them have ended on return.
@@ -231,15 +231,12 @@ impl Injector<'_> {
             OldFollowerDisk => {
                 node.crash(false)?;
                 let is_block_level = random.random() && node.disk.get_file_system().is_some();
-                let copy = (node.disk.copy_image(is_block_level)?, is_block_level);
+                let copy = node.disk.copy_image(is_block_level)?;
                 // The first time only saves the image that the next time restores.
-                let Some((image, is_block_level)) = self.old_image.replace(copy) else {
+                let Some(image) = self.old_image.replace(copy) else {
                     return node.start().map(|()| false);
                 };
                 node.disk.replace_image(image)?;
-                if is_block_level {
-                    self.recorder.record_disk_rollback(self.index);
-                }
                 node.start()?;
             }
             OldPrimaryDisk => {

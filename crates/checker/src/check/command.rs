@@ -56,8 +56,6 @@ pub enum Command<'a> {
         min_lsn: u64,
     },
     Digest,
-    /// Not a request: the fault runner rolled back the node's disk at the block level.
-    RollBackDisk,
     /// A command that neither changes nor reveals data.
     Other,
 }
@@ -174,7 +172,7 @@ impl<'a> Command<'a> {
                 min_lsn: rest.take_min_lsn()?,
             },
             b"DB.DIGEST" => Self::Digest,
-            b"ROLLBACK" => Self::RollBackDisk,
+
             _ => Self::Other,
         })
     }

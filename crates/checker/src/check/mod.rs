@@ -43,7 +43,7 @@ pub enum Promise {
     /// A connection's commits take effect in request order, and its reads see the earlier ones.
     ConnectionOrder,
     /// A node never reports a lower LSN than it has reported before, also after a restart or on
-    /// another disk. The exception is a block-level rollback during an outage of the primary.
+    /// another disk.
     MonotonicReads,
     /// A read reports at least the LSN in its `MINLSN`.
     MinLsn,

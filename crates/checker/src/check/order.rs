@@ -4,7 +4,7 @@
 //! which node is the primary, so the primary may move.
 
 use std::collections::HashMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 
@@ -16,10 +16,6 @@ use crate::resp::Value;
 
 /// An LSN and the exchange that establishes it.
 type Bound<'a> = Option<(u64, &'a Exchange)>;
-
-/// How long commits must pause to count as an outage of the primary: the default election timeout
-/// of 750 ms, less the time that acknowledgements from before the outage can take to be read.
-const MIN_OUTAGE_NS: u64 = 500_000_000;
 
 /// The replies that reported a higher LSN than all replies before them, by receive time.
 #[derive(Default)]
@@ -38,55 +34,6 @@ impl<'a> Floor<'a> {
             .partition_point(|(_, exchange)| exchange.received_ns < time_ns);
         self.0[..count].last().copied()
     }
-
-    /// Returns the longest time within `period_ns` in which the floor did not rise.
-    fn get_longest_pause_ns(&self, period_ns: Range<u64>) -> u64 {
-        let times = self.0.iter().map(|(_, exchange)| exchange.received_ns);
-        let times: Vec<_> = [period_ns.start]
-            .into_iter()
-            .chain(times.filter(|time| period_ns.contains(time)))
-            .chain([period_ns.end])
-            .collect();
-        let pauses = times.array_windows().map(|[start, end]| end - start);
-        pauses.max().unwrap_or(0)
-    }
-}
-
-/// Returns the floor of each node, given `replies` by receive time.
-///
-/// A follower cannot detect a block-level rollback of its disk, and without a primary it catches up
-/// with another follower. Its floor therefore starts again at a rollback, but only if the primary
-/// had an outage between the rollback and the follower's next answer.
-fn build_node_floors<'a>(
-    entries: &'a [Entry<'a>],
-    replies: &[(u64, u64, &'a Entry<'a>)],
-    acknowledged_floor: &Floor,
-) -> HashMap<usize, Floor<'a>> {
-    let mut rollbacks: Vec<_> = (entries.iter())
-        .filter(|entry| matches!(entry.command, Command::RollBackDisk))
-        .map(|entry| entry.exchange)
-        .collect();
-    let mut floors: HashMap<_, Floor> = HashMap::new();
-    let mut reset_times = HashMap::new();
-    for &(received_ns, lsn, &Entry { exchange, .. }) in replies {
-        let floor = floors.entry(exchange.node).or_default();
-        let is_earlier = |rollback: &mut &Exchange| {
-            rollback.node == exchange.node && rollback.sent_ns < exchange.sent_ns
-        };
-        for rollback in rollbacks.extract_if(.., is_earlier) {
-            let time_ns = rollback.sent_ns;
-            if acknowledged_floor.get_longest_pause_ns(time_ns..received_ns) >= MIN_OUTAGE_NS {
-                floor.0.retain(|(_, reply)| reply.received_ns < time_ns);
-                floor.0.push((0, rollback));
-                reset_times.insert(exchange.node, time_ns);
-            }
-        }
-        // A client can read a reply of the previous process late.
-        if reset_times.get(&exchange.node) <= Some(&exchange.sent_ns) {
-            floor.add_reply(lsn, exchange);
-        }
-    }
-    floors
 }
 
 /// Bounds the LSN at which a request can have taken effect.
@@ -114,6 +61,7 @@ impl<'a> Timeline<'a> {
         replies.sort_unstable_by_key(|&(received_ns, ..)| received_ns);
         let mut acknowledged_floor = Floor::default();
         let mut cluster_floor = Floor::default();
+        let mut node_floors: HashMap<usize, Floor> = HashMap::new();
         for &(_, lsn, Entry { exchange, command }) in &replies {
             if matches!(
                 command,
@@ -126,8 +74,11 @@ impl<'a> Timeline<'a> {
                 acknowledged_floor.add_reply(lsn, exchange);
             }
             cluster_floor.add_reply(lsn, exchange);
+            node_floors
+                .entry(exchange.node)
+                .or_default()
+                .add_reply(lsn, exchange);
         }
-        let node_floors = build_node_floors(entries, &replies, &acknowledged_floor);
 
         let mut ceiling: Vec<(u64, u64)> = Vec::new();
         let mut connection_commits: HashMap<_, Vec<_>> = HashMap::new();

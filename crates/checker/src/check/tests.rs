@@ -167,26 +167,17 @@ fn lost_resolve_explains_one_unknown_lsn_before_its_repetition() {
 }
 
 #[test]
-fn read_goes_back_only_after_a_block_level_rollback_during_an_outage() {
+fn detects_read_that_goes_back_after_an_outage() {
     let outage = "0.2 COMMIT.RESOLVE b -> nil\n".repeat(60);
-    let commits: String = (0..60)
-        .map(|index| format!("COMMIT c{index} DELETE t y -> {}\n", 10 + index))
-        .collect();
     assert_detects(
         &format!(
             "COMMIT a DELETE t x -> 2
              COMMIT d DELETE t x -> 3
              1.0 READ GET t x -> [3 [nil]]
-             1.9 ROLLBACK -> ?
              {outage}
-             1.1 READ GET t y -> [2 [nil]]
-             1.1 READ GET t z -> [2 [nil]]"
+             1.1 READ GET t y -> [3 [nil]]"
         ),
-        &[
-            ("1.9 ROLLBACK", "2.9 ROLLBACK", MonotonicReads),
-            (&outage, &commits, MonotonicReads),
-            ("z -> [2", "z -> [1", MonotonicReads),
-        ],
+        &[("y -> [3", "y -> [2", MonotonicReads)],
     );
 }
 

@@ -9,7 +9,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -17,7 +16,6 @@ use rand::rngs::SmallRng;
 use super::client::{Client, Target};
 use crate::connection::Info;
 use crate::history::Exchange;
-use crate::resp::Request;
 
 /// How long a cluster without faults may take to answer again and to catch up.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -142,20 +140,6 @@ impl Recorder {
     /// Returns the term and the index of the node that receives the writes.
     pub fn get_primary(&self) -> (u64, usize) {
         *self.primary.lock()
-    }
-
-    /// Adds to the history that the disk of the stopped `node` was rolled back at the block level.
-    pub fn record_disk_rollback(&self, node: usize) {
-        let time_ns = self.get_elapsed().as_nanos() as u64;
-        self.history.lock().push(Exchange {
-            client: self.next_client_id.fetch_add(1, Relaxed),
-            connection: self.allocate_connection_id(),
-            node,
-            sent_ns: time_ns,
-            received_ns: time_ns,
-            request: Request::new("ROLLBACK").encode(),
-            reply: Bytes::new(),
-        });
     }
 
     /// Declares that an outdated primary was running between `start` and now.
