@@ -591,3 +591,22 @@ The restore across a clock step and the overlapping backups pass by a refusal.
   but since e4cc55d the node refuses commits before a rotation can fail. At that capacity it now requires `TRYAGAIN` and exactly the
   acknowledged rows. A new stage fails the rotation's rename and keeps the old checks of the exit and the restart.
   `wal::full_disk_in_frame_or_rotation_needs_no_manual_repair` still covers `ENOSPC` in a rotation.
+
+## Check of the restart protocol
+
+### Runs at 39e37f6
+
+The checker's eight faults with rolled-back, cloned and emptied disks and a deposed primary each ran twice under load
+(seeds 1510, 1520 and 1530 and their successors, `--scale 0.05`, 216,477 commits) with no violation. They are now part of `scripts/test-faults.sh`.
+Of 21 reproductions that involve restarts or elections, 19 pass unchanged.
+
+| Failing reproduction | Verdict | Covered by |
+|---|---|---|
+| A deposed asynchronous primary that keeps running acknowledges 10 commits, which are lost | Required: it must commit while cut off. It refuses `MAXLAG`, and acknowledges nothing after a restart | The checker's `depose-asynchronous-primary` |
+| After 10,000 abandoned connections, one of two stopped followers returns, and commits do not resume | Rightly waits: its disk may be old. The logs and `LOADING` name the absent voter and the override | The same checks pass once the second follower returns |
+
+**Real processes missed a fork that the simulation found.** In `old-disks` seed 54, a rolled-back asynchronous primary wrote LSN 53
+while an unreachable follower, started behind a relay, held LSN 106. The checker's rollback of the primary has only direct followers.
+
+**The exception to `MonotonicReads` was still in the checker** during these runs, and is now removed.
+`DIVERGED`, which is a refusal, is still allowed while an outdated primary runs.
