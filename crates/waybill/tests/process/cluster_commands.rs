@@ -139,7 +139,10 @@ async fn verify_reports_nodes_that_differ() {
 fn verify_reports_one_differing_value_at_equal_lsn() {
     let mut original = Node::create_primary("");
     original.kill();
-    let mut copy = Node::new(original.disk.copy_to_plain_disk(), "");
+    let mut copy = Node::new(
+        original.disk.copy_to_plain_disk(),
+        "--trust-copied-directory",
+    );
     for (value, node) in [&mut original, &mut copy].into_iter().enumerate() {
         node.start();
         assert_eq!(

@@ -26,6 +26,12 @@ pub fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str
     nodes.try_into().ok().expect("there are N nodes")
 }
 
+/// Two restarted voters would otherwise wait for the third, as one of them may have an old disk.
+fn spawn_with_current_disk(node: &mut Node) {
+    node.arguments += " --trust-copied-directory";
+    node.spawn();
+}
+
 fn promote_node(node: &Node, flags: &str) -> Output {
     run_command(&mut build_command(&format!(
         "promote --address {} {flags}",
@@ -97,8 +103,10 @@ fn commit_is_invisible_until_enough_followers_sync_it_also_across_restarts() {
         node.kill();
         node.spawn();
     }
-    primary.wait_for_info("progress", "waiting for 2 followers");
-    follower.wait_for_info("upstream_address", &primary.address);
+    primary.wait_for_info("progress", &last_follower.address);
+    wait_until("the follower answers", || {
+        follower.connect().execute("READ GET t a").starts_with('[')
+    });
     check_repeatedly(|| {
         assert_contains(&primary.connect().execute("READ GET t a"), "LOADING");
         assert_contains(&follower.connect().execute("READ GET t a"), "[null]");
@@ -210,7 +218,9 @@ fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
         primary.connect().get_info_number("durable_lsn") > applied_lsn
     });
     primary.send_signal(Signal::STOP);
-    [&mut first, &mut second].into_iter().for_each(Node::spawn);
+    [&mut first, &mut second]
+        .into_iter()
+        .for_each(spawn_with_current_disk);
     let successor = wait_for_primary([&first, &second]);
     successor
         .connect()
@@ -242,7 +252,9 @@ fn read_behind_a_commit_with_an_unknown_outcome_is_not_answered() {
         primary.connect().get_info_number("durable_lsn") > applied_lsn
     });
     primary.send_signal(Signal::STOP);
-    [&mut first, &mut second].into_iter().for_each(Node::spawn);
+    [&mut first, &mut second]
+        .into_iter()
+        .for_each(spawn_with_current_disk);
     wait_for_primary([&first, &second]);
 
     primary.send_signal(Signal::CONT);
@@ -281,7 +293,9 @@ fn rolling_restart_with_switchovers_loses_no_request_in_either_mode() {
             }
         });
         assert_all_count(&nodes, count);
-        assert_eq!(nodes[0].connect().get_info_number("term"), 4);
+        // A restarted synchronous primary is elected again.
+        let expected_term = 4 + 3 * sync_follower_count as u64;
+        assert_eq!(nodes[0].connect().get_info_number("term"), expected_term);
     }
 }
 
@@ -424,6 +438,12 @@ fn follower_restarted_without_primary_catches_up_from_a_serving_follower() {
     primary.connect().put_rows("a", 10);
     serving.assert_same_data(&primary);
     primary.kill();
+    // Only the primary can show that `serving` has all that a newer disk of `restarted` has served.
+    restarted.spawn();
+    restarted.wait_for_info("progress", &primary.address);
+    assert_contains(&restarted.connect().execute("READ GET t a"), "LOADING");
+    restarted.kill();
+    restarted.arguments += " --trust-copied-directory";
     for _ in 0..2 {
         restarted.start();
         assert_eq!(

@@ -32,11 +32,14 @@ fn restore_backup(arguments: &str) -> Node {
         .arg("--repository")
         .arg(directory.path().join("backup"));
     run_command(command.arg("--data-dir").arg(disk.get_data_directory())).expect_status(0);
-    start_primary(disk)
+    let mut node = Node::new(disk, "");
+    node.start();
+    node
 }
 
+/// Starts an extracted data directory, which is a copy.
 fn start_primary(disk: Disk) -> Node {
-    let mut node = Node::new(disk, "");
+    let mut node = Node::new(disk, "--trust-copied-directory");
     node.start();
     node
 }

@@ -90,17 +90,9 @@ fn check_all_follower_images(primary_image: Image) {
         follower_snapshots.install_image(&mut follower, follower_image);
         primary_snapshots.install_image(&mut primary, primary_image);
 
-        // The wait after a rollback has a timeout, which a slow machine could exceed. So only the
-        // simulated cluster of `waybill-replication` checks the time before that refusal.
-        if primary_image == Image::RolledBack {
-            primary.spawn();
-            primary.wait_for_info("state", "halted");
-            follower.spawn();
-        } else {
-            follower.spawn();
-            primary.spawn();
-        }
-        if primary_image != Image::Current {
+        follower.spawn();
+        primary.spawn();
+        if matches!(primary_image, Image::Copied | Image::Empty) {
             let is_primary_running = primary_image != Image::Empty;
             if is_primary_running {
                 wait_until("the primary refuses service", || {
@@ -141,7 +133,7 @@ fn follower_on_any_disk_catches_up_before_it_answers() {
 }
 
 #[test]
-fn rolled_back_primary_refuses_and_changes_no_follower_on_any_disk() {
+fn rolled_back_primary_fetches_its_missing_log_before_it_answers() {
     check_all_follower_images(Image::RolledBack);
 }
 

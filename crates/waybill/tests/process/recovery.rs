@@ -159,6 +159,8 @@ fn flipped_bit_in_any_file_gives_an_error_or_the_right_data() {
     let digest = client.get_digest();
     primary.kill();
     let files = primary.disk.read_files();
+    // Each sample starts from restored files.
+    primary.arguments += " --trust-copied-directory";
     let mut random = SmallRng::seed_from_u64(1);
     let (mut error_count, mut success_count) = (0, 0);
     let holds_data = |path: &Path| !path.ends_with("lock") && !path.ends_with("reserve");

@@ -140,7 +140,10 @@ fn primary_keeps_commits_that_follower_lacks_or_refuses() {
 fn frames_of_forked_or_foreign_history_are_refused() {
     let mut primary = Node::create_primary("");
     primary.kill();
-    let mut fork = Node::new(primary.disk.copy_to_plain_disk(), "");
+    let mut fork = Node::new(
+        primary.disk.copy_to_plain_disk(),
+        "--trust-copied-directory",
+    );
     for node in [&mut primary, &mut fork] {
         node.start();
         node.connect().put_rows("a/", 1);

@@ -146,9 +146,14 @@ fn maxlag_refuses_reads_while_link_is_silent() {
     });
     assert_contains(&reader.execute("READ MAXLAG 500 GET t a"), "TRYAGAIN");
     assert_eq!(reader.execute("READ GET t a"), "[4 [[a 4 [n 1]]]]");
-    assert_eq!(writer.execute("READ MAXLAG 0 GET t a"), "[5 [[a 5 [n 2]]]]");
+    // The follower may have been promoted.
+    assert_contains(&writer.execute("READ MAXLAG 0 GET t a"), "TRYAGAIN");
+    assert_eq!(writer.execute("READ GET t a"), "[5 [[a 5 [n 2]]]]");
 
     proxy.resume();
+    wait_until("the primary accepts MAXLAG 0", || {
+        writer.execute("READ MAXLAG 0 GET t a") == "[5 [[a 5 [n 2]]]]"
+    });
     wait_until("the follower accepts MAXLAG", || {
         let reply = reader.execute("READ MAXLAG 500 GET t a");
         assert!(

@@ -110,6 +110,7 @@ fn forked_history_is_refused_also_behind_gap() {
     let digest = primary.connect().get_digest();
     primary.kill();
     primary.disk.restore_files(&old_files);
+    primary.arguments += " --trust-copied-directory";
     primary.start();
     primary.connect().put_rows("second/", 1);
     for _ in 0..2 {
