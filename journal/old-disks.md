@@ -46,3 +46,35 @@ The process tests that failed after the change show what an operator will notice
 | Two restarted voters of three elected a primary while the third was paused | They wait for it, or for `--trust-copied-directory` |
 | A rolling restart with three switchovers ended in term 4 | It ends in term 7, because a restarted synchronous primary is elected again |
 | A rolled-back asynchronous primary halted | It fetches the missing log and serves. A file-level copy still halts |
+| A follower that restarted without its primary served from its peers | It waits, as it may have answered from frames that only it and the primary held |
+
+## What the simulation found
+
+The first version failed 31 of 800 seeds, 200 in each of four modes. Later runs of 450 to 800 seeds found the last five rows.
+
+| Wrong guess | Failure | Fix |
+|---|---|---|
+| Either of two processes with one node id may take a new one | The original gave up its id, the clone was destroyed, and a dead voter blocked elections | Only the process at a new address does. It becomes no additional voter by itself |
+| Each address has one voter | A promoted or moved node left a dead voter at its own address | It replaces that voter |
+| Any old primary may fetch its missing frames | The original of a known copy still existed, with more frames | A known copy of an asynchronous primary refuses service |
+| A synchronous primary can always be elected again | A disk from before the first enrollment elected itself alone | With one voter, it passes the start-up check instead |
+| Only direct followers hold the last frames | A leaf lost its relay and moved to the primary. The primary's old disk heard the relay, and forked | Cascaded followers are in the set |
+| All voters suffice for a lossless promotion | A follower without a vote held the last commits of a rolled-back asynchronous primary | After a restart of that primary, its whole set must answer |
+| A relay can answer for its leaves | It listed a leaf whose connection was dead, and the primary forked again | The primary asks each leaf |
+| A follower that is ahead proves that the primary is old | A clone held frames that its running original had yet to sync, and halted it | Such a follower waits |
+| Asynchronous changes of voters can always wait for the previous one | That one waited for an emptied voter, which could then never be replaced | A replacement does not wait |
+
+## Open
+
+`old-disks` still reports a cluster that waits in 4 of seeds 0 to 799, and no wrong answer. In 729 and 744 a destroyed clone is still a voter or
+a remembered follower when another node restarts. In 493 an asynchronous primary gets a disk with an earlier node id. In 220 a primary restarts with
+`--sync-followers 1` after its only follower was removed. Each needs an operator's command that the simulation does not give.
+
+A follower joins the set without waiting for a member to store that. If it first connects while all members are cut off, an old disk of the primary
+does not wait for it. The commits that only it holds are then lost, and it halts the primary when it returns. Waiting would close this, but would
+keep a new follower out for as long as all earlier ones are down.
+
+## A killed primary
+
+A closed connection now starts the election without the timeout. With five otherwise idle nodes and k = 2 on one shared VM, the longest pause of one
+closed-loop client after SIGKILL was 69, 88 and 112 ms in a debug build, against 791, 782 and 806 ms in the release build of 2bc7889.

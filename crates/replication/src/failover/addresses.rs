@@ -95,6 +95,17 @@ impl NodeState {
         candidates.flatten().cloned().collect()
     }
 
+    /// Makes this node the original at its address, once the log names it there.
+    pub(super) fn adopt_logged_address(&self) {
+        let peer = self.get_peer();
+        if self.get_record().original_address.as_ref() != Some(&peer.address)
+            && (self.get_memberships().first())
+                .is_some_and(|logged| logged.membership.voters.contains(&peer))
+        {
+            self.try_update_record(|record| record.original_address = Some(peer.address));
+        }
+    }
+
     /// Notes the address that `sender` has given for itself.
     pub(crate) fn record_announcement(&self, sender: &Peer) {
         let members = self.list_members();

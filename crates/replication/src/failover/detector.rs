@@ -88,6 +88,7 @@ impl FailureDetector {
                 } else {
                     self.electable_since = None;
                     self.node.set_wait_reason(None);
+                    self.node.adopt_logged_address();
                 }
             }
             return None;

@@ -400,6 +400,7 @@ impl Leader {
             return false;
         }
         self.node.set_resumption(None);
+        self.node.adopt_logged_address();
         // Only the commit of its epoch frame shows that a copied directory is current: it may be too
         // old to know its followers. A concurrent refusal sets `halt` first, so this cannot undo it.
         (self.node).try_update_record(|record| {

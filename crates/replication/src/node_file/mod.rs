@@ -81,8 +81,8 @@ pub(crate) struct NodeRecord {
     /// The last known primary or candidate, or else a node that should know it. Never this node.
     pub primary: Option<Peer>,
     pub resumption: Option<Resumption>,
-    /// The address at which `node_id` was first used. Of two processes with that id, only one at
-    /// another address takes a new id, so the original can go on once its clone is destroyed.
+    /// The address at which `node_id` was first used or last logged. Of two processes with that id,
+    /// only one at another address takes a new id, so the original can outlive its clone.
     pub original_address: Option<String>,
     /// Whether the node has taken a new id because another running process had its id.
     pub is_clone: bool,
