@@ -610,3 +610,23 @@ while an unreachable follower, started behind a relay, held LSN 106. The checker
 
 **The exception to `MonotonicReads` was still in the checker** during these runs, and is now removed.
 `DIVERGED`, which is a refusal, is still allowed while an outdated primary runs.
+
+### Runs at 8532a16
+
+This build has the fix for seed 54, and the checker has no exception for rolled-back followers.
+
+| Run | Result |
+|---|---|
+| The same eight faults and seeds, 186,758 commits; all default failover faults; 134 random faults, 203,493 commits | No violation |
+| The 21 reproductions | As above |
+| 300 random seeds, and `old-disks` seed 54 | No violation |
+| `old-disks --seed-count 1500` | **Stops at seed 220**, where commits never resume |
+
+Three alternating runs of `waybill demo` on a busy 32-core machine can show only a large regression, and show none.
+
+| Milliseconds | 2bc7889 | 8532a16 |
+|---|---|---|
+| Commit p50 at 40,000 commits/s | 9.7, 12.1, 2.3 | 2.1, 4.0, 2.0 |
+| From the kill to the next commit | 1,290, 1,580, 993 | 957, 695, 718 |
+
+Commits paused for 797 to 844 ms in six destructions of the primary. One run before the restart protocol gave 825 ms.
