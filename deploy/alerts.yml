@@ -40,7 +40,7 @@ groups:
         expr: increase(waybill_reseeds_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} had to re-seed. Consider a larger --log-retention upstream."
+          summary: "{{ $labels.instance }} had to re-seed. Consider a longer --log-retention-time upstream."
       - alert: WaybillSlowCommits
         expr: histogram_quantile(0.99, rate(waybill_commit_duration_seconds_bucket[5m])) > 0.05
         for: 10m

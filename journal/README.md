@@ -11,6 +11,7 @@ current ones.
 | | [Disk scheduling](disk-scheduling.md) | How does bulk I/O stay out of the way of a sync? |
 | | [Page faults](page-faults.md) | Why did one step take 8 ms of CPU time? |
 | | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
+| | [Log retention](log-retention.md) | How does a 60 s backlog resume at any rate, on a bounded disk? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |

@@ -67,3 +67,24 @@ has an option that removes it.
 
 The generator stopped working against release 0.1.0 when the client began to send `AFTER` with each
 commit. Its heartbeats and imports now omit it, as its load does.
+
+## Failover
+
+Each connection retried its first address every 20 ms. The generator never found a new primary, and
+300 connections used up the machine's ports. Now a thread runs a real client and publishes its choice of
+nodes: every second, or every 10 ms while a connection is down or silent. The event loops stay as cheap
+as before, and the routing rules exist once.
+
+Moving reads whenever the client avoids a node would hide a follower's stall from the read limit, and
+counting each such move as an error would fail runs that meet the limits. So reads wait for
+`--read-timeout-ms`, whose default equals the lag limit: a run in which they move has failed anyway.
+
+One trial each, with three nodes on one busy host, `--sync-followers 1`, 10,000 commits/s, 20,000 reads/s
+and `--read-timeout-ms 20`. No answer was wrong, and the surviving nodes' counters matched.
+
+| Event | Slowest commit | Slowest read | Errors |
+|---|---|---|---|
+| Primary killed | 162 ms | 17 ms | 1,506 |
+| Primary frozen | 1,261 ms | 28 ms | 301 |
+| Follower killed | 94 ms | 42 ms | 57 |
+| Follower frozen | 28 ms | 58 ms | 34 |

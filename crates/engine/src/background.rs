@@ -11,6 +11,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::log_retention::LogAges;
 use crate::write_load::WriteLoadMeter;
 use crate::{Clock, Database, DiskLevel, Stage};
 
@@ -49,6 +50,7 @@ pub(crate) struct Background {
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
     checkpoint_scale_factor: f64,
     write_load: Mutex<WriteLoadMeter>,
+    log_ages: Mutex<LogAges>,
     scrub: Mutex<Scrub>,
     next_file_check_time: Mutex<Duration>,
 }
@@ -70,6 +72,7 @@ impl Background {
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
+            log_ages: Mutex::default(),
             scrub: Mutex::new(scrub),
             next_file_check_time: Mutex::new(now),
         }
@@ -120,12 +123,9 @@ impl Database {
             self.report_corruption(error);
         }
         self.store.set_checkpoint_scale(self.get_checkpoint_scale());
-        let mut retention_bytes = self.options.log_retention_bytes;
-        // Log kept for followers is given up before writes are refused: they can re-seed.
-        if self.get_available_disk_bytes() < 2 * self.options.disk_reserve_bytes {
-            retention_bytes = retention_bytes.min(self.log.get_retained_bytes() / 2);
-        }
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
+        let retention_bytes: u64 =
+            self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
         self.log.truncate(required_after, retention_bytes)?;
         // Only a node whose syncs delay replies pays for writing a segment twice.
         let space = if self.is_sync_awaited() {

@@ -21,6 +21,7 @@ mod disk_space;
 mod feed;
 mod format;
 mod leadership;
+mod log_retention;
 mod membership;
 mod options;
 mod pipeline;

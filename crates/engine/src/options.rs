@@ -21,6 +21,8 @@ pub struct DatabaseOptions {
     pub descriptor_limit: u64,
     /// Log kept for followers and feed consumers, beyond what recovery needs.
     pub log_retention_bytes: u64,
+    /// Newer log is also kept, while it is smaller than the free disk space.
+    pub log_retention_time: Duration,
     /// A checkpoint starts after at most this much log.
     pub checkpoint_interval_bytes: u64,
     /// The most by which an asynchronous follower multiplies that interval and its memtables. No
@@ -46,6 +48,7 @@ impl Default for DatabaseOptions {
             memory_limit_bytes: 4 << 30,
             descriptor_limit: StoreOptions::default().descriptor_limit,
             log_retention_bytes: 4 << 30,
+            log_retention_time: Duration::from_secs(120),
             checkpoint_interval_bytes: 256 << 20,
             follower_checkpoint_scale: 2.5,
             disk_reserve_bytes: 512 << 20,

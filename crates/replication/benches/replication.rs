@@ -58,6 +58,7 @@ fn create_node_options(root: &TempDir, name: &str, follow: Option<&str>) -> Node
         database: DatabaseOptions {
             memory_limit_bytes: 1 << 30,
             log_retention_bytes: 128 << 20,
+            log_retention_time: Duration::ZERO,
             ..DatabaseOptions::default()
         },
         ..create_options("", follow)

@@ -56,9 +56,13 @@ pub struct ServeOptions {
     /// flushes and full buffers with little data
     #[arg(long, hide = true, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_TEST_MEMORY_LIMIT_BYTES>)]
     test_memory_limit: Option<u64>,
-    /// Log kept for followers and feed consumers, beyond what recovery needs
-    #[arg(long, value_name = "SIZE", default_value = "4GiB", value_parser = parse_size)]
-    pub log_retention: u64,
+    /// Log kept for followers and feed consumers, beyond what recovery needs [default: 4GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub log_retention: Option<u64>,
+    /// Also keep newer log than this, while it is smaller than the free disk space [default: 2m, or
+    /// 0s if --log-retention is set]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub log_retention_time: Option<Duration>,
     /// Maximum log between two checkpoints [default: 256MiB, but up to 640MiB on an asynchronous
     /// follower]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -127,7 +131,12 @@ impl ServeOptions {
         DatabaseOptions {
             memory_limit_bytes: limits.memory_bytes,
             descriptor_limit: limits.descriptors.table_file_count as u64,
-            log_retention_bytes: self.log_retention,
+            log_retention_bytes: self.log_retention.unwrap_or(defaults.log_retention_bytes),
+            // A size that an operator has chosen remains a limit.
+            log_retention_time: self.log_retention_time.unwrap_or(match self.log_retention {
+                Some(_) => Duration::ZERO,
+                None => defaults.log_retention_time,
+            }),
             checkpoint_interval_bytes: self
                 .checkpoint_interval
                 .unwrap_or(defaults.checkpoint_interval_bytes),

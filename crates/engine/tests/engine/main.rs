@@ -7,6 +7,7 @@ mod expiry;
 mod harness;
 mod imports;
 mod large_rows;
+mod log_retention;
 mod operations;
 mod reconciliation;
 mod recovery;

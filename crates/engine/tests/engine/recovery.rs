@@ -25,6 +25,7 @@ fn chain_open_across_checkpoint_survives_truncation_and_restart() {
     let options = DatabaseOptions {
         memory_limit_bytes: 16 << 20,
         log_retention_bytes: 0,
+        log_retention_time: std::time::Duration::ZERO,
         ..DatabaseOptions::default()
     };
     let primary = Primary::create_with_options(options);

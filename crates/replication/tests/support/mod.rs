@@ -23,6 +23,7 @@ pub fn create_options(address: &str, follow: Option<&str>) -> NodeOptions {
         database: DatabaseOptions {
             memory_limit_bytes: 256 << 20,
             log_retention_bytes: 0,
+            log_retention_time: std::time::Duration::ZERO,
             disk_reserve_bytes: 0,
             log: LogOptions {
                 segment_size_bytes: 32 << 10,

@@ -1,0 +1,70 @@
+//! Decides how much log is kept for followers and feed consumers, beyond what recovery needs.
+//!
+//! Each rule overrides those before it:
+//! 1. The log of the retention time is kept, but no more of it than the disk then has free.
+//! 2. At least the retention size is kept.
+//! 3. Below twice the disk reserve, log is released before writes are refused: followers can re-seed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use waybill_wal::Lsn;
+
+use crate::Database;
+
+/// The number of samples per retention time, which bounds their memory and the excess log.
+const SAMPLE_COUNT: u32 = 64;
+
+/// The durable LSN at past monotonic times. Frames that precede the first sample count as new,
+/// so a restart does not shorten the retention.
+#[derive(Default)]
+pub(crate) struct LogAges {
+    /// The samples within the retention time, oldest first.
+    samples: VecDeque<(Duration, Lsn)>,
+    expired_lsn: Lsn,
+}
+
+impl LogAges {
+    /// Returns an LSN through which all frames are at least `retention_time` old.
+    fn record_sample(&mut self, now: Duration, durable_lsn: Lsn, retention_time: Duration) -> Lsn {
+        let interval: Duration = retention_time / SAMPLE_COUNT;
+        if (self.samples.back()).is_none_or(|&(time, _)| now - time >= interval) {
+            self.samples.push_back((now, durable_lsn));
+        }
+        while let Some((_, lsn)) =
+            (self.samples).pop_front_if(|(time, _)| now - *time >= retention_time)
+        {
+            self.expired_lsn = lsn;
+        }
+        self.expired_lsn
+    }
+}
+
+impl Database {
+    /// Returns the bytes of log to keep before `required_after`.
+    pub(crate) fn choose_retention_bytes(&self, ages: &mut LogAges, required_after: Lsn) -> u64 {
+        let (log, options) = (&self.log, &self.options);
+        let durable_lsn: Lsn = log.get_durable_position().lsn;
+        let now: Duration = self.clock.get_monotonic_time();
+        let expired_lsn: Lsn = ages.record_sample(now, durable_lsn, options.log_retention_time);
+        // In this order, a concurrent write can only enlarge the difference.
+        let required_bytes: u64 = log.get_bytes_after(required_after);
+        let recent_bytes: u64 = log
+            .get_bytes_after(expired_lsn)
+            .saturating_sub(required_bytes);
+
+        let (available_bytes, retained_bytes) =
+            (self.get_available_disk_bytes(), log.get_retained_bytes());
+        let retention_bytes: u64 = recent_bytes
+            .min(
+                available_bytes
+                    .midpoint(retained_bytes)
+                    .saturating_sub(required_bytes),
+            )
+            .max(options.log_retention_bytes);
+        if available_bytes < 2 * options.disk_reserve_bytes {
+            return retention_bytes.min(retained_bytes / 2);
+        }
+        retention_bytes
+    }
+}

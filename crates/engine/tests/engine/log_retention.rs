@@ -1,0 +1,82 @@
+//! Log that is kept for its age, and the limits on its disk space.
+
+use std::time::Duration;
+
+use waybill_engine::DatabaseOptions;
+use waybill_wal::LogOptions;
+
+use crate::harness::{Primary, generate_puts};
+
+const SEGMENT_BYTES: u64 = 256 << 10;
+
+fn create_primary(disk_reserve_bytes: u64) -> Primary {
+    Primary::create_with_options(DatabaseOptions {
+        log_retention_bytes: 0,
+        log_retention_time: Duration::from_secs(60),
+        disk_reserve_bytes,
+        log: LogOptions {
+            segment_size_bytes: SEGMENT_BYTES,
+            ..LogOptions::default()
+        },
+        ..DatabaseOptions::default()
+    })
+}
+
+/// Commits and takes a checkpoint once per second. Returns the LSNs of the commits.
+fn commit_for(primary: &Primary, duration_seconds: usize) -> Vec<u64> {
+    let commit = |_| {
+        let lsn: u64 = primary.commit(&format!("COMMIT - {}", generate_puts("k", 200)));
+        primary.take_checkpoint();
+        primary.clock.advance(1);
+        lsn
+    };
+    (0..duration_seconds).map(commit).collect()
+}
+
+fn get_start_lsn(primary: &Primary) -> u64 {
+    primary.database.get_log().get_start_position().lsn
+}
+
+#[test]
+fn log_is_kept_for_the_retention_time_also_across_a_restart() {
+    let primary = create_primary(0);
+    let lsns: Vec<u64> = commit_for(&primary, 100);
+    let start_lsn: u64 = get_start_lsn(&primary);
+    assert!(
+        (lsns[30]..=lsns[39]).contains(&start_lsn),
+        "start_lsn={start_lsn}, lsns={lsns:?}"
+    );
+
+    let primary = primary.restart_after_power_loss();
+    commit_for(&primary, 59);
+    assert_eq!(get_start_lsn(&primary), start_lsn);
+    primary.clock.advance(60);
+    primary.run_until_idle();
+    assert!(primary.database.get_log().get_retained_bytes() <= 2 * SEGMENT_BYTES);
+}
+
+#[test]
+fn recent_log_takes_at_most_half_of_the_free_space() {
+    const FREE_BYTES: u64 = 8 << 20;
+    let primary = create_primary(0);
+    (primary.disk).set_capacity(Some(primary.disk.get_used_bytes() + FREE_BYTES));
+    commit_for(&primary, 59);
+    let log = primary.database.get_log();
+    assert!(log.get_written_bytes() > FREE_BYTES);
+    let retained_bytes: u64 = log.get_retained_bytes();
+    assert!(
+        (FREE_BYTES / 4..=FREE_BYTES / 2 + SEGMENT_BYTES).contains(&retained_bytes),
+        "{retained_bytes}"
+    );
+}
+
+#[test]
+fn low_disk_releases_recent_log() {
+    const RESERVE_BYTES: u64 = 64 << 20;
+    let primary = create_primary(RESERVE_BYTES);
+    let lsns: Vec<u64> = commit_for(&primary, 30);
+    assert_eq!(get_start_lsn(&primary), 0);
+    (primary.disk).set_capacity(Some(primary.disk.get_used_bytes() + RESERVE_BYTES * 3 / 2));
+    commit_for(&primary, 10);
+    assert!(get_start_lsn(&primary) > lsns[29]);
+}
