@@ -39,6 +39,7 @@ fn create_write(database: &Database, command: Command<'_>) -> Option<WriteReques
         Command::ExpireRows {
             id, table, bound, ..
         } => batch.add_expiry(id, table, bound),
+        Command::SetLogMode { table, mode } => batch.add_set_log_mode(table, mode),
         Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
         Command::BeginImport => return Some(WriteRequest::BeginImport),
         Command::AbortImport { import_id } => return Some(WriteRequest::AbortImport(import_id)),

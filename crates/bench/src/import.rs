@@ -48,6 +48,7 @@ impl ImportMode {
                 "shipments",
                 TrackingNumber::from_index(index).0,
                 &[("parties", parties[..].into())],
+                &[],
             );
         })
         .await

@@ -22,6 +22,15 @@ const MAX_WAIT_PER_REQUEST: Duration = Duration::from_millis(250);
 pub enum Change {
     /// Creates or replaces a row. `row` holds all of its columns, not only the changed ones.
     Put { table: String, row: Row },
+    /// Sets `columns`, where `None` is null, and keeps the others. Creates an absent row.
+    Merge {
+        table: String,
+        key: Bytes,
+        version: u64,
+        columns: Vec<(Bytes, Option<Bytes>)>,
+    },
+    /// As `Put`, but an existing row stays as it is, with its version.
+    PutIfAbsent { table: String, row: Row },
     /// Deletes a row, which may be absent.
     Delete { table: String, key: Bytes },
     /// Deletes the rows with `from <= key < before`.
@@ -114,7 +123,7 @@ impl ChangeFeed {
 
     async fn request_page(&self, policy: ReadPolicy) -> Result<Value> {
         let mut command = Command::new("FEED.READ");
-        command.add(&self.cursor);
+        command.add(&self.cursor).add("PARTIAL");
         command.add("LIMIT").add_integer(CHANGE_LIMIT);
         command
             .add("WAIT")
@@ -146,6 +155,18 @@ fn parse_transaction(reply: Value) -> Result<FeedTransaction> {
     })
 }
 
+fn parse_assignments(reply: Value) -> Result<Vec<(Bytes, Option<Bytes>)>> {
+    reply
+        .into_pairs()?
+        .map(|(name, value)| {
+            Ok((
+                name.into_bytes()?,
+                parse_optional(value, Value::into_bytes)?,
+            ))
+        })
+        .collect()
+}
+
 fn parse_change(reply: Value) -> Result<Change> {
     let mut fields = reply.into_array()?.into_iter();
     let mut take_field =
@@ -155,6 +176,16 @@ fn parse_change(reply: Value) -> Result<Change> {
         b"put" => Change::Put {
             table: table.into_string()?,
             row: Row::from_reply(Value::Array(fields.collect()))?,
+        },
+        b"put_if_absent" => Change::PutIfAbsent {
+            table: table.into_string()?,
+            row: Row::from_reply(Value::Array(fields.collect()))?,
+        },
+        b"merge" => Change::Merge {
+            table: table.into_string()?,
+            key: take_field()?.into_bytes()?,
+            version: take_field()?.into_u64()?,
+            columns: parse_assignments(take_field()?)?,
         },
         b"delete" => Change::Delete {
             table: table.into_string()?,

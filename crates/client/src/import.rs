@@ -76,14 +76,37 @@ impl Import {
         self.send_full_part().await
     }
 
+    /// As [`Transaction::merge`], on the row as it is when the import commits.
+    pub async fn merge(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns<'_>,
+        null_columns: &[&str],
+    ) -> Result<()> {
+        self.part.merge(table, key, columns, null_columns);
+        self.send_full_part().await
+    }
+
+    /// Creates a row unless it exists when the import commits.
+    pub async fn put_if_absent(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns<'_>,
+    ) -> Result<()> {
+        self.part.put_if_absent(table, key, columns);
+        self.send_full_part().await
+    }
+
     /// Deletes a row if it exists.
     pub async fn delete(&mut self, table: &str, key: impl AsRef<[u8]>) -> Result<()> {
         self.part.delete(table, key);
         self.send_full_part().await
     }
 
-    /// Adds rows that were encoded elsewhere, such as on another thread. `operations` may only
-    /// put and delete.
+    /// Adds rows that were encoded elsewhere, such as on another thread. `operations` may hold
+    /// only what the methods above add.
     pub async fn append(&mut self, operations: &Transaction) -> Result<()> {
         self.part.append(operations);
         self.send_full_part().await

@@ -71,7 +71,7 @@ pub use snapshot::{PagedScan, Snapshot};
 pub use transaction::{ExpectedVersion, Transaction};
 pub use value::Value;
 pub use waybill_net::{Connector, LoadError, Password};
-pub use waybill_protocol::{ColumnType, Comparison, ErrorCode, encode_command};
+pub use waybill_protocol::{ColumnType, Comparison, ErrorCode, LogMode, encode_command};
 
 /// A log sequence number. It identifies a commit, and the state of the database after that commit.
 pub type Lsn = u64;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Client, ColumnType, Command, Error, Lsn, Result, Value};
+use crate::{Client, ColumnType, Command, Error, LogMode, Lsn, Result, Value};
 
 pub(crate) fn parse_column_type(reply: Value) -> Result<ColumnType> {
     let keyword = reply.into_bytes()?;
@@ -64,6 +64,16 @@ impl Client {
         let mut command = Command::new("TABLE.ADDCOLUMN");
         command.add(table).add(column);
         command.add(column_type.as_str());
+        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+    }
+
+    /// Sets what the log and the change feed hold for the later updates of a table.
+    pub async fn set_log_mode(&self, table: &str, mode: LogMode) -> Result<Lsn> {
+        let mut command = Command::new("TABLE.SETLOG");
+        command.add(table).add(match mode {
+            LogMode::Rows => "ROWS",
+            LogMode::Changes => "CHANGES",
+        });
         self.observe_lsn_reply(self.execute_on_primary(&command).await?)
     }
 

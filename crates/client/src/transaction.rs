@@ -60,6 +60,35 @@ impl Transaction {
             .add_columns(columns)
     }
 
+    /// Sets some columns of a row to null. Conflicts if the row is absent.
+    pub fn set_null(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &[&str]) -> &mut Self {
+        self.update(table, key, &[]).add_null_columns(columns)
+    }
+
+    /// Sets `columns`, sets `null_columns` to null, and keeps the others. Creates an absent row.
+    pub fn merge(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns,
+        null_columns: &[&str],
+    ) -> &mut Self {
+        self.add_operation("MERGE", table, key)
+            .add_columns(columns)
+            .add_null_columns(null_columns)
+    }
+
+    /// Creates a row. Does nothing if it exists.
+    pub fn put_if_absent(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        columns: &Columns,
+    ) -> &mut Self {
+        self.add_operation("PUTIFABSENT", table, key)
+            .add_columns(columns)
+    }
+
     /// Adds `delta` to an `INT` column. An absent row or a null column counts as 0.
     pub fn increment(
         &mut self,
@@ -71,11 +100,6 @@ impl Transaction {
         self.add_operation("INCR", table, key);
         self.operations.add(column).add_integer(delta);
         self
-    }
-
-    /// Sets these columns of a row, and creates it if it is absent.
-    pub fn merge(&mut self, table: &str, key: impl AsRef<[u8]>, columns: &Columns) -> &mut Self {
-        self.add_operation("MERGE", table, key).add_columns(columns)
     }
 
     /// Deletes a row if it exists.
@@ -158,6 +182,16 @@ impl Transaction {
         for &(name, value) in columns {
             self.operations.add(name);
             self.add_value(value);
+        }
+        self
+    }
+
+    fn add_null_columns(&mut self, names: &[&str]) -> &mut Self {
+        if !names.is_empty() {
+            self.operations.add("NULL").add_integer(names.len());
+        }
+        for name in names {
+            self.operations.add(name);
         }
         self
     }

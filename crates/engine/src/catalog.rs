@@ -1,11 +1,11 @@
 //! The tables of the database.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_TABLE_COUNT};
-use waybill_protocol::{Column, Error, Quoted, TableDefinition};
+use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_TABLE_COUNT, MAX_TOTAL_COLUMN_COUNT};
+use waybill_protocol::{Column, Error, LogMode, Quoted, TableDefinition};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 
@@ -92,6 +92,9 @@ pub struct Catalog {
     last_table_id: TableId,
     /// The last `MAX_TABLE_COUNT` dropped tables, whose rows the change feed may still have to name.
     dropped_tables: VecDeque<Arc<Table>>,
+    /// The tables with [`LogMode::Changes`]. A checkpoint stores them after the fields of format version 1.
+    #[serde(skip)]
+    pub(crate) patched_tables: BTreeSet<TableId>,
 }
 
 impl Catalog {
@@ -111,6 +114,15 @@ impl Catalog {
     #[inline]
     pub fn get_table(&self, id: TableId) -> Option<&Table> {
         self.tables.get(&id).map(Arc::as_ref)
+    }
+
+    /// Returns what the log holds for an update of the table with `id`.
+    #[inline]
+    pub fn get_log_mode(&self, id: TableId) -> LogMode {
+        match self.patched_tables.contains(&id) {
+            true => LogMode::Changes,
+            false => LogMode::Rows,
+        }
     }
 
     pub(crate) fn get_current_or_dropped_table(&self, id: TableId) -> Option<&Table> {
@@ -135,6 +147,7 @@ impl Catalog {
                     "a database has at most {MAX_TABLE_COUNT} tables"
                 )));
             }
+            self.check_total_column_count(definition.columns.len())?;
             let change = SchemaChange::CreateTable(self.last_table_id + 1, definition.clone());
             return Ok(SchemaPlan::Change(change));
         };
@@ -171,11 +184,35 @@ impl Catalog {
             Err(_) if table.definition.columns.len() == MAX_COLUMN_COUNT => Err(Error::invalid(
                 format_args!("a table has at most {MAX_COLUMN_COUNT} columns"),
             )),
-            Err(_) => Ok(SchemaPlan::Change(SchemaChange::AddColumn(
-                table.id,
-                column.clone(),
-            ))),
+            Err(_) => {
+                self.check_total_column_count(1)?;
+                Ok(SchemaPlan::Change(SchemaChange::AddColumn(
+                    table.id,
+                    column.clone(),
+                )))
+            }
         }
+    }
+
+    pub(crate) fn plan_set_log_mode(
+        &self,
+        table: &[u8],
+        mode: LogMode,
+    ) -> Result<SchemaPlan, Error> {
+        Ok(SchemaPlan::Change(SchemaChange::SetLogMode(
+            self.find_table(table)?.id,
+            mode,
+        )))
+    }
+
+    fn check_total_column_count(&self, added_count: usize) -> Result<(), Error> {
+        let count = count_columns(self.tables.values()) + added_count;
+        if count > MAX_TOTAL_COLUMN_COUNT {
+            return Err(Error::invalid(format_args!(
+                "all tables together would have {count} columns, the limit is {MAX_TOTAL_COLUMN_COUNT}"
+            )));
+        }
+        Ok(())
     }
 
     /// Applies the change that the commit at `lsn` carries.
@@ -186,7 +223,8 @@ impl Catalog {
     ) -> Result<(), FormatError> {
         let reject = || FormatError::invalid(format_args!("{change:?} does not fit the catalog"));
         match change {
-            SchemaChange::CreateTable(id, definition) => {
+            SchemaChange::CreateTable(id, definition)
+            | SchemaChange::CreateVersion1Table(id, definition) => {
                 let name = definition.name.as_bytes();
                 if *id <= self.last_table_id || self.ids_by_name.contains_key(name) {
                     return Err(reject());
@@ -201,6 +239,16 @@ impl Catalog {
                 self.ids_by_name.insert(name.into(), *id);
                 self.tables.insert(*id, Arc::new(table));
                 self.last_table_id = *id;
+                if let SchemaChange::CreateTable(..) = change {
+                    self.patched_tables.insert(*id);
+                }
+            }
+            SchemaChange::SetLogMode(id, mode) => {
+                self.tables.get(id).ok_or_else(reject)?;
+                match mode {
+                    LogMode::Changes => self.patched_tables.insert(*id),
+                    LogMode::Rows => self.patched_tables.remove(id),
+                };
             }
             SchemaChange::AddColumn(id, column) => {
                 let table = Arc::make_mut(self.tables.get_mut(id).ok_or_else(reject)?);
@@ -216,12 +264,20 @@ impl Catalog {
             SchemaChange::DropTable(id) => {
                 let table = self.tables.remove(id).ok_or_else(reject)?;
                 self.ids_by_name.remove(table.definition.name.as_bytes());
-                if self.dropped_tables.len() == MAX_TABLE_COUNT {
-                    self.dropped_tables.pop_front();
-                }
+                self.patched_tables.remove(id);
                 self.dropped_tables.push_back(table);
+                let mut column_count = count_columns(self.dropped_tables.iter());
+                while self.dropped_tables.len() > MAX_TABLE_COUNT
+                    || column_count > MAX_TOTAL_COLUMN_COUNT
+                {
+                    column_count -= count_columns(self.dropped_tables.pop_front().iter());
+                }
             }
         }
         Ok(())
     }
+}
+
+fn count_columns<'a>(tables: impl Iterator<Item = &'a Arc<Table>>) -> usize {
+    tables.map(|table| table.definition.columns.len()).sum()
 }

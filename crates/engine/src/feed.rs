@@ -216,8 +216,12 @@ impl<'a> PageReader<'a> {
             }))
         };
         let mut record_reader = RecordReader::default();
+        // The first frame of an import has no chunk. For a resumed page, this is an upper bound.
+        let mut unread_chunk_count = header.import.map_or(0, |chain| chain.frame_count - 1)
+            + header.chunks.map_or(0, |chain| chain.frame_count);
         let progress = self.visit_frames(start_lsn - 1, commit_lsn - 1, |reader, frame| {
             if let Some(chunk) = get_chunk(frame, header) {
+                unread_chunk_count -= 1;
                 let unread = chunk.get(std::mem::take(&mut start_offset)..);
                 let mut records =
                     record_reader.read_chunk(unread.ok_or_else(|| reader.reject_cursor())?);
@@ -231,11 +235,16 @@ impl<'a> PageReader<'a> {
                 }
             }
             match record_reader.get_unread_length() {
+                0 if unread_chunk_count == 0 => break_at(commit_lsn, 0),
                 0 if reader.is_full() => break_at(frame.lsn + 1, 0),
                 0..=MAX_RECORD_BYTES => Ok(Continue(())),
                 _ => Err(reader.reject_cursor()),
             }
         })?;
+        if matches!(progress, Break(FeedCursor::Inside { frame_lsn, .. }) if frame_lsn == commit_lsn)
+        {
+            return Ok(Continue(()));
+        }
         if progress.is_continue() && record_reader.check_end().is_err() {
             return Err(self.reject_cursor());
         }
@@ -287,7 +296,9 @@ impl<'a> PageReader<'a> {
                 before,
             },
             Record::Schema(ref change) => match &**change {
-                SchemaChange::CreateTable(_, table) => Change::CreateTable(table),
+                SchemaChange::CreateTable(_, table)
+                | SchemaChange::CreateVersion1Table(_, table) => Change::CreateTable(table),
+                SchemaChange::SetLogMode(..) => return Ok(()),
                 SchemaChange::AddColumn(id, column) => {
                     Change::AddColumn(self.find_table(*id)?, column)
                 }

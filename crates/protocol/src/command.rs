@@ -4,8 +4,8 @@ use std::fmt;
 
 use crate::limits::MAX_COMMIT_ID_BYTES;
 use crate::{
-    Arguments, Column, Error, ErrorCode, ExpiryBound, FeedRequest, ProtocolVersion, Quoted,
-    ReadOptions, TableDefinition,
+    Arguments, Column, Error, ErrorCode, ExpiryBound, FeedRequest, LogMode, ProtocolVersion,
+    Quoted, ReadOptions, TableDefinition,
 };
 
 const DEFAULT_SLOW_LOG_COUNT: usize = 10;
@@ -59,6 +59,10 @@ pub enum Command<'a> {
     AddColumn {
         table: &'a [u8],
         column: Column,
+    },
+    SetLogMode {
+        table: &'a [u8],
+        mode: LogMode,
     },
     DropTable {
         id: Option<&'a [u8]>,
@@ -179,6 +183,10 @@ impl<'a> Command<'a> {
             b"TABLE.ADDCOLUMN" => Self::AddColumn {
                 table: arguments.take_bytes("table")?,
                 column: arguments.take_column()?,
+            },
+            b"TABLE.SETLOG" => Self::SetLogMode {
+                table: arguments.take_bytes("table")?,
+                mode: arguments.take_log_mode()?,
             },
             b"TABLE.DROP" => Self::DropTable {
                 id: arguments.take_commit_id()?,

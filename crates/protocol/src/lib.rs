@@ -21,4 +21,4 @@ pub use operation::{Assignments, Comparison, Condition, ExpectedVersion, Operati
 pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
-pub use schema::{Column, ColumnType, TableDefinition};
+pub use schema::{Column, ColumnType, LogMode, TableDefinition};

@@ -14,6 +14,8 @@ pub const MAX_COMMIT_ID_BYTES: usize = 128;
 pub const MAX_NAME_BYTES: usize = 128;
 /// Maximum number of columns of a table.
 pub const MAX_COLUMN_COUNT: usize = 1024;
+/// The columns of all tables together. Every checkpoint and seed holds their definitions.
+pub const MAX_TOTAL_COLUMN_COUNT: usize = 128 << 10;
 /// The length of a value that `MERGE` sets in an import.
 pub const MAX_MERGED_VALUE_BYTES: usize = 8 << 10;
 /// Maximum number of tables of a database.

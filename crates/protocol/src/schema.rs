@@ -33,6 +33,15 @@ impl ColumnType {
     }
 }
 
+/// What the log, and so the change feed, holds for an update of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogMode {
+    /// The whole row.
+    Rows,
+    /// Only some columns, if that is much shorter.
+    Changes,
+}
+
 /// A column definition.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
@@ -54,6 +63,16 @@ pub struct TableDefinition {
 }
 
 impl Arguments<'_> {
+    pub(crate) fn take_log_mode(&mut self) -> Result<LogMode, Error> {
+        if self.take_if_keyword("ROWS") {
+            Ok(LogMode::Rows)
+        } else if self.take_if_keyword("CHANGES") {
+            Ok(LogMode::Changes)
+        } else {
+            Err(Error::invalid("the log mode must be ROWS or CHANGES"))
+        }
+    }
+
     pub(crate) fn take_column(&mut self) -> Result<Column, Error> {
         let name = self.take_name("column")?;
         let keyword = self.take_keyword("column type")?;

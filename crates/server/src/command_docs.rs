@@ -12,6 +12,10 @@ const COMMANDS: &[(&str, &str)] = &[
         "table.addcolumn",
         "table column type: adds a nullable column",
     ),
+    (
+        "table.setlog",
+        "table ROWS|CHANGES: sets what the log and the feed hold for an update",
+    ),
     ("table.drop", "id [AFTER lsn] table: drops a table"),
     (
         "table.expire",

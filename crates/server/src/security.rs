@@ -93,6 +93,7 @@ impl Role {
             | Command::CreateTable(_)
             | Command::AddColumn { .. }
             | Command::ExpireRows { .. }
+            | Command::SetLogMode { .. }
             | Command::BeginImport
             | Command::AddImportPart { .. }
             | Command::AbortImport { .. } => Self::Write,

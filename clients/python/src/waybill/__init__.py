@@ -22,7 +22,9 @@ from waybill.feed import (
     DropTable,
     Expire,
     FeedTransaction,
+    Merge,
     Put,
+    PutIfAbsent,
 )
 from waybill.imports import Import
 from waybill.query import Get, Query, ReadReply, Scan
@@ -52,7 +54,9 @@ __all__ = [
     "Key",
     "OutcomeUnknownError",
     "PipelineError",
+    "Merge",
     "Put",
+    "PutIfAbsent",
     "Query",
     "ReadReply",
     "Row",

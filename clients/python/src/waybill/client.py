@@ -6,7 +6,7 @@ import copy
 import itertools
 from collections.abc import Iterable, Sequence
 from datetime import timedelta
-from typing import Any
+from typing import Any, Literal
 
 from waybill.commits import Committer, check_commit_ids
 from waybill.errors import ConnectError, PipelineError, WaybillError
@@ -93,6 +93,11 @@ class Client:
     def add_column(self, table: Table[Any], column: str) -> int:
         """Adds the column for a field of the table's dataclass. Succeeds if it exists."""
         command = [b"TABLE.ADDCOLUMN", *table.encode_column_definition(column)]
+        return self._session.observe_commit(self._session.execute_on_primary(command))
+
+    def set_log_mode(self, table: Table[Any], mode: Literal["ROWS", "CHANGES"]) -> int:
+        """Sets whether the feed has whole rows for the later updates of `table`."""
+        command = [b"TABLE.SETLOG", table.encoded_name, mode.encode()]
         return self._session.observe_commit(self._session.execute_on_primary(command))
 
     def drop_table(self, table: Table[Any]) -> int:

@@ -21,8 +21,8 @@ UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 
 
 @dataclass(slots=True)
-class Put:
-    """Creates or replaces a row. `columns` holds all that are not null, as stored."""
+class _WholeRow:
+    """`columns` holds all that are not null, as stored."""
 
     table: str
     key: bytes
@@ -34,6 +34,24 @@ class Put:
         if table.name != self.table:
             raise ValueError(f"the change is in table {self.table}, not in {table.name}")
         return table.decode_row((self.key, self.version, self.columns))
+
+
+class Put(_WholeRow):
+    """Creates or replaces a row."""
+
+
+class PutIfAbsent(_WholeRow):
+    """Creates a row. An existing row stays as it is, with its version."""
+
+
+@dataclass(slots=True)
+class Merge:
+    """Sets `columns`, where `None` is null, and keeps the others. Creates an absent row."""
+
+    table: str
+    key: bytes
+    version: int
+    columns: Mapping[bytes, bytes | None]
 
 
 @dataclass(slots=True)
@@ -86,7 +104,8 @@ class DropTable:
     table: str
 
 
-Change = Put | Delete | DeleteRange | Expire | CreateTable | AddColumn | DropTable
+RowChange = Put | PutIfAbsent | Merge | Delete
+Change = RowChange | DeleteRange | Expire | CreateTable | AddColumn | DropTable
 """One effect of a transaction. Applying the changes in order reproduces the database."""
 
 
@@ -108,6 +127,10 @@ def _decode_change(kind: bytes, encoded_table: bytes, *fields: Any) -> Change:
     match kind:
         case b"put":
             return Put(table, *fields)
+        case b"put_if_absent":
+            return PutIfAbsent(table, *fields)
+        case b"merge":
+            return Merge(table, *fields)
         case b"delete":
             return Delete(table, *fields)
         case b"delete_range":
@@ -161,7 +184,7 @@ class ChangeFeed:
 
     def _request_page(self, policy: ReadPolicy) -> Any:
         options = (b"LIMIT", b"%d" % CHANGE_LIMIT, b"WAIT", b"%d" % (policy.wait_timeout * 1000))
-        request = encode_command((b"FEED.READ", self.cursor.encode(), *options))
+        request = encode_command((b"FEED.READ", self.cursor.encode(), b"PARTIAL", *options))
         try:
             return self._router.execute_read(request, policy)[0]
         except ServerError as error:

@@ -11,7 +11,7 @@ from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.exchange import Exchange
 from waybill.session import Session
-from waybill.table import Key, T, Table, encode_integer
+from waybill.table import Key, T, Table, Value, encode_integer
 from waybill.transaction import Transaction
 
 PART_SIZE_BYTES = 256 * 1024
@@ -53,6 +53,18 @@ class Import:
         """Creates or replaces a row. Keys may come in any order; the last write to a key wins."""
         start = len(self._part.arguments)
         self._part.put(table, key, row)
+        self._send_full_part(start)
+
+    def merge(self, table: Table[Any], key: Key, /, **columns: Value | None) -> None:
+        """Sets some columns of the row as it is when the import commits. Creates an absent row."""
+        start = len(self._part.arguments)
+        self._part.merge(table, key, **columns)
+        self._send_full_part(start)
+
+    def put_if_absent(self, table: Table[T], key: Key, row: T) -> None:
+        """Creates a row unless it exists when the import commits."""
+        start = len(self._part.arguments)
+        self._part.put_if_absent(table, key, row)
         self._send_full_part(start)
 
     def delete(self, table: Table[Any], key: Key) -> None:

@@ -41,9 +41,17 @@ class Transaction:
         """Creates a row. Conflicts if it exists."""
         return self._add_operation(b"INSERT", table, key, table.encode_row(row))
 
-    def update(self, table: Table[Any], key: Key, /, **columns: Value) -> Transaction:
-        """Sets some columns of a row. Conflicts if the row is absent."""
-        return self._add_operation(b"UPDATE", table, key, table.encode_columns(columns.items()))
+    def put_if_absent(self, table: Table[T], key: Key, row: T) -> Transaction:
+        """Creates a row. Does nothing if it exists."""
+        return self._add_operation(b"PUTIFABSENT", table, key, table.encode_row(row))
+
+    def update(self, table: Table[Any], key: Key, /, **columns: Value | None) -> Transaction:
+        """Sets some columns of a row; `None` is null. Conflicts if the row is absent."""
+        return self._add_operation(b"UPDATE", table, key, _encode_assignments(table, columns))
+
+    def merge(self, table: Table[Any], key: Key, /, **columns: Value | None) -> Transaction:
+        """As `update`, but creates an absent row."""
+        return self._add_operation(b"MERGE", table, key, _encode_assignments(table, columns))
 
     def increment(self, table: Table[Any], key: Key, column: str, delta: int = 1) -> Transaction:
         """Adds `delta` to an `INT` column. An absent row or a null column counts as 0."""
@@ -85,6 +93,14 @@ class Transaction:
         self.arguments += (keyword, table.encoded_name, encode_key(key), *arguments)
         self.operation_count += 1
         return self
+
+
+def _encode_assignments(table: Table[Any], columns: Mapping[str, Value | None]) -> list[bytes]:
+    pairs = [(name, value) for name, value in columns.items() if value is not None]
+    arguments = table.encode_columns(pairs)
+    if null_names := [name.encode() for name, value in columns.items() if value is None]:
+        arguments += (b"NULL", encode_integer(len(null_names)), *null_names)
+    return arguments
 
 
 def _encode_condition(table: Table[Any], condition: Condition) -> list[bytes]:

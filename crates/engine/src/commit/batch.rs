@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use waybill_protocol::{Arguments, Column, Error, ExpiryBound, Operation, TableDefinition};
+use waybill_protocol::{
+    Arguments, Column, Error, ExpiryBound, LogMode, Operation, TableDefinition,
+};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -71,6 +73,7 @@ pub(super) enum CommitBody {
     Resolve,
     CreateTable(Box<TableDefinition>),
     AddColumn(Span, Box<Column>),
+    SetLogMode(Span, LogMode),
     DropTable(Span),
     ExpireRows(Span, ExpiryBound),
 }
@@ -185,6 +188,12 @@ impl CommitBatch {
     /// Adds a `TABLE.ADDCOLUMN`.
     pub fn add_column(&mut self, table: &[u8], column: Column) {
         let body = CommitBody::AddColumn(Span::append(&mut self.arena, table), Box::new(column));
+        self.push_commit(None, 0, Ok(body));
+    }
+
+    /// Adds a `TABLE.SETLOG`.
+    pub fn add_set_log_mode(&mut self, table: &[u8], mode: LogMode) {
+        let body = CommitBody::SetLogMode(Span::append(&mut self.arena, table), mode);
         self.push_commit(None, 0, Ok(body));
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use waybill_protocol::limits::MAX_MERGED_VALUE_BYTES;
-use waybill_protocol::{Arguments, Error, ErrorCode, Operation, RowAction};
+use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, RowAction};
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
@@ -62,6 +62,11 @@ impl ImportPart {
                 let table = catalog.find_table(table_name)?;
                 row.clear();
                 let value = encode_imported_value(table, action, &mut row)?;
+                if value.is_operand() && catalog.get_log_mode(table.id) == LogMode::Rows {
+                    return Err(Error::invalid(
+                        "the table logs whole rows, so an import cannot merge; run TABLE.SETLOG table CHANGES first",
+                    ));
+                }
                 Record::Row {
                     table: table.id,
                     key,

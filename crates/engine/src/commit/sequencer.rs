@@ -357,6 +357,11 @@ impl Sequencer {
             CommitBody::ExpireRows(table, bound) => {
                 self.commit_expiry(table.get_bytes(&batch.arena), *bound, header)?
             }
+            CommitBody::SetLogMode(table, mode) => self.commit_schema_plan(
+                self.catalog
+                    .plan_set_log_mode(table.get_bytes(&batch.arena), *mode)?,
+                header,
+            ),
             CommitBody::DropTable(table) => {
                 let table = self.catalog.find_table(table.get_bytes(&batch.arena))?.id;
                 self.imports.abort_imports_into(&mut self.builder, table);

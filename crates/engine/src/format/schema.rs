@@ -3,18 +3,28 @@
 //! The types of a request have no encoding of their own, so changing them changes no stored byte.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use waybill_protocol::{Column, ColumnType, TableDefinition};
+use waybill_protocol::{Column, ColumnType, LogMode, TableDefinition};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
 
 /// A logged change of a whole table. The variant order is part of the log format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaChange {
-    CreateTable(TableId, #[serde(with = "definition")] TableDefinition),
+    /// Written by format version 1. The table has [`LogMode::Rows`].
+    CreateVersion1Table(TableId, #[serde(with = "definition")] TableDefinition),
     AddColumn(TableId, #[serde(with = "column")] Column),
     DropTable(TableId),
     /// Deletes the rows whose version is below the LSN. No later write has such a version.
     ExpireRows(TableId, Lsn),
+    CreateTable(TableId, #[serde(with = "definition")] TableDefinition),
+    SetLogMode(TableId, #[serde(with = "StoredLogMode")] LogMode),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "LogMode")]
+enum StoredLogMode {
+    Rows,
+    Changes,
 }
 
 /// The variant order is part of the format. A row tells only integers from bytes, so another type

@@ -389,7 +389,8 @@ impl Replayer {
     fn apply_schema_change(&mut self, change: &SchemaChange, lsn: Lsn) -> Result<(), FormatError> {
         Arc::make_mut(&mut self.state.catalog).apply_change(change, lsn)?;
         match change {
-            SchemaChange::CreateTable(id, definition) => {
+            SchemaChange::CreateTable(id, definition)
+            | SchemaChange::CreateVersion1Table(id, definition) => {
                 let key_prefix = definition
                     .key_prefix_length
                     .map_or(KeyPrefix::Delimiter, KeyPrefix::Fixed);
@@ -401,7 +402,7 @@ impl Replayer {
                     },
                 );
             }
-            SchemaChange::AddColumn(..) => {}
+            SchemaChange::AddColumn(..) | SchemaChange::SetLogMode(..) => {}
             SchemaChange::ExpireRows(id, expiry_lsn) => {
                 self.writer.expire_rows(*id, *expiry_lsn, lsn)
             }

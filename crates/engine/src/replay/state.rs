@@ -83,8 +83,13 @@ impl CheckpointMetadata {
         }
     }
 
+    /// Encodes the fields of format version 1, and then the newer ones.
     pub fn encode(&self) -> Vec<u8> {
-        let parts = (self, &self.state.commit_times);
+        let parts = (
+            self,
+            &self.state.commit_times,
+            &self.state.catalog.patched_tables,
+        );
         match &self.state.membership {
             Some(logged) => postcard::to_stdvec(&(parts, &logged.membership.process_ids)),
             None => postcard::to_stdvec(&parts),
@@ -97,6 +102,10 @@ impl CheckpointMetadata {
         let (mut metadata, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         if !rest.is_empty() {
             (metadata.state.commit_times, rest) = postcard::take_from_bytes(rest)?;
+            (
+                Arc::make_mut(&mut metadata.state.catalog).patched_tables,
+                rest,
+            ) = postcard::take_from_bytes(rest)?;
         }
         if let Some(logged) = &mut metadata.state.membership {
             logged.membership.decode_process_ids(rest)?;

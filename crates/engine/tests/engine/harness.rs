@@ -146,6 +146,7 @@ impl Primary {
             Command::ExpireRows {
                 id, table, bound, ..
             } => batch.add_expiry(id, table, bound),
+            Command::SetLogMode { table, mode } => batch.add_set_log_mode(table, mode),
             Command::DropTable { id, table, .. } => batch.add_drop_table(id, table),
             Command::BeginImport => return Ok(WriteRequest::BeginImport),
             Command::AbortImport { import_id } => return Ok(WriteRequest::AbortImport(import_id)),

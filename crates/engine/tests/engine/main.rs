@@ -9,6 +9,7 @@ mod imports;
 mod large_rows;
 mod log_retention;
 mod operations;
+mod patches;
 mod reconciliation;
 mod recovery;
 mod threads;

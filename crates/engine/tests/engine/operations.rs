@@ -121,6 +121,7 @@ fn failed_commit_names_its_cause_and_changes_nothing() {
 #[test]
 fn oversized_after_images_are_refused() {
     let primary = Primary::create();
+    primary.commit("TABLE.SETLOG t ROWS");
     for index in 0..5 {
         primary.commit(&format!(
             "COMMIT - PUT t {index} 1 s {}",
@@ -276,4 +277,23 @@ fn column_count_check_sees_column_that_was_added_after_binding() {
     );
     primary.commit("COMMIT - CHECKCOLUMNS t 3 PUT t a 0");
     assert_eq!(primary.list_rows(), ["a="]);
+}
+
+#[test]
+fn catalog_and_range_deletes_are_refused_beyond_their_limits() {
+    let primary = Primary::create();
+    let ranges: String = (0..50_000)
+        .map(|index| format!(" DELETERANGE t {index}/ {index}0"))
+        .collect();
+    let reply = primary.execute(&format!("COMMIT -{ranges}"));
+    assert!(reply.contains("too many range deletes"), "{reply}");
+
+    let columns: String = (0..1024).map(|index| format!(" c{index} INT")).collect();
+    for index in 0..127 {
+        primary.commit(&format!("TABLE.CREATE u{index}{columns}"));
+    }
+    let reply = primary.execute(&format!("TABLE.CREATE last{columns}"));
+    assert!(reply.contains("the limit is 131072"), "{reply}");
+    primary.commit("TABLE.DROP - t");
+    primary.commit(&format!("TABLE.CREATE last{columns}"));
 }

@@ -175,6 +175,10 @@ impl<'a> Session<'a> {
                 self.commit_alone(|_, batch| batch.add_column(table, column))
                     .await?
             }
+            Command::SetLogMode { table, mode } => {
+                self.commit_alone(|_, batch| batch.add_set_log_mode(table, mode))
+                    .await?
+            }
             Command::DropTable {
                 id,
                 after_lsn,

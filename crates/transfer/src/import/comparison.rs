@@ -15,6 +15,8 @@ pub struct RowDigest {
     line: u64,
     key: Vec<u8>,
     column_hash: u64,
+    /// The hashes of the names of the columns to compare, or `None` for all.
+    name_hashes: Option<Vec<u64>>,
 }
 
 impl RowDigest {
@@ -30,11 +32,21 @@ impl RowDigest {
             line,
             key: key.to_vec(),
             column_hash: hashes.fold(0, u64::wrapping_add),
+            name_hashes: None,
         }
     }
 
+    pub fn limit_to_columns<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        self.name_hashes = Some(names.map(|name| xxh3_64(name.as_bytes())).collect());
+    }
+
     fn has_columns_of(&self, row: &Row) -> bool {
-        let hashes = (row.columns.iter()).map(|(name, value)| hash_column(name, value));
+        let is_compared = |name: &[u8]| {
+            (self.name_hashes.as_ref()).is_none_or(|hashes| hashes.contains(&xxh3_64(name)))
+        };
+        let hashes = (row.columns.iter())
+            .filter(|(name, _)| is_compared(name))
+            .map(|(name, value)| hash_column(name, value));
         hashes.fold(0, u64::wrapping_add) == self.column_hash
     }
 }

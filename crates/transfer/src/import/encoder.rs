@@ -1,4 +1,4 @@
-//! Checks the rows of either format and encodes them as batches of `PUT` operations.
+//! Checks the rows of either format and encodes them as batches of operations.
 //!
 //! Everything for which the primary could reject a row is checked here, where its line is known.
 
@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, bail, ensure};
 use smallvec::{SmallVec, smallvec};
 use waybill_client::{ColumnType, ColumnValue, Transaction};
-use waybill_protocol::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
+use waybill_protocol::limits::{MAX_KEY_BYTES, MAX_MERGED_VALUE_BYTES, MAX_ROW_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ImportOptions;
 use super::comparison::RowDigest;
 use super::fields::{Field, FieldMatcher};
+use super::options::IfExists;
 use crate::job::Job;
 use crate::notation::{is_invisible, parse_bytes, parse_integer, parse_key, quote_excerpt};
 
@@ -55,6 +56,7 @@ enum Value<'a> {
 struct ParsedRow<'a> {
     key_parts: SmallVec<[Cow<'a, [u8]>; 4]>,
     columns: RowVec<(&'a str, Value<'a>)>,
+    null_columns: RowVec<&'a str>,
     size_bytes: usize,
 }
 
@@ -88,6 +90,7 @@ impl<'a> RowEncoder<'a> {
         let mut row = ParsedRow {
             key_parts: smallvec![Cow::default(); self.job.key_names.len()],
             columns: RowVec::new(),
+            null_columns: RowVec::new(),
             size_bytes: 0,
         };
         for (index, field) in fields.iter().enumerate() {
@@ -116,13 +119,23 @@ impl<'a> RowEncoder<'a> {
             ),
             key.len()
         );
-        self.batch
-            .operations
-            .put(&self.job.table.name, &key, &columns);
+        let (operations, table) = (&mut self.batch.operations, &self.job.table.name);
+        match self.options.if_exists {
+            IfExists::Replace => operations.put(table, &key, &columns),
+            IfExists::Merge => operations.merge(table, &key, &columns, &row.null_columns),
+            IfExists::Skip => operations.put_if_absent(table, &key, &columns),
+        };
         if self.is_comparing.load(Ordering::Relaxed) {
-            self.batch
-                .digests
-                .push(RowDigest::new(line, &key, &columns));
+            let mut digest = RowDigest::new(line, &key, &columns);
+            if self.options.if_exists == IfExists::Merge {
+                digest.limit_to_columns(
+                    columns
+                        .iter()
+                        .map(|column| column.0)
+                        .chain(row.null_columns),
+                );
+            }
+            self.batch.digests.push(digest);
         }
         self.row_count += 1;
         if !self.options.allow_duplicate_keys {
@@ -168,6 +181,9 @@ impl<'a> RowEncoder<'a> {
         });
         let Some(text) = text.filter(|&text| Some(text) != self.options.null.as_deref()) else {
             ensure!(!field.is_key(), "the key is missing");
+            let columns = &self.job.table.columns;
+            row.null_columns
+                .extend(field.column_index.map(|index| &*columns[index].0));
             return Ok(());
         };
         if let Some(part_index) = field.key_part_index {
@@ -194,14 +210,22 @@ impl<'a> RowEncoder<'a> {
         let (name, column_type) = &self.job.table.columns[column_index];
         let value = match column_type {
             ColumnType::Text => Value::Bytes(text.as_bytes().into()),
-            _ if text.trim().is_empty() => return Ok(()),
+            _ if text.trim().is_empty() => {
+                row.null_columns.push(name);
+                return Ok(());
+            }
             ColumnType::Int => Value::Int(parse_integer(text)?),
             ColumnType::Bytes => Value::Bytes(parse_bytes(text)?.into()),
         };
-        row.size_bytes += match &value {
+        let value_bytes = match &value {
             Value::Int(_) => size_of::<i64>(),
             Value::Bytes(bytes) => bytes.len(),
         };
+        ensure!(
+            value_bytes <= MAX_MERGED_VALUE_BYTES || self.options.if_exists != IfExists::Merge,
+            "the value has {value_bytes} bytes, the limit for merging is {MAX_MERGED_VALUE_BYTES}"
+        );
+        row.size_bytes += value_bytes;
         ensure!(
             row.size_bytes <= MAX_ROW_BYTES,
             "the row exceeds the limit of {MAX_ROW_BYTES} bytes"

@@ -4,6 +4,7 @@ use anyhow::{Result, bail, ensure};
 use waybill_client::TableDefinition;
 
 use super::ImportOptions;
+use super::options::IfExists;
 use crate::job::Job;
 use crate::notation::{is_invisible, quote_excerpt};
 
@@ -111,9 +112,11 @@ impl<'a> FieldMatcher<'a> {
             "--key names one field twice"
         );
         ensure!(
-            !name_by_column.contains(&None) || self.options.erase_missing_columns,
-            "no field for the columns {}; an import replaces whole rows, so add the fields, or \
-             pass --erase-missing-columns to set them to null",
+            !name_by_column.contains(&None)
+                || self.options.erase_missing_columns
+                || self.options.if_exists != IfExists::Replace,
+            "no field for the columns {}; an import replaces whole rows, so add the fields, \
+             pass --if-exists merge to keep them, or pass --erase-missing-columns to set them to null",
             self.list_columns(|index| name_by_column[index].is_none())
         );
         Ok(fields)

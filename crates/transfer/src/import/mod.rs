@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use waybill_client::{Client, ErrorCode, Import, Lsn};
 
 use self::comparison::Difference;
+use self::options::IfExists;
 pub use self::options::ImportOptions;
 use self::reader::{BatchReader, InputSummary, SharedState};
 use self::receipt::Receipt;
@@ -130,7 +131,8 @@ impl ImportRun<'_> {
         let inputs = self.jobs.iter().cloned().zip(sources).collect();
         let mut reader = BatchReader::start(inputs, self.options.clone(), state.clone());
         // A run id asks for exactly one application, whatever is written to the rows afterwards.
-        let is_update_allowed = self.options.run_id.is_some();
+        let is_update_allowed =
+            self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip;
         let mut difference = None;
         while let Some((job_index, batch)) = reader.receive_batch().await {
             if let Some(import) = &mut import {

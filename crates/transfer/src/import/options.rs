@@ -11,7 +11,7 @@ use crate::job::KeyOptions;
 /// What to import, and how to read it.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ImportOptions {
-    /// The table, which must exist. Each row of the file replaces the row with the same key.
+    /// The table, which must exist.
     pub(super) table: String,
     /// The file, which may be compressed with gzip, or - for standard input.
     pub(super) file: PathBuf,
@@ -20,6 +20,9 @@ pub struct ImportOptions {
     pub(super) other_pairs: Vec<String>,
     #[command(flatten)]
     pub(super) keys: KeyOptions,
+    /// What a row of the file does to the row with the same key.
+    #[arg(long, default_value = "replace")]
+    pub(super) if_exists: IfExists,
     /// Import a file again on purpose: it is applied once for each ID, such as a date.
     #[arg(long, value_name = "ID")]
     pub(super) run_id: Option<String>,
@@ -30,7 +33,7 @@ pub struct ImportOptions {
     #[arg(long)]
     pub(super) allow_missing_final_newline: bool,
     /// Set the columns that the file omits to null, also in rows that exist.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "if_exists")]
     pub(super) erase_missing_columns: bool,
     /// Skip the fields for which the table has no column.
     #[arg(long)]
@@ -70,4 +73,15 @@ pub enum Quoting {
     Csv,
     /// It is part of the value.
     None,
+}
+
+/// What a row of a file does to the row that has its key when the import commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum IfExists {
+    /// It replaces the whole row.
+    Replace,
+    /// It sets the file's columns, also to null, and keeps the others.
+    Merge,
+    /// It changes nothing.
+    Skip,
 }

@@ -40,6 +40,32 @@ impl Replica {
                 Change::Put { table, row } => {
                     drop(self.get_rows(&table).insert(row.key.clone(), row))
                 }
+                Change::PutIfAbsent { table, row } => {
+                    self.get_rows(&table).entry(row.key.clone()).or_insert(row);
+                }
+                Change::Merge {
+                    table,
+                    key,
+                    version,
+                    columns: assignments,
+                } => {
+                    let rows = self.get_rows(&table);
+                    let mut columns = rows.remove(&key).map_or(Vec::new(), |row| row.columns);
+                    for (name, value) in assignments {
+                        let index = columns.iter().position(|column| column.0 == name);
+                        let range =
+                            index.map_or(columns.len()..columns.len(), |index| index..index + 1);
+                        columns.splice(range, value.map(|value| (name, value)));
+                    }
+                    rows.insert(
+                        key.clone(),
+                        Row {
+                            key,
+                            version,
+                            columns,
+                        },
+                    );
+                }
                 Change::Delete { table, key } => drop(self.get_rows(&table).remove(&key)),
                 Change::DeleteRange {
                     table,
@@ -345,4 +371,23 @@ fn tail_finishes_its_transaction_after_a_signal() {
     assert_eq!(lines.len(), 30_000);
     assert!(lines[29_999].ends_with(r#""is_complete":true}"#));
     assert_eq!(tail.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn partial_change_needs_consent_unless_the_table_logs_rows() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let text = "x".repeat(20_000);
+    connection.execute_for_number("TABLE.CREATE u n INT m INT s TEXT");
+    let lsn = connection.execute_for_number(&format!("COMMIT - PUT u a 2 m 1 s {text}"));
+    connection.execute_for_number("COMMIT - UPDATE u a 1 n 7 NULL 1 m");
+    let error = connection.execute(&format!("FEED.READ {lsn}"));
+    assert_contains(&error, "pass PARTIAL");
+    assert_contains(&error, "TABLE.SETLOG u ROWS");
+    let (_, page) = read_page(&mut connection, &format!("{lsn} PARTIAL"));
+    assert!(page.contains("merge") && !page.contains(&text), "{page}");
+
+    let lsn = connection.execute_for_number("TABLE.SETLOG u ROWS");
+    connection.execute_for_number("COMMIT - INCR u a n 1");
+    assert_contains(&read_page(&mut connection, &lsn.to_string()).1, &text);
 }

@@ -468,3 +468,27 @@ async fn failed_export_keeps_the_previous_file() {
     assert_eq!(fs::read(fixture.get_path("rows.csv")).unwrap(), b"previous");
     assert_eq!(fs::read_dir(&fixture.files).unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn import_merges_into_existing_rows_or_skips_them() {
+    let fixture = Fixture::start().await;
+    fixture.client.add_column("t", "note", Text).await.unwrap();
+    for (mode, input) in [
+        ("replace", "key,n,note\na,1,first\nb,2,second\n"),
+        ("merge", "key,note\na,changed\nb,\nc,new\n"),
+        ("skip", "key,n\na,9\nd,4\n"),
+    ] {
+        let arguments = format!("import t - --key key --if-exists {mode}");
+        for expected in ["imported", "already imported"] {
+            assert_contains(
+                &fixture.run_with_input(&arguments, input.as_bytes()).stdout,
+                expected,
+            );
+        }
+    }
+    let output = fixture.run("export t - --format csv");
+    assert_eq!(
+        Vec::from_iter(output.stdout.lines().skip(1)),
+        ["a,1,changed", "b,2,", "c,,new", "d,4,"]
+    );
+}

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, Write};
 
 use serde::{Serialize, Serializer};
-use waybill_client::{Change, FeedTransaction};
+use waybill_client::{Change, FeedTransaction, Row};
 use waybill_transfer::format_text;
 
 use super::cursor::Cursor;
@@ -23,12 +23,9 @@ struct Line<'a> {
 #[derive(Serialize)]
 #[serde(tag = "change", rename_all = "snake_case")]
 enum ChangeFields<'a> {
-    Put {
-        key: Cow<'a, str>,
-        version: u64,
-        #[serde(serialize_with = "serialize_pairs")]
-        columns: Vec<(Cow<'a, str>, Cow<'a, str>)>,
-    },
+    Put(RowFields<'a>),
+    PutIfAbsent(RowFields<'a>),
+    Merge(RowFields<'a>),
     Delete {
         key: Cow<'a, str>,
     },
@@ -49,6 +46,34 @@ enum ChangeFields<'a> {
     Expire {
         before_lsn: u64,
     },
+}
+
+#[derive(Serialize)]
+struct RowFields<'a> {
+    key: Cow<'a, str>,
+    version: u64,
+    #[serde(serialize_with = "serialize_pairs")]
+    columns: Vec<(Cow<'a, str>, Option<Cow<'a, str>>)>,
+}
+
+impl<'a> RowFields<'a> {
+    fn new(
+        key: &'a [u8],
+        version: u64,
+        columns: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Self {
+        let columns = columns.map(|(name, value)| (format_text(name), value.map(format_text)));
+        Self {
+            key: format_text(key),
+            version,
+            columns: columns.collect(),
+        }
+    }
+
+    fn from_row(row: &'a Row) -> Self {
+        let columns = (row.columns.iter()).map(|(name, value)| (&name[..], Some(&value[..])));
+        Self::new(&row.key, row.version, columns)
+    }
 }
 
 /// Prints the selected changes. Each line waits for the next one or for the end of its
@@ -140,15 +165,21 @@ impl<'a, W: Write> LineWriter<'a, W> {
 
 fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {
     match change {
-        Change::Put { table, row } => {
-            let columns = row.columns.iter();
-            let fields = ChangeFields::Put {
-                key: format_text(&row.key),
-                version: row.version,
-                columns: (columns.map(|(name, value)| (format_text(name), format_text(value))))
-                    .collect(),
-            };
-            (table, fields)
+        Change::Put { table, row } => (table, ChangeFields::Put(RowFields::from_row(row))),
+        Change::PutIfAbsent { table, row } => {
+            (table, ChangeFields::PutIfAbsent(RowFields::from_row(row)))
+        }
+        Change::Merge {
+            table,
+            key,
+            version,
+            columns,
+        } => {
+            let columns = (columns.iter()).map(|(name, value)| (&name[..], value.as_deref()));
+            (
+                table,
+                ChangeFields::Merge(RowFields::new(key, *version, columns)),
+            )
         }
         Change::Delete { table, key } => {
             let key = format_text(key);
@@ -199,8 +230,8 @@ fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {
 }
 
 /// Writes an object whose members keep their order.
-fn serialize_pairs<T: Serialize, S: Serializer>(
-    pairs: &[(T, T)],
+fn serialize_pairs<S: Serializer>(
+    pairs: &[(impl Serialize, impl Serialize)],
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     serializer.collect_map(pairs.iter().map(|(name, value)| (name, value)))
