@@ -18,6 +18,8 @@ current ones.
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
 | | [Import pacing](import-pacing.md) | How fast may an import run beside commits? |
 | Storage | [State store](state-store.md) | Our own files or RocksDB? |
+| | [Operands](operands.md) | How does a write change some columns without a read? |
+| | [Row cache](row-cache.md) | How could rows and prefixes be cached? |
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |

@@ -38,7 +38,7 @@ impl ColumnType {
 pub enum LogMode {
     /// The whole row.
     Rows,
-    /// Only some columns, if that is much shorter.
+    /// The whole row or only some columns.
     Changes,
 }
 
