@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# shellcheck disable=SC2317  # The exit trap runs the clean-up.
 # Runs `waybill bench` against a new local cluster, and reports what each node consumed.
 #
 # usage: ledger-load.sh [BENCH_OPTION ...]
