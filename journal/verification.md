@@ -630,3 +630,17 @@ Three alternating runs of `waybill demo` on a busy 32-core machine can show only
 | From the kill to the next commit | 1,290, 1,580, 993 | 957, 695, 718 |
 
 Commits paused for 797 to 844 ms in six destructions of the primary. One run before the restart protocol gave 825 ms.
+
+### Review of the changed process tests (d7153ca)
+
+No check of data was weakened. `--trust-copied-directory` was added only where a test starts a copy or a fork on purpose, or restarts
+voters whose disks are current. The `MAXLAG` test and the restart without a primary now also require a refusal.
+Two cases lost their coverage in these tests:
+
+- The fixture of format version 1 opens with the override, so its test no longer shows that an upgrade in place needs none.
+- A deposed primary's saved suffix and its `UNKNOWN` reply are checked only after an election with the override.
+
+### Runs at b648203
+
+The eight faults (181,641 commits), all default failover faults and 96 random faults (160,108 commits) gave no violation.
+Of all 44 reproductions, 42 pass, and the two above fail as described. `old-disks` still stops at seed 220.
