@@ -15,6 +15,7 @@ use crate::format::patch::{Assignment, decode_patch, patch_row};
 use crate::format::reader::get_row_version;
 use crate::format::record::Record;
 use crate::format::row::{Value, decode_row, get_column};
+use crate::format::trailer::split_trailer;
 
 /// Bounds the time for which one commit occupies the sequencer, in bytes copied or compared.
 const MAX_WORK_BYTES: usize = 192 << 20;
@@ -260,7 +261,13 @@ impl Executor {
         let image =
             (context.recent_writes).reconcile(slot, arena, context.prefetch_lsn, context.import)?;
         self.add_work(image.as_ref().map_or(0, |image| image.1.len()))?;
-        let image = image.map(|(version, value)| (version, Span::append(&mut self.values, &value)));
+        // An after-image is logged, and rows in the log have no trailer.
+        let image = image.map(|(version, row)| {
+            (
+                version,
+                Span::append(&mut self.values, split_trailer(&row).0),
+            )
+        });
         self.rows[row_index] = RowState::Read(image);
         Ok(image)
     }
