@@ -14,7 +14,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_fuzz::{
     DATA_DIRECTORY, DATABASE_ID, Damage, StoppedClock, get_database_options, run_stages,
 };
-use waybill_replication::protocol::{Channel, PROTOCOL_VERSION};
+use waybill_replication::protocol::{Channel, PROTOCOL_VERSIONS};
 use waybill_replication::{
     NodeId, NodeOptions, NodeState, Sender, StageDriver, State, Supervisor, SupervisorStep,
     initialize_node_with_ids,
@@ -41,7 +41,7 @@ enum Change<'a> {
 fn encode_message(body: &[u8], attachment: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for field in [
-        PROTOCOL_VERSION,
+        *PROTOCOL_VERSIONS.end(),
         body.len() as u32,
         attachment.len() as u32,
         xxh3_64(body) as u32,
@@ -123,7 +123,9 @@ fuzz_target!(|changes: Vec<Change>| {
                 }
                 Ok(SupervisorStep::Disconnect(_)) => sender = None,
                 Ok(SupervisorStep::StartJob(job)) => follower.finish_job(now, job.run()),
-                Ok(SupervisorStep::StartCall(call)) => follower.finish_call(now, call.id, None),
+                Ok(SupervisorStep::StartCall(call)) => {
+                    follower.finish_call(now, call.id, Err(std::io::ErrorKind::TimedOut.into()))
+                }
                 Ok(SupervisorStep::Wait(_)) => break,
                 // An inconsistent seed is detected when it is opened.
                 Err(error) => return assert!(error.is_corruption(), "{error}"),

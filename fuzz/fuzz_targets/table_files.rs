@@ -30,7 +30,7 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
         let row = table.get(&HashedKey::new(key), IoMode::Blocking)?;
         let expected = entries
             .get(key)
-            .map(|&(version, length)| (version, get_value(length)));
+            .map(|&(version, length)| (version, get_value(length).into()));
         assert_eq!(
             row.as_ref().map(|row| (row.get_version(), row.get_value())),
             expected
