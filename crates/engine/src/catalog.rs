@@ -90,7 +90,7 @@ pub struct Catalog {
     tables: BTreeMap<TableId, Arc<Table>>,
     ids_by_name: BTreeMap<Box<[u8]>, TableId>,
     last_table_id: TableId,
-    /// The last `MAX_TABLE_COUNT` dropped tables, whose rows the change feed may still have to name.
+    /// The last dropped tables within the limits of a catalog. The change feed may still name them.
     dropped_tables: VecDeque<Arc<Table>>,
     /// The tables with [`LogMode::Changes`]. A checkpoint stores them after the fields of format version 1.
     #[serde(skip)]
