@@ -237,6 +237,7 @@ fn status_page_follows_the_cluster_and_shows_markup_as_text() {
     let Some(browser) = Browser::start() else {
         return;
     };
+    browser.emulate_screen(1280, 800);
     let mut primary = Node::create_primary(HTTP_OPTION);
     browser.open_url(&primary.http_url);
     browser.wait_for_text("header", &format!("{} primary serving", primary.address));
