@@ -14,3 +14,4 @@ mod seeding;
 mod streaming;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;
