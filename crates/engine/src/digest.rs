@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use waybill_store::{IoMode, ReadError};
+use waybill_store::{IoMode, ReadError, ScanOptions};
 use waybill_vfs::StorageError;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -23,9 +23,7 @@ pub fn compute_digest(view: &View) -> Result<u128, StorageError> {
         );
         view.scan(
             table.id,
-            &[],
-            None,
-            false,
+            ScanOptions::ALL,
             IoMode::Blocking,
             |key, version, value| {
                 append_varint(&mut buffer, version);

@@ -5,7 +5,7 @@ use std::ops::{Bound, ControlFlow};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use waybill_engine::{Table, Value as StoredValue, View, decode_row};
-use waybill_store::{IoMode, ReadError};
+use waybill_store::{IoMode, ReadError, ScanOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
@@ -181,15 +181,18 @@ impl TableReader<'_> {
         let visit = |key: &[u8], version, value: &[u8]| {
             result = self.compare_rows(Some((key, version, value)), take_expected());
             row_count += 1;
-            match result.is_ok() && row_count < limit {
+            match result.is_ok() {
                 true => ControlFlow::Continue(()),
                 false => ControlFlow::Break(()),
             }
         };
-        let (lower, upper) = (lower.as_bytes(), upper.map(str::as_bytes));
-        let scan_result =
-            self.view
-                .scan(self.table.id, lower, upper, is_reverse, self.io_mode, visit);
+        let scan = ScanOptions {
+            lower: lower.as_bytes(),
+            upper: upper.map(str::as_bytes),
+            is_reverse,
+            limit,
+        };
+        let scan_result = self.view.scan(self.table.id, scan, self.io_mode, visit);
         result?;
         match scan_result {
             Ok(()) if row_count < limit => Ok(self.compare_rows(None, take_expected())?),

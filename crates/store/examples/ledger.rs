@@ -17,8 +17,8 @@ use rand_distr::Zipf;
 use rustix::time::{ClockId, clock_gettime};
 use waybill_store::EntryValue;
 use waybill_store::{
-    Concatenation, IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId,
-    TableOptions, create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, RowWrite, ScanOptions, Store, StoreOptions, StoreWriter,
+    TableId, TableOptions, create_store, read_checkpoint,
 };
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
@@ -204,14 +204,16 @@ impl Ledger {
         })?;
         self.read_stopwatch.measure("tracking scan", || {
             for (lower, upper, _, expected_count) in &reads {
-                let (lower, upper) = (lower.as_bytes(), Some(upper.as_bytes()));
+                let scan = ScanOptions {
+                    lower: lower.as_bytes(),
+                    upper: Some(upper.as_bytes()),
+                    is_reverse: true,
+                    limit: 10,
+                };
                 let mut row_count = 0;
-                view.scan(EVENTS, lower, upper, true, IoMode::Blocking, |_, _, _| {
+                view.scan(EVENTS, scan, IoMode::Blocking, |_, _, _| {
                     row_count += 1;
-                    match row_count < 10 {
-                        true => ControlFlow::Continue(()),
-                        false => ControlFlow::Break(()),
-                    }
+                    ControlFlow::Continue(())
                 })?;
                 assert_eq!(row_count, *expected_count);
             }

@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use waybill_store::EntryValue;
 use waybill_store::{
-    Concatenation, IoMode, KeyPrefix, RowWrite, Store, StoreOptions, StoreWriter, TableId,
-    TableOptions, create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, RowWrite, ScanOptions, Store, StoreOptions, StoreWriter,
+    TableId, TableOptions, create_store, read_checkpoint,
 };
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
@@ -83,7 +83,7 @@ fn measure_reads(store: &Store<()>, state: &str) -> Result {
     )?;
     print_mean_time(&format!("scan of all rows, {state}"), 3, |_| {
         let visit = |_: &[u8], _, _: &[u8]| ControlFlow::Continue(());
-        Ok(view.scan(TABLE, b"", None, false, IoMode::Blocking, visit)?)
+        Ok(view.scan(TABLE, ScanOptions::ALL, IoMode::Blocking, visit)?)
     })
 }
 

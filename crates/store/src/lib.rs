@@ -33,6 +33,7 @@ pub use compaction::tiering::WriteLoad;
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
 pub use read::result_cache::{CacheOutcome, MAX_CACHED_RESULT_BYTES, ResultKey};
+pub use read::scan::ScanOptions;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use store::{Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use waybill_engine::*;
 use waybill_faultfs::FaultFileSystem;
 use waybill_protocol::{Command, RequestParser, encode_request};
-use waybill_store::IoMode;
+use waybill_store::{IoMode, ScanOptions};
 use waybill_wal::DatabaseId;
 
 const DATABASE_ID: DatabaseId = DatabaseId(7);
@@ -232,9 +232,7 @@ impl Primary {
         let table = view.get_schema().find_table(b"t").unwrap();
         view.scan(
             table.id,
-            &[],
-            None,
-            false,
+            ScanOptions::ALL,
             IoMode::Blocking,
             |key, version, row| {
                 let values = decode_row(row).map(|(_, value)| match value {

@@ -6,7 +6,9 @@ use std::ops::{ControlFlow, Range};
 
 use waybill_engine::{Table, View};
 use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
-use waybill_store::{CacheOutcome, IoMode, MAX_CACHED_RESULT_BYTES, ResultKey, Row, run_alone};
+use waybill_store::{
+    CacheOutcome, IoMode, MAX_CACHED_RESULT_BYTES, ResultKey, Row, ScanOptions, run_alone,
+};
 
 use super::Interruption;
 use super::cache_bypass::{record_probe, should_bypass_cache};
@@ -215,15 +217,16 @@ impl<'a> BoundQuery<'a> {
             }
             write_row(writer, table, key, version, value);
             row_count += 1;
-            match row_count < limit {
-                true => ControlFlow::Continue(()),
-                false => ControlFlow::Break(()),
-            }
+            ControlFlow::Continue(())
         };
-        if limit > 0 && !range.is_empty() {
-            let (lower, upper) = (&range.lower, range.upper.as_deref());
-            view.visit_rows(table.id, lower, upper, is_reverse, io_mode, visit_row)
-                .await?;
+        if !range.is_empty() {
+            let scan = ScanOptions {
+                lower: &range.lower,
+                upper: range.upper.as_deref(),
+                is_reverse,
+                limit: limit as usize,
+            };
+            view.visit_rows(table.id, scan, io_mode, visit_row).await?;
         }
         result?;
         writer.end_unsized_array(rows, row_count as usize);

@@ -6,6 +6,6 @@ pub(crate) mod lookup;
 pub(crate) mod merging_iterator;
 pub(crate) mod prefix_versions;
 pub(crate) mod result_cache;
-mod scan;
+pub(crate) mod scan;
 pub(crate) mod tombstone_spans;
 pub(crate) mod view;

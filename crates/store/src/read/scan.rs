@@ -24,6 +24,29 @@ const OPENING_SOURCE_COUNT: usize = 3;
 /// Bounds the disk reads that a cold scan wastes.
 const MAX_SPECULATIVE_RUN_COUNT: usize = 8;
 
+/// Selects the first `limit` rows with `lower <= key < upper`, in ascending or descending key order.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanOptions<'a> {
+    /// The inclusive lower bound.
+    pub lower: &'a [u8],
+    /// The exclusive upper bound.
+    pub upper: Option<&'a [u8]>,
+    /// Whether the keys descend.
+    pub is_reverse: bool,
+    /// The maximum number of rows.
+    pub limit: usize,
+}
+
+impl ScanOptions<'_> {
+    /// All rows of a table, in ascending key order.
+    pub const ALL: Self = Self {
+        lower: &[],
+        upper: None,
+        is_reverse: false,
+        limit: usize::MAX,
+    };
+}
+
 /// A layer that the iterator does not have yet.
 struct UnopenedLayer<'a> {
     index: usize,

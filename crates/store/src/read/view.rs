@@ -14,7 +14,7 @@ use crate::layer::{Layer, Row};
 use crate::read::iterator_options::{Access, IteratorOptions};
 use crate::read::lookup::find_entry;
 use crate::read::result_cache::ResultCache;
-use crate::read::scan::scan_layers;
+use crate::read::scan::{ScanOptions, scan_layers};
 use crate::read::tombstone_spans::{SpanQueue, SpanReport};
 use crate::{SequenceNumber, TableId};
 
@@ -106,41 +106,46 @@ impl<S> View<S> {
         Ok(row.filter(|row| row.get_version() >= table.expiry_lsn))
     }
 
-    /// Calls `visit` with the key, version and value of each row with `lower <= key < upper`, in
-    /// ascending or `reverse` key order, until it returns `Break`.
+    /// Calls `visit` with the key, version and value of each row of `scan`, until it returns `Break`.
     ///
     /// An error can follow some calls of `visit`. In [`IoMode::CacheOnly`], a scan also returns
     /// `WouldBlock` once it has skipped a few thousand deleted rows.
     pub fn scan(
         &self,
         table: TableId,
-        lower: &[u8],
-        upper: Option<&[u8]>,
-        reverse: bool,
+        scan: ScanOptions<'_>,
         mode: IoMode,
         visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
-        run_to_completion(self.visit_rows(table, lower, upper, reverse, mode, visit))
+        run_to_completion(self.visit_rows(table, scan, mode, visit))
     }
 
     /// [`Self::scan`] as a future for [`run_interleaved`].
     pub async fn visit_rows(
         &self,
         table: TableId,
-        lower: &[u8],
-        upper: Option<&[u8]>,
-        reverse: bool,
+        scan: ScanOptions<'_>,
         mode: IoMode,
-        visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
+        mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
-        let Some(table) = self.find_table(table) else {
+        let Some(table) = self.find_table(table).filter(|_| scan.limit > 0) else {
             return Ok(());
+        };
+        let ScanOptions { lower, upper, .. } = scan;
+        let mut remaining_count = scan.limit;
+        let visit = |key: &[u8], version, value: &[u8]| {
+            visit(key, version, value)?;
+            remaining_count -= 1;
+            match remaining_count {
+                0 => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            }
         };
         let prefix = table.key_prefix.get_scan_prefix(lower, upper);
         let hashed_prefix = prefix.map(HashedKey::new);
         let options = IteratorOptions {
             range: KeyRange { lower, upper },
-            reverse,
+            reverse: scan.is_reverse,
             sequence: self.sequence,
             access: Access::Cached {
                 mode,

@@ -11,8 +11,8 @@ use imbl::OrdMap;
 use waybill_faultfs::FaultFileSystem;
 use waybill_store::EntryValue;
 use waybill_store::{
-    Concatenation, IoMode, KeyPrefix, ReadError, RowWrite, Store, StoreOptions, StoreWriter,
-    TableId, TableOptions, TableStatistics, View, create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, ReadError, RowWrite, ScanOptions, Store, StoreOptions,
+    StoreWriter, TableId, TableOptions, TableStatistics, View, create_store, read_checkpoint,
 };
 use waybill_vfs::StorageError;
 
@@ -48,12 +48,15 @@ pub fn scan_rows<S>(
     mode: IoMode,
 ) -> Result<Vec<ScannedRow>, ReadError> {
     let mut rows = Vec::new();
-    view.scan(table, lower, upper, reverse, mode, |key, version, value| {
+    let scan = ScanOptions {
+        lower,
+        upper,
+        is_reverse: reverse,
+        limit,
+    };
+    view.scan(table, scan, mode, |key, version, value| {
         rows.push((key.to_vec(), version, value.to_vec()));
-        match rows.len() < limit {
-            true => ControlFlow::Continue(()),
-            false => ControlFlow::Break(()),
-        }
+        ControlFlow::Continue(())
     })?;
     Ok(rows)
 }
