@@ -175,14 +175,13 @@ impl LogCursor {
         }
         output.reserve_exact(max_bytes);
         while self.position.lsn < last_lsn {
-            let before = reader.get_location();
             reader.advance()?;
-            let (_, frame_bytes) = reader.get_frame_bytes();
-            if !output.is_empty() && output.len() + frame_bytes.len() > max_bytes {
-                reader.rewind(before);
+            let frame = reader.get_frame();
+            if !output.is_empty() && output.len() + frame.get_length() > max_bytes {
+                reader.unread_frame();
                 break;
             }
-            output.extend_from_slice(frame_bytes);
+            frame.encode(output);
             self.position = reader.get_position();
         }
         self.reader = Some(reader);

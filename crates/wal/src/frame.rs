@@ -142,6 +142,19 @@ impl<'a> Frame<'a> {
         FRAME_HEADER_BYTES + self.payload.len()
     }
 
+    /// Appends the encoded frame, as a [`FrameBatch`](crate::FrameBatch) holds it.
+    #[inline]
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        let header = Header {
+            code: self.kind as u8,
+            payload_length: self.payload.len(),
+            lsn: self.lsn,
+            checksum: self.checksum,
+        };
+        output.extend_from_slice(&header.encode());
+        output.extend_from_slice(self.payload);
+    }
+
     /// A quick test for a search: returns `false` if `bytes` cannot start the frame after `previous`.
     #[inline]
     pub(crate) fn may_follow(previous: LogPosition, bytes: &[u8]) -> bool {

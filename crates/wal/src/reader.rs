@@ -5,6 +5,8 @@
 
 use std::fmt::Display;
 use std::io::ErrorKind;
+use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
 use waybill_vfs::{
@@ -39,6 +41,8 @@ pub(crate) struct SegmentReader {
     file: Arc<dyn File>,
     /// The end of the current frame.
     location: Location,
+    /// The end of the frame before the current one.
+    previous_location: Location,
     /// The file offset of the current frame.
     frame_offset: u64,
     /// Holds `buffer_length` bytes from the file offset `buffer_offset`, which is block-aligned.
@@ -69,6 +73,7 @@ impl SegmentReader {
             segment: segment.clone(),
             file,
             location,
+            previous_location: location,
             frame_offset: location.offset,
             buffer: AlignedBuffer::default(),
             buffer_offset: 0,
@@ -90,16 +95,20 @@ impl SegmentReader {
         self.location.position
     }
 
-    /// Returns to a location that this reader has passed.
-    pub fn rewind(&mut self, location: Location) {
-        self.location = location;
+    /// Undoes the last advance.
+    pub fn unread_frame(&mut self) {
+        self.location = self.previous_location;
     }
 
-    /// Returns the file offset and the bytes of the frame to which the reader has just advanced.
-    pub fn get_frame_bytes(&self) -> (u64, &[u8]) {
-        let length = (self.location.offset - self.frame_offset) as usize;
-        let bytes = &self.get_buffered(self.frame_offset)[..length];
-        (self.frame_offset, bytes)
+    /// Returns the frame to which the reader has just advanced.
+    #[inline]
+    pub fn get_frame(&self) -> Frame<'_> {
+        Frame::decode_verified(self.get_buffered(self.frame_offset))
+    }
+
+    /// Returns the file offsets of the frame to which the reader has just advanced.
+    pub fn get_frame_offsets(&self) -> Range<u64> {
+        self.frame_offset..self.location.offset
     }
 
     /// Advances over the next frame if it is valid. The outer error is an I/O error.
@@ -139,10 +148,9 @@ impl SegmentReader {
     /// Advances to the last frame at or before `lsn`. The log must be durable through `lsn`.
     pub fn seek(&mut self, lsn: Lsn) -> Result<()> {
         while self.get_position().lsn < lsn {
-            let before = self.location;
             self.advance()?;
             if self.get_position().lsn > lsn {
-                self.rewind(before);
+                self.unread_frame();
                 break;
             }
         }
@@ -171,10 +179,11 @@ impl SegmentReader {
         }
         let frame = Frame::verify(self.location.position, bytes)
             .map_err(|error| InvalidFrame { offset, error })?;
-        self.location = Location {
+        let location = Location {
             position: frame.get_position(),
             offset: offset + frame.get_length() as u64,
         };
+        self.previous_location = mem::replace(&mut self.location, location);
         self.frame_offset = offset;
         Ok(())
     }

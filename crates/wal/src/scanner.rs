@@ -16,12 +16,14 @@ use crate::{DatabaseId, Frame, FrameError, LogPosition, Lsn, Result};
 /// A frame and where it is stored.
 #[derive(Clone, Copy, Debug)]
 pub struct ScannedFrame<'a> {
-    /// The verified frame. [`Frame::get_length`] is its length in the file.
+    /// The verified frame.
     pub frame: Frame<'a>,
     /// The segment.
     pub path: &'a Path,
     /// The file offset of the frame's header.
     pub offset: u64,
+    /// The length of the frame in the file.
+    pub stored_length: u64,
 }
 
 /// An incomplete write above the witness. Nothing in it was acknowledged or shipped.
@@ -143,11 +145,12 @@ impl LogScanner {
         if !self.advance()? {
             return Ok(None);
         }
-        let (offset, bytes) = self.reader.get_frame_bytes();
+        let offsets = self.reader.get_frame_offsets();
         Ok(Some(ScannedFrame {
-            frame: Frame::decode_verified(bytes),
+            frame: self.reader.get_frame(),
             path: &self.reader.get_segment().path,
-            offset,
+            offset: offsets.start,
+            stored_length: offsets.end - offsets.start,
         }))
     }
 
@@ -275,7 +278,7 @@ impl LogScanner {
         }
         self.report.last = self.reader.get_position();
         self.report.frame_count += 1;
-        self.report.frame_bytes += self.reader.get_frame_bytes().1.len() as u64;
+        self.report.frame_bytes += self.reader.get_frame().get_length() as u64;
         self.update_coverage();
         Ok(true)
     }

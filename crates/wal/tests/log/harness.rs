@@ -200,7 +200,7 @@ pub fn locate_frame(file_system: &FaultFileSystem, lsn: Lsn) -> Extent {
             return Extent {
                 path: scanned.path.to_owned(),
                 offset: scanned.offset,
-                end_offset: scanned.offset + scanned.frame.get_length() as u64,
+                end_offset: scanned.offset + scanned.stored_length,
             };
         }
     }

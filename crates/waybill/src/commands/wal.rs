@@ -77,8 +77,8 @@ struct FrameRecord<'a> {
     /// Relative to the data directory.
     file: &'a Path,
     offset: u64,
-    /// Includes the frame's header.
-    length: usize,
+    /// In the file, with the frame's header.
+    length: u64,
     checksum: String,
     /// Whether the witness covers the frame. If not, it was never acknowledged or shipped.
     witnessed: bool,
@@ -109,6 +109,7 @@ fn dump_log(
         frame,
         path,
         offset,
+        stored_length,
     }) = scanner.read_frame()?
     {
         if frame.lsn < from_lsn {
@@ -119,7 +120,7 @@ fn dump_log(
             kind: frame.kind.get_name(),
             file: path.strip_prefix(directory).unwrap_or(path),
             offset,
-            length: frame.get_length(),
+            length: stored_length,
             checksum: format!("{:016x}", frame.checksum),
             witnessed: frame.lsn <= witnessed_lsn,
         };
