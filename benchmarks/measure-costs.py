@@ -12,6 +12,8 @@ import os
 import socket
 import subprocess
 import sys
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 Counters = dict[str, float]
@@ -33,7 +35,29 @@ def read_counters(pid: str, address: str) -> Counters:
     names = BYTE_COUNTERS | {"device": "write_bytes", "read": "read_bytes"}
     ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     cpu_micros = sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK")
-    return {name: int(fields[field]) for name, field in names.items()} | {"cpu": cpu_micros}
+    counters = {name: int(fields[field]) for name, field in names.items()} | {"cpu": cpu_micros}
+    return Counter(counters | read_thread_counters(pid))
+
+
+def read_thread_counters(pid: str) -> Counters:
+    """Returns the CPU microseconds and the context switches of the threads, summed by name."""
+    counters: Counters = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            name = (task / "comm").read_text().strip()
+            cpu_nanos, _, switch_count = map(int, (task / "schedstat").read_text().split())
+            counters[f"cpu:{name}"] += cpu_nanos / 1000
+            counters[f"switches:{name}"] += switch_count
+    return counters
+
+
+def describe_threads(spent: Counters, operation_count: float) -> str:
+    costs = {name: total / operation_count for name, total in sorted(spent.items())}
+    names = [name[4:] for name, cost in costs.items() if name.startswith("cpu:") and cost >= 0.05]
+    parts = (
+        f"{name} {costs[f'cpu:{name}']:.2f} ({costs[f'switches:{name}']:.3f})" for name in names
+    )
+    return f"  us (context switches) by thread: {', '.join(parts)}"
 
 
 def describe_period(record: dict) -> str:
@@ -63,7 +87,7 @@ def print_costs(summary: dict, first: list[Counters], last: list[Counters]) -> N
             )
             line += f"; bytes written per commit: {', '.join(sizes)}"
             total_bytes += sum(spent[name] for name in BYTE_COUNTERS) / commit_count
-        print(line)
+        print(line, describe_threads(spent, count), sep="\n")
     print(f"{summary['verdict']}: {describe_period(summary)}; {total_bytes:.0f} bytes per commit")
 
 
