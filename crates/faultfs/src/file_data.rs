@@ -39,6 +39,7 @@ pub struct FileData {
     synced_change_count: usize,
     /// Whether `cached` may differ from `durable` even without `changes`.
     has_discarded_writes: bool,
+    failed_sync_count: usize,
 }
 
 impl FileData {
@@ -96,6 +97,10 @@ impl FileData {
         self.synced_change_count + self.changes.len()
     }
 
+    pub fn get_failed_sync_count(&self) -> usize {
+        self.failed_sync_count
+    }
+
     /// Makes the first `change_count` changes durable.
     pub fn sync_changes(&mut self, change_count: usize) {
         let unsynced_count = change_count.saturating_sub(self.synced_change_count);
@@ -118,6 +123,7 @@ impl FileData {
     /// Marks the pages of the first `change_count` changes clean without writing them, as Linux
     /// does after a write-back error. Their length changes remain unsynced.
     pub fn discard_writes(&mut self, change_count: usize) {
+        self.failed_sync_count += 1;
         let unsynced_count = change_count.saturating_sub(self.synced_change_count);
         for change in self.changes.range_mut(..unsynced_count) {
             if matches!(change.kind, ChangeKind::Write { .. }) {

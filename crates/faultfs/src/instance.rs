@@ -91,9 +91,15 @@ impl Instance {
         }
         // A write that arrives during the wait is not covered by this sync.
         let change_count = state.disk.get_file(inode)?.get_change_count();
+        let failed_sync_count = state.disk.get_file(inode)?.get_failed_sync_count();
         self.wait_for_sync(&mut state, inode);
         if state.begin_step(Operation::SyncFile, |disk| disk.get_path(inode))? {
             state.disk.get_file_mut(inode)?.discard_writes(change_count);
+            return Err(Errno::IO);
+        }
+        // Linux reports a write-back error to every open file description, and so to every sync
+        // that waits for the discarded pages.
+        if state.disk.get_file(inode)?.get_failed_sync_count() != failed_sync_count {
             return Err(Errno::IO);
         }
         state.disk.get_file_mut(inode)?.sync_changes(change_count);

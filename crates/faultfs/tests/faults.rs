@@ -158,6 +158,25 @@ fn held_sync_covers_only_earlier_writes_and_blocks_no_other_file() -> io::Result
 }
 
 #[test]
+fn failed_sync_also_fails_a_concurrent_sync_of_its_file() -> io::Result<()> {
+    let file_system = FaultFileSystem::with_seed(0);
+    let file = create_synced_file(&file_system, "/old", b"0")?;
+    file.write_all_at(b"1", 0)?;
+    thread::scope(|scope| {
+        let hold = file_system.hold_syncs("/old");
+        let sync = scope.spawn(|| file.sync_data());
+        assert!(hold.wait_until_blocked(TIMEOUT));
+        // The hold does not match the new name.
+        file_system.rename("/old".as_ref(), "/new".as_ref())?;
+        file_system.inject_fault(Fault::new(Operation::SyncFile, "/new"));
+        assert!(file.sync_data().is_err());
+        drop(hold);
+        assert!(sync.join().expect("sync thread panicked").is_err());
+        file.sync_data()
+    })
+}
+
+#[test]
 fn power_loss_fails_held_and_delayed_syncs() -> io::Result<()> {
     let file_system = FaultFileSystem::with_seed(0);
     let held_file = create_synced_file(&file_system, "/held", b"")?;
