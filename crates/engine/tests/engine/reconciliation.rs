@@ -1,5 +1,7 @@
 //! A commit must see every write that was sequenced after its prefetch.
 
+use proptest::collection::vec;
+use proptest::prelude::*;
 use waybill_engine::{DatabaseOptions, Stage};
 
 use crate::harness::{Primary, generate_puts};
@@ -98,4 +100,55 @@ fn nothing_reveals_commit_before_its_witness() {
         pending.map(|mut pending| pending.poll_reply().unwrap()),
         [&lsn, &lsn, conflict, &lsn]
     );
+}
+
+/// Returns operations on four keys. The rows can be long enough for their updates to log patches.
+fn generate_operations() -> impl Strategy<Value = String> {
+    (0..14, 0..4u8, 0..4i64, 0..200usize).prop_map(|(kind, key, number, length)| {
+        let text = "x".repeat(length + 1);
+        match kind {
+            0 => format!("PUT t {key} 2 n {number} s {text}"),
+            1 => format!("INSERT t {key} 1 s {text}"),
+            2 => format!("PUTIFABSENT t {key} 2 n {number} s {text}"),
+            3 => format!("UPDATE t {key} 1 n {number}"),
+            4 => format!("MERGE t {key} 1 s {text}"),
+            5 => format!("DELETE t {key}"),
+            6 => format!("DELETERANGE t {key} {number}"),
+            7 => format!("CHECK t {key} *"),
+            8 => format!("REQUIRE t {key} n GE {number}"),
+            9 => format!("IF t {key} n GE {number} 1 INCR t {number} n 1"),
+            _ => format!("INCR t {key} n {number}"),
+        }
+    })
+}
+
+fn generate_command() -> impl Strategy<Value = String> {
+    prop_oneof![
+        30 => vec(generate_operations(), 1..5).prop_map(|list| format!("COMMIT - {}", list.join(" "))),
+        3 => (0..3u8).prop_map(|id| format!("COMMIT {id} INCR t 0 n 1")),
+        1 => (0..20u8).prop_map(|lsn| format!("TABLE.EXPIRE - t BEFORE {lsn}")),
+        1 => Just("TABLE.SETLOG t ROWS".to_owned()),
+        1 => Just("TABLE.SETLOG t CHANGES".to_owned()),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn outcomes_and_frames_do_not_depend_on_the_time_of_the_prefetch(
+        groups in vec(vec(generate_command(), 1..6), 1..10),
+    ) {
+        let (serial, concurrent) = (Primary::create(), Primary::create());
+        for commands in groups {
+            let pending: Vec<_> = commands.iter().map(|command| concurrent.submit(command)).collect();
+            concurrent.run_until_idle();
+            for (command, mut pending) in commands.iter().zip(pending) {
+                prop_assert_eq!(pending.poll_reply(), Some(serial.execute(command)), "{}", command);
+            }
+        }
+        // A position includes the running checksum of all frames.
+        prop_assert_eq!(
+            concurrent.database.get_appended_position(),
+            serial.database.get_appended_position()
+        );
+    }
 }
