@@ -1,8 +1,9 @@
 //! Measures building and reading files with the row shapes of the shipment ledger.
 //!
-//! Usage: `cargo run --release --example sstable_benchmark -- DIRECTORY [build|probe|read]`
+//! Usage: `cargo run --release --example sstable_benchmark -- DIRECTORY [build|probe|read] [text]`
 //!
-//! Times are thread CPU time per operation, including the kernel and the generation of the key.
+//! Values are random bytes, or words with `text`. Times are thread CPU time per operation, including
+//! the kernel and the generation of the key.
 
 use std::hint::black_box;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -22,10 +23,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EVENTS_PER_SHIPMENT: u64 = 16;
 const LARGE_CACHE_BYTES: u64 = 2 << 30;
+const MAX_KEY_BYTES: usize = 35;
+/// The number of distinct values, which is too many for a codec to exploit.
+const VALUE_COUNT: usize = 4096;
+const WORDS: &str = "parcel depot arrived departed sorted delivered recipient sender Amsterdam \
+    Berlin Rotterdam Hamburg Stationsweg signature required fragile customs cleared express pallet";
 
 #[derive(Clone, Copy, Debug)]
 enum Shape {
-    CommitIds,
+    Counters,
     Shipments,
     Events,
 }
@@ -33,38 +39,65 @@ enum Shape {
 impl Shape {
     fn get_row_count(self) -> u64 {
         match self {
-            Self::CommitIds => 2_000_000,
+            Self::Counters => 2_000_000,
             Self::Shipments | Self::Events => 1_000_000,
         }
     }
 
     fn get_value_length(self) -> usize {
         match self {
-            Self::CommitIds => 0,
-            Self::Shipments => 200,
-            Self::Events => 80,
+            Self::Counters => 8,
+            Self::Shipments => 177,
+            Self::Events => 102,
         }
     }
 
     /// Returns the key of row `index`. Keys ascend, and look random below their leading bits.
-    fn generate_key(self, index: u64, buffer: &mut [u8; 27]) -> &[u8] {
+    fn generate_key(self, index: u64, buffer: &mut [u8; MAX_KEY_BYTES]) -> &[u8] {
         let rank = match self {
             Self::Events => index - index % EVENTS_PER_SHIPMENT,
             _ => index,
         };
         let id = rank * (u64::MAX / self.get_row_count())
             + (rank.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24);
-        if let Self::CommitIds = self {
+        if let Self::Counters = self {
             buffer[..16].copy_from_slice(&(u128::from(id) << 64 | u128::from(index)).to_be_bytes());
             return &buffer[..16];
         }
         buffer[..2].copy_from_slice(b"SP");
-        for (position, digit) in buffer[2..18].iter_mut().enumerate() {
-            *digit = b"0123456789ABCDEF"[(id >> (60 - 4 * position)) as usize % 16];
-        }
+        write_hex(&mut buffer[2..18], id);
         buffer[18] = b'/';
-        buffer[19..].copy_from_slice(&index.to_be_bytes());
-        &buffer[..if let Self::Events = self { 27 } else { 18 }]
+        write_hex(&mut buffer[19..], (1 << 60) + get_version(index) * 1000);
+        &buffer[..if let Self::Events = self { 35 } else { 18 }]
+    }
+
+    fn generate_value(self, is_text: bool, random: &mut SmallRng) -> Vec<u8> {
+        let words: Vec<&str> = WORDS.split(' ').collect();
+        let mut value = Vec::new();
+        while value.len() < self.get_value_length() {
+            match (is_text, random.random_ratio(1, 4)) {
+                (false, _) => value.push(random.random()),
+                (true, true) => value.extend(format!("{} ", random.random::<u16>()).bytes()),
+                (true, false) => {
+                    value.extend(words[random.random_range(0..words.len())].bytes());
+                    value.push(b' ');
+                }
+            }
+        }
+        value.truncate(self.get_value_length());
+        value
+    }
+}
+
+/// Returns the version of row `index`. It ascends within a shipment, over 16 million commits.
+fn get_version(index: u64) -> u64 {
+    let jitter = index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 44;
+    (1 << 32) + ((index % EVENTS_PER_SHIPMENT) << 20) + jitter
+}
+
+fn write_hex(digits: &mut [u8], number: u64) {
+    for (position, digit) in digits.iter_mut().enumerate() {
+        *digit = b"0123456789ABCDEF"[(number >> (60 - 4 * position)) as usize % 16];
     }
 }
 
@@ -108,23 +141,27 @@ struct TestFile {
 }
 
 impl TestFile {
-    fn build(directory: &Path, shape: Shape) -> Self {
+    fn build(directory: &Path, shape: Shape, is_text: bool) -> Self {
         let file_system: SharedFileSystem = Arc::new(OsFileSystem);
         let path = directory.join(format!("{shape:?}"));
-        let mut buffer = [0; 27];
+        let mut buffer = [0; MAX_KEY_BYTES];
         let row_count = shape.get_row_count();
         let mut keys = Vec::new();
         (0..row_count).for_each(|index| keys.extend(shape.generate_key(index, &mut buffer)));
-        let value = vec![7; shape.get_value_length()];
+        let mut random = SmallRng::seed_from_u64(0);
+        let values: Vec<Vec<u8>> = (0..VALUE_COUNT)
+            .map(|_| shape.generate_value(is_text, &mut random))
+            .collect();
         let key_prefix = match shape {
-            Shape::CommitIds => KeyPrefix::None,
+            Shape::Counters => KeyPrefix::None,
             _ => KeyPrefix::Delimiter,
         };
         let mut info = SstableInfo::default();
         let time = measure_cpu_time(|| {
             let mut builder = SstableBuilder::create(&file_system, &path, key_prefix).unwrap();
-            for (key, version) in keys.chunks(keys.len() / row_count as usize).zip(0..) {
-                builder.add(key, version, EntryValue::Put(&value)).unwrap();
+            for (key, index) in keys.chunks(keys.len() / row_count as usize).zip(0..) {
+                let value = EntryValue::Put(&values[index as usize % VALUE_COUNT][..]);
+                builder.add(key, get_version(index), value).unwrap();
             }
             info = builder.finish().unwrap();
         });
@@ -147,11 +184,13 @@ impl TestFile {
 
     /// Reads row `index`, or the ten newest events of its shipment, and checks the versions.
     fn read_row(&self, table: &Sstable, index: u64) {
-        let mut buffer = [0; 27];
+        let mut buffer = [0; MAX_KEY_BYTES];
         let key = self.shape.generate_key(index, &mut buffer);
         let Shape::Events = self.shape else {
             let stored = table.get(&HashedKey::new(key), Blocking).unwrap();
-            return assert_eq!(stored.unwrap().get_version(), index);
+            let stored = stored.unwrap();
+            black_box(stored.get_value().into_bytes().unwrap().to_vec());
+            return assert_eq!(stored.get_version(), get_version(index));
         };
         assert!(
             table
@@ -160,11 +199,13 @@ impl TestFile {
         );
         buffer[18] += 1;
         let mut cursor = table.scan(Excluded(&buffer[..19]), true, Blocking).unwrap();
-        for version in (0..(index + 1).next_multiple_of(EVENTS_PER_SHIPMENT))
+        for index in (0..(index + 1).next_multiple_of(EVENTS_PER_SHIPMENT))
             .rev()
             .take(10)
         {
-            assert_eq!(cursor.get_entry().unwrap().1, version);
+            let (_, version, value) = cursor.get_entry().unwrap();
+            black_box(value.into_bytes().unwrap().to_vec());
+            assert_eq!(version, get_version(index));
             cursor.advance().unwrap();
         }
     }
@@ -239,7 +280,7 @@ impl TestFile {
             report_time(&format!("{label}, 100 rows"), 1, 500_000, |random| {
                 self.read_row(&table, random.random_range(0..100) * 9973);
             });
-            for thread_count in [1, 16] {
+            for thread_count in [1, 8] {
                 report_time(
                     &format!("{label}, uniform"),
                     thread_count,
@@ -265,22 +306,23 @@ fn main() {
     let mut arguments = std::env::args().skip(1);
     let parent = arguments
         .next()
-        .expect("usage: DIRECTORY [build|probe|read]");
+        .expect("usage: DIRECTORY [build|probe|read] [text]");
     let directory = tempfile::tempdir_in(parent).unwrap();
     let selection = arguments.next();
+    let is_text = arguments.next().is_some_and(|argument| argument == "text");
     let is_selected = |name| {
         selection
             .as_deref()
             .is_none_or(|selection| selection == name)
     };
-    let build_file = |shape| TestFile::build(directory.path(), shape);
+    let build_file = |shape| TestFile::build(directory.path(), shape, is_text);
     if is_selected("build") {
-        for shape in [Shape::CommitIds, Shape::Shipments, Shape::Events] {
+        for shape in [Shape::Counters, Shape::Shipments, Shape::Events] {
             build_file(shape).measure_sequential_scan();
         }
     }
     if is_selected("probe") {
-        build_file(Shape::CommitIds).measure_probes();
+        build_file(Shape::Counters).measure_probes();
     }
     if is_selected("read") {
         build_file(Shape::Shipments).measure_reads();
