@@ -66,6 +66,11 @@ impl CacheMisses {
         !self.pending.is_empty()
     }
 
+    /// Returns the number of loaded and pending ranges.
+    pub fn get_range_count(&self) -> usize {
+        self.loaded.len() + self.pending.len()
+    }
+
     /// Returns the total length of the loaded and the pending ranges.
     pub fn get_total_bytes(&self) -> usize {
         let reads = self.loaded.iter().chain(&self.pending);
