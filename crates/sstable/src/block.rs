@@ -9,8 +9,6 @@
 //! All keys of a block share their first `prefix_length` bytes. A head is the next four bytes of a
 //! key as a big-endian number, padded with zeros, so a search reads an entry only to break a tie.
 //! Keys are stored whole, so they are returned without a copy.
-//!
-//! An index entry holds a lower bound of a child's keys, and the child's extent as its version.
 
 use std::ops::Range;
 

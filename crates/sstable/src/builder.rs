@@ -1,19 +1,15 @@
 //! Builds a file from entries in ascending key order.
 
-use std::ops::Range;
 use std::path::Path;
 
 use waybill_entry::EntryValue;
 use waybill_vfs::{OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{BlockBuilder, get_common_length};
-use crate::extent::Extent;
 use crate::filter::FilterBuilder;
+use crate::index::IndexBuilder;
 use crate::writer::ExtentWriter;
 use crate::{KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, SstableInfo};
-
-/// Makes each index level smaller than the one below it, however long the keys are.
-const MIN_INDEX_FANOUT: usize = 4;
 
 /// Writes one file. It keeps 8 bytes per key and per distinct prefix in memory until `finish`.
 ///
@@ -25,20 +21,8 @@ pub struct SstableBuilder {
     /// Holds the last added entry: a block is written only when the next entry does not fit.
     block: BlockBuilder,
     filter: FilterBuilder,
-    /// The concatenated lower bounds of the data blocks.
-    bounds: Vec<u8>,
-    /// The lower bound of `block`, as a range of `bounds`.
-    block_bound: Range<usize>,
-    data_blocks: Vec<Child>,
+    index: IndexBuilder,
     info: SstableInfo,
-}
-
-/// A written block that needs an index entry.
-#[derive(Debug)]
-struct Child {
-    /// A range of `SstableBuilder::bounds`.
-    bound: Range<usize>,
-    extent: Extent,
 }
 
 impl SstableBuilder {
@@ -63,9 +47,7 @@ impl SstableBuilder {
             key_prefix,
             block: BlockBuilder::default(),
             filter: FilterBuilder::default(),
-            bounds: Vec::new(),
-            block_bound: 0..0,
-            data_blocks: Vec::new(),
+            index: IndexBuilder::default(),
             info: SstableInfo::default(),
         })
     }
@@ -99,12 +81,12 @@ impl SstableBuilder {
         match common_length {
             None => {
                 self.info.first_key = key.to_vec();
-                self.set_block_bound(key);
+                self.index.begin_block(key);
             }
             Some(length) if self.block.is_full(key.len() + value_length) => {
                 self.write_data_block()?;
                 // The shortest string that is above the previous key and at most `key`.
-                self.set_block_bound(&key[..=length]);
+                self.index.begin_block(&key[..=length]);
             }
             Some(_) => {}
         }
@@ -135,10 +117,7 @@ impl SstableBuilder {
             self.write_data_block()?;
         }
         let data_page_count = self.writer.get_last_extent().get_end_page();
-        let mut level = std::mem::take(&mut self.data_blocks);
-        while level.len() > 1 {
-            level = self.write_index_level(&level)?;
-        }
+        self.index.finish(&mut self.writer)?;
         let root = self.writer.get_last_extent();
         self.filter.finish(|payload| {
             self.writer
@@ -153,42 +132,9 @@ impl SstableBuilder {
         })
     }
 
-    fn set_block_bound(&mut self, bound: &[u8]) {
-        self.bounds.extend_from_slice(bound);
-        self.block_bound = self.block_bound.end..self.bounds.len();
-    }
-
     fn write_data_block(&mut self) -> Result<(), StorageError> {
-        let child = self.write_block(self.block_bound.clone())?;
-        self.data_blocks.push(child);
+        let extent = (self.writer).write_extent(|output| self.block.drain_into(output))?;
+        self.index.end_block(extent);
         Ok(())
-    }
-
-    fn write_block(&mut self, bound: Range<usize>) -> Result<Child, StorageError> {
-        let extent = self
-            .writer
-            .write_extent(|output| self.block.drain_into(output))?;
-        Ok(Child { bound, extent })
-    }
-
-    /// Writes the index blocks that refer to `children`, and returns them.
-    fn write_index_level(&mut self, children: &[Child]) -> Result<Vec<Child>, StorageError> {
-        let mut parents = Vec::new();
-        let mut first_child = &children[0];
-        for child in children {
-            if self.block.get_entry_count() >= MIN_INDEX_FANOUT
-                && self.block.is_full(child.bound.len())
-            {
-                parents.push(self.write_block(first_child.bound.clone())?);
-                first_child = child;
-            }
-            self.block.add(
-                &self.bounds[child.bound.clone()],
-                child.extent.encode(),
-                EntryValue::Delete,
-            );
-        }
-        parents.push(self.write_block(first_child.bound.clone())?);
-        Ok(parents)
     }
 }

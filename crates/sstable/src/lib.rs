@@ -23,6 +23,7 @@ mod extent;
 mod extent_cache;
 mod filter;
 mod footer;
+mod index;
 mod key_prefix;
 mod reader;
 mod section;

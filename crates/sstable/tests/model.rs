@@ -4,7 +4,10 @@ mod common;
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use common::{Fixture, LARGE_CACHE_BYTES, Model, check_cursor, generate_key, get_row};
+use common::{
+    Fixture, LARGE_CACHE_BYTES, Model, check_cursor, generate_key, generate_random_bytes,
+    generate_text, get_row,
+};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -25,8 +28,11 @@ fn generate_any_key() -> impl Strategy<Value = Vec<u8>> {
 
 fn generate_model() -> impl Strategy<Value = Model> {
     let length = prop_oneof![20 => 0..40usize, 10 => 0..2500usize, 1 => 0..150_000usize];
-    let row = (any::<u64>(), proptest::option::of(length))
-        .prop_map(|(version, length)| (version, length.map(|length| vec![version as u8; length])));
+    let version = (any::<u64>(), 0..64u32).prop_map(|(bits, shift)| bits >> shift);
+    let generate_value = select(&[generate_text, generate_text, generate_random_bytes][..]);
+    let row = (version, proptest::option::of(length), generate_value).prop_map(
+        |(version, length, generate)| (version, length.map(|length| generate(version, length))),
+    );
     prop_oneof![
         btree_map(generate_any_key(), row.clone(), 0..4),
         btree_map(generate_any_key(), row, 0..120)
@@ -127,7 +133,7 @@ fn reads_file_with_three_index_levels() {
     let rows = (0..6000).map(|index| {
         (
             [vec![b'k'; 100], generate_key(index)].concat(),
-            (index, Some(vec![1; 1900])),
+            (index, Some(generate_random_bytes(index, 1900))),
         )
     });
     let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
@@ -136,11 +142,53 @@ fn reads_file_with_three_index_levels() {
 }
 
 #[test]
+fn reads_blocks_with_hundreds_of_entries_at_every_key() {
+    let rows = (0..3000_u64).map(|index| {
+        let key = format!("{:x}/{}", index / 13 * 77, index % 13).into_bytes();
+        let value = (index % 3 != 0).then(|| generate_text(index, index as usize % 4));
+        (key, (index * 7919 % 3000, value))
+    });
+    let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
+    let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+    for key in fixture.model.keys() {
+        for key in [&key[..], &key[..key.len() - 1], &[key, &b"!"[..]].concat()] {
+            assert_eq!(
+                get_row(&table, key, Blocking).unwrap().as_ref(),
+                fixture.model.get(key)
+            );
+            for (start, reverse) in [
+                (Included(key), false),
+                (Excluded(key), false),
+                (Included(key), true),
+                (Excluded(key), true),
+            ] {
+                let expected = match reverse {
+                    true => fixture
+                        .model
+                        .range::<[u8], _>((Unbounded, start))
+                        .next_back(),
+                    false => fixture.model.range::<[u8], _>((start, Unbounded)).next(),
+                };
+                let cursor = table.scan(start, reverse, Blocking).unwrap();
+                assert_eq!(
+                    cursor.get_entry().map(|entry| entry.0),
+                    expected.map(|row| &row.0[..])
+                );
+            }
+        }
+    }
+    fixture.check_reads(&table, Blocking).unwrap();
+}
+
+#[test]
 fn reads_large_values_between_small_ones() {
     let lengths = [10, (4 << 20) + 999, 0, 4 << 20, 4 << 20, 10];
-    let rows = (0..)
-        .zip(lengths)
-        .map(|(index, length)| (generate_key(index), (index, Some(vec![7; length]))));
+    let rows = (0..).zip(lengths).map(|(index, length)| {
+        (
+            generate_key(index),
+            (index, Some(generate_random_bytes(index, length))),
+        )
+    });
     let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
     let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
     for key in fixture.model.keys() {

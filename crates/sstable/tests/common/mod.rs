@@ -7,6 +7,8 @@ use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use waybill_faultfs::FaultFileSystem;
 use waybill_sstable::{
     BlockCache, Cursor, HashedKey, IoMode, KeyPrefix, ReadError, Sstable, SstableBuilder,
@@ -51,7 +53,7 @@ impl Fixture {
         let rows = (0..row_count).map(|index| {
             (
                 generate_key(index),
-                (index, Some(vec![index as u8; value_length])),
+                (index, Some(generate_random_bytes(index, value_length))),
             )
         });
         Self::build(rows.collect(), KeyPrefix::Delimiter)
@@ -97,6 +99,27 @@ impl Fixture {
 
 pub fn generate_key(index: u64) -> Vec<u8> {
     format!("{index:08}/event").into_bytes()
+}
+
+/// Returns bytes that no codec can compress.
+pub fn generate_random_bytes(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    SmallRng::seed_from_u64(seed).fill(&mut bytes[..]);
+    bytes
+}
+
+/// Returns words and numbers.
+pub fn generate_text(seed: u64, length: usize) -> Vec<u8> {
+    const WORDS: [&str; 6] = ["parcel", "arrived at", "depot", "Köln", "sorted", "Lyon"];
+    let (mut random, mut text) = (SmallRng::seed_from_u64(seed), String::new());
+    while text.len() < length {
+        match WORDS.get(random.random_range(0..=WORDS.len())) {
+            Some(word) => text += word,
+            None => text += &random.random::<u16>().to_string(),
+        }
+        text.push(' ');
+    }
+    text.as_bytes()[..length].to_vec()
 }
 
 pub fn get_row(table: &Sstable, key: &[u8], mode: IoMode) -> Result<Option<Row>, ReadError> {

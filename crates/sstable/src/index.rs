@@ -1,0 +1,78 @@
+//! The index of a file: a B-tree of blocks, written level by level after the data blocks.
+//!
+//! An entry has a lower bound of a child's keys as its key, and the child's extent as its version.
+
+use std::ops::Range;
+
+use waybill_entry::EntryValue;
+use waybill_vfs::StorageError;
+
+use crate::block::BlockBuilder;
+use crate::extent::Extent;
+use crate::writer::ExtentWriter;
+
+/// Makes each index level smaller than the one below it, however long the keys are.
+const MIN_FANOUT: usize = 4;
+
+/// A written block that needs an index entry.
+#[derive(Debug)]
+struct Child {
+    /// A range of `IndexBuilder::bounds`.
+    bound: Range<usize>,
+    extent: Extent,
+}
+
+/// Collects the bounds and the extents of the data blocks.
+#[derive(Debug, Default)]
+pub struct IndexBuilder {
+    /// The concatenated lower bounds of the data blocks.
+    bounds: Vec<u8>,
+    data_blocks: Vec<Child>,
+}
+
+impl IndexBuilder {
+    /// Sets the lower bound of the data block that [`Self::end_block`] adds next.
+    pub fn begin_block(&mut self, bound: &[u8]) {
+        self.bounds.extend_from_slice(bound);
+    }
+
+    pub fn end_block(&mut self, extent: Extent) {
+        let start = self.data_blocks.last().map_or(0, |child| child.bound.end);
+        let bound = start..self.bounds.len();
+        self.data_blocks.push(Child { bound, extent });
+    }
+
+    /// Writes the index, with the root last. A file with at most one data block has none.
+    pub fn finish(mut self, writer: &mut ExtentWriter) -> Result<(), StorageError> {
+        let mut level = std::mem::take(&mut self.data_blocks);
+        while level.len() > 1 {
+            level = self.write_level(&level, writer)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the index blocks that refer to `children`, and returns them.
+    fn write_level(
+        &self,
+        children: &[Child],
+        writer: &mut ExtentWriter,
+    ) -> Result<Vec<Child>, StorageError> {
+        let mut write_block = |block: &mut BlockBuilder, first_child: &Child| {
+            let extent = writer.write_extent(|output| block.drain_into(output))?;
+            let bound = first_child.bound.clone();
+            Ok::<_, StorageError>(Child { bound, extent })
+        };
+        let (mut block, mut parents) = (BlockBuilder::default(), Vec::new());
+        let mut first_child = &children[0];
+        for child in children {
+            if block.get_entry_count() >= MIN_FANOUT && block.is_full(child.bound.len()) {
+                parents.push(write_block(&mut block, first_child)?);
+                first_child = child;
+            }
+            let bound = &self.bounds[child.bound.clone()];
+            block.add(bound, child.extent.encode(), EntryValue::Delete);
+        }
+        parents.push(write_block(&mut block, first_child)?);
+        Ok(parents)
+    }
+}
