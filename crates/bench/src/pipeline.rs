@@ -2,12 +2,13 @@
 //!
 //! A request stays in the pipeline until it has a definite answer. After a lost connection or a
 //! transient error reply, all unanswered requests are encoded again, with their original ids.
+//! Only a read that gets `TRYAGAIN` is dropped, so that an overload can be measured.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use rand::Rng;
-use waybill_client::{Lsn, ServerError};
+use waybill_client::{ErrorCode, Lsn, ServerError};
 
 use crate::Statistics;
 use crate::reply::{ReplyError, ReplyReader, ReplyResult};
@@ -18,6 +19,9 @@ const MAX_QUOTED_BYTES: usize = 300;
 /// One kind of request.
 pub(crate) trait Traffic: Clone + Send + 'static {
     type Request: Send;
+
+    /// Whether `TRYAGAIN` ends a request, which then counts as an error.
+    const DROPS_REFUSED_REQUESTS: bool = false;
 
     fn generate_request(&self, rng: &mut impl Rng, connection_index: u32) -> Self::Request;
 
@@ -128,7 +132,7 @@ impl<T: Traffic> Pipeline<T> {
                     let Some(reply) = split_reply(&mut remaining)? else {
                         break;
                     };
-                    record_rejected_reply(reply, violation, statistics)?;
+                    record_rejected_reply::<T>(reply, violation, statistics)?;
                 }
             }
             self.unanswered.pop_front();
@@ -148,14 +152,19 @@ fn split_reply<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, String> {
     }
 }
 
-/// Records `reply` as a wrong answer, unless it is a transient error, which is returned.
-fn record_rejected_reply(
+/// Records `reply` as a wrong answer, unless it is a transient error. That is returned if the request
+/// must be resent.
+fn record_rejected_reply<T: Traffic>(
     reply: &[u8],
     violation: &str,
     statistics: &mut Statistics,
 ) -> Result<(), String> {
     let description = match reply.strip_prefix(b"-") {
         Some(text) => match ServerError::parse(text.trim_ascii_end()) {
+            error if error.code == ErrorCode::TryAgain && T::DROPS_REFUSED_REQUESTS => {
+                statistics.errors.record(error.message);
+                return Ok(());
+            }
             error if error.code.is_transient() => return Err(error.message),
             error => error.message,
         },

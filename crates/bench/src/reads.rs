@@ -74,6 +74,8 @@ fn read_scan_count(shipment: &TrackingNumber, reply: &mut ReplyReader) -> ReplyR
 impl Traffic for ReadTraffic {
     type Request = (Shape, TrackingNumber);
 
+    const DROPS_REFUSED_REQUESTS: bool = true;
+
     fn generate_request(&self, rng: &mut impl Rng, _connection_index: u32) -> Self::Request {
         (self.shape, self.shipments.sample_shipment(rng))
     }

@@ -113,7 +113,7 @@ pub struct Statistics {
     pub committed_events: EventSet,
     /// The events that reads returned.
     pub returned_event_count: u64,
-    /// Lost connections and transient error replies. The affected requests are resent.
+    /// Lost connections and transient error replies.
     pub errors: Failures,
     /// Replies that a correct database cannot give.
     pub wrong_answers: Failures,

@@ -141,6 +141,11 @@ impl Database {
         self.pipeline.staged_imports.load().len()
     }
 
+    /// Returns how far merges are behind: 0 if they keep up, and 1 or more if replay must wait.
+    pub fn get_merge_pressure(&self) -> f64 {
+        self.store.get_merge_pressure()
+    }
+
     /// Returns the counters of the store.
     pub fn get_store_statistics(&self) -> StoreStatistics {
         self.store.get_statistics()

@@ -42,6 +42,11 @@ impl ColdReader {
         }
     }
 
+    /// Returns `false` if all cold operations run on blocking threads.
+    pub fn has_rings(&self) -> bool {
+        !self.rings.is_empty()
+    }
+
     /// Loads `misses` and repeats `attempt` on `state` until it succeeds. Returns `Err` if the
     /// operation must run on a blocking thread instead, which also reports the error of a failed read.
     pub async fn repeat_attempt<S: Send + 'static>(
@@ -50,7 +55,7 @@ impl ColdReader {
         state: S,
         attempt: fn(&mut S) -> bool,
     ) -> Result<S, S> {
-        if self.rings.is_empty() || !can_load_ranges(&misses) {
+        if !self.has_rings() || !can_load_ranges(&misses) {
             return Err(state);
         }
         let _permit = self.operation_permits.acquire().await;

@@ -19,6 +19,7 @@ use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
 use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
+use crate::read::ReadAdmission;
 use crate::resources::ResourceLimits;
 use crate::security::Security;
 use crate::slow_log::SlowLog;
@@ -40,6 +41,7 @@ pub struct ServerContext {
     pub abandoned_write_budget: Arc<MemoryBudget>,
     pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
+    pub read_admission: Arc<ReadAdmission>,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
     pub slow_log: SlowLog,
@@ -67,6 +69,7 @@ impl ServerContext {
     ) -> Self {
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
+            read_admission: ReadAdmission::new(),
             slow_log: SlowLog::new(options.http.slow_log_threshold),
             deletion_log: DeletionLog::default(),
             last_backup: Mutex::default(),

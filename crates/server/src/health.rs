@@ -131,6 +131,10 @@ impl Health {
             let reason = format!("{effect}the free disk space is below --disk-reserve");
             self.add_problem(severity, reason);
         }
+        if context.read_admission.is_overloaded() {
+            let reason = "the disk is overloaded: some cold reads are refused";
+            self.add_problem(Severity::Degraded, reason);
+        }
         let validity = context.get_security().certificate_validity;
         self.problems
             .extend(validity.and_then(|validity| validity.find_problem()));

@@ -167,6 +167,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
         tokio::select! {
             error = listener::accept_connections(listener, &context) => Err(error.into()),
             never = http::serve_http(http_listener, &context) => match never {},
+            never = context.read_admission.control_limit(&node) => match never {},
             never = context.expire_snapshots() => match never {},
             never = context.maintain_credentials(hangup, &connector) => match never {},
             never = govern_memory(&node, &database_options, release_free_heap) => match never {},

@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use tokio::task::{JoinHandle, spawn_blocking};
 use waybill_engine::View;
-use waybill_protocol::{OwnedArguments, ProtocolVersion, ReplyWriter};
+use waybill_protocol::{Error, OwnedArguments, ProtocolVersion, ReplyWriter};
 use waybill_vfs::CacheMisses;
 
+use super::admission::ReadPermit;
 use super::{try_write_read_reply, write_read_reply};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::clients::Client;
@@ -27,30 +28,36 @@ pub struct DeferredRead {
 
 impl DeferredRead {
     /// Reserves memory for the read, whose first attempt has ended with `misses`, and starts it.
+    /// Fails if the read needs the disk and that is overloaded.
     pub fn spawn_task(
         self,
         context: &Arc<ServerContext>,
         client: &Arc<Client>,
         misses: CacheMisses,
-    ) -> JoinHandle<DeferredReply> {
+    ) -> Result<JoinHandle<DeferredReply>, Error> {
+        let admit_read = || context.read_admission.admit_read();
+        let permit = misses.has_pending_reads().then(admit_read).transpose()?;
         let mut reservation = Reservation::new(context.budget.clone());
         reservation.resize(SMALL_BUFFER_BYTES + self.queries.get_size_bytes());
         let context = context.clone();
         let client = client.clone();
-        tokio::spawn(async move {
-            let (read, reply) = self.encode_reply(&context, misses, reservation).await;
+        Ok(tokio::spawn(async move {
+            let (read, reply) = self
+                .encode_reply(&context, misses, permit, reservation)
+                .await;
             let latency = read.start_time.elapsed();
             counters::record_read_latency(1, latency);
             let describe = || describe_request("READ", read.queries.get_arguments());
             context.slow_log.record_request(&client, latency, describe);
             reply
-        })
+        }))
     }
 
     async fn encode_reply(
         self,
         context: &ServerContext,
         misses: CacheMisses,
+        mut permit: Option<ReadPermit>,
         mut reservation: Reservation,
     ) -> (Self, DeferredReply) {
         let state = (self, Vec::with_capacity(TYPICAL_REPLY_BYTES));
@@ -64,9 +71,11 @@ impl DeferredRead {
             Ok((read, output)) => return (read, (output, reservation)),
             Err((read, _)) => read,
         };
-        let permit = context.blocking_read_permits.clone().acquire_owned().await;
+        // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
+        permit.take_if(|_| context.cold_reader.has_rings());
+        let thread_permit = context.blocking_read_permits.clone().acquire_owned().await;
         let task = spawn_blocking(move || {
-            let _permit = permit;
+            let _permits = (permit, thread_permit);
             let queries = read.queries.get_arguments();
             let output = write_read_reply(&read.view, queries, read.version, &mut reservation);
             (read, (output, reservation))

@@ -3,6 +3,7 @@
 //! The lookups of up to 16 queries of a `READ`, and of a connection's pipelined `READ`s, are
 //! interleaved so that their CPU cache misses overlap. The replies are then written in order.
 
+mod admission;
 mod cache_bypass;
 mod deferred;
 mod group;
@@ -17,6 +18,7 @@ use waybill_protocol::{Arguments, Error, OwnedArguments, ProtocolVersion, ReplyW
 use waybill_store::{IoMode, ReadError};
 use waybill_vfs::CacheMisses;
 
+pub use self::admission::ReadAdmission;
 pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
 pub use self::rows::{write_columns, write_value};

@@ -105,8 +105,10 @@ impl Session<'_> {
                         version,
                         start_time,
                     };
-                    let task = read.spawn_task(self.context, &self.slot.client, misses);
-                    self.transport.replies.push_read(task);
+                    match read.spawn_task(self.context, &self.slot.client, misses) {
+                        Ok(task) => self.transport.replies.push_read(task),
+                        Err(error) => counters::write_error(&mut self.get_writer(), &error),
+                    }
                 }
             }
             answered_count += 1;

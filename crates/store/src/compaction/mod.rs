@@ -96,7 +96,7 @@ impl<S> Store<S> {
 
     /// Returns the part of [`Self::get_pressure`] that late merges cause. At 1, a table has so many
     /// runs that a merge is due under any write load.
-    pub(crate) fn get_merge_pressure(&self) -> f64 {
+    pub fn get_merge_pressure(&self) -> f64 {
         let backlog = f64::from_bits(self.compactor.run_backlog.load(Ordering::Relaxed));
         (backlog / self.options.max_run_count as f64 - REGULAR_BACKLOG_FRACTION).max(0.0)
     }

@@ -1,0 +1,206 @@
+//! Refuses the cold reads that exceed the capacity of the disk, so that the others stay fast.
+//!
+//! By Little's law, reads take at most the target latency while no more are pending than complete
+//! within that time. That number is the limit. It applies only after it was exceeded without
+//! interruption for [`PERSISTENCE_INTERVAL_COUNT`] intervals, so a burst or a short stall of the disk
+//! delays reads but fails none.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use waybill_protocol::{Error, ErrorCode};
+use waybill_replication::Node;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// The consecutive intervals with a standing queue that begin an overload, and those without a
+/// refusal that end it.
+const PERSISTENCE_INTERVAL_COUNT: u32 = 5;
+const TARGET_LATENCY: Duration = Duration::from_millis(10);
+/// Keeps a disk busy whose latency is above the target even without a queue.
+const MIN_LIMIT: f64 = 32.0;
+/// The limit shrinks by this factor as the merge pressure rises to 1. The requests of merges and of
+/// the log then wait behind fewer reads.
+const MIN_LIMIT_SCALE: f64 = 1.0 / 32.0;
+/// The weight of the last interval in the mean completion rate.
+const RATE_WEIGHT: f64 = 0.3;
+
+/// Counts the `READ`s that wait for the disk.
+pub struct ReadAdmission {
+    pending_count: AtomicUsize,
+    /// `usize::MAX` unless the node is overloaded.
+    limit: AtomicUsize,
+    /// These three describe the current interval.
+    min_pending_count: AtomicUsize,
+    completed_count: AtomicUsize,
+    has_refused: AtomicBool,
+}
+
+/// Counts one read as pending until it is dropped.
+pub struct ReadPermit(Arc<ReadAdmission>);
+
+impl ReadAdmission {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            pending_count: AtomicUsize::new(0),
+            limit: AtomicUsize::new(usize::MAX),
+            min_pending_count: AtomicUsize::new(0),
+            completed_count: AtomicUsize::new(0),
+            has_refused: AtomicBool::new(false),
+        })
+    }
+
+    pub fn admit_read(self: &Arc<Self>) -> Result<ReadPermit, Error> {
+        let limit = self.limit.load(Relaxed);
+        let increment = |count| (count < limit).then_some(count + 1);
+        if let Err(count) = self.pending_count.fetch_update(Relaxed, Relaxed, increment) {
+            self.has_refused.store(true, Relaxed);
+            let message = format_args!("the disk is overloaded: {count} reads are waiting for it");
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        Ok(ReadPermit(self.clone()))
+    }
+
+    /// Returns whether reads beyond a limit are refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.limit.load(Relaxed) < usize::MAX
+    }
+
+    /// Updates the limit after each interval.
+    pub async fn control_limit(&self, node: &Node) -> Infallible {
+        let mut controller = LimitController::default();
+        loop {
+            let start_time = Instant::now();
+            tokio::time::sleep(INTERVAL).await;
+            let database = node.get_database();
+            let pending_count = self.pending_count.load(Relaxed);
+            let limit = controller.add_sample(Sample {
+                completion_rate: self.completed_count.swap(0, Relaxed) as f64
+                    / start_time.elapsed().as_secs_f64(),
+                min_pending_count: self.min_pending_count.swap(pending_count, Relaxed),
+                has_refused: self.has_refused.swap(false, Relaxed),
+                merge_pressure: database.map_or(0.0, |database| database.get_merge_pressure()),
+            });
+            self.limit.store(limit.unwrap_or(usize::MAX), Relaxed);
+        }
+    }
+}
+
+impl Drop for ReadPermit {
+    fn drop(&mut self) {
+        let pending_count = self.0.pending_count.fetch_sub(1, Relaxed) - 1;
+        self.0.min_pending_count.fetch_min(pending_count, Relaxed);
+        self.0.completed_count.fetch_add(1, Relaxed);
+    }
+}
+
+/// What was measured in one interval.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    /// Reads per second.
+    completion_rate: f64,
+    min_pending_count: usize,
+    has_refused: bool,
+    merge_pressure: f64,
+}
+
+#[derive(Default)]
+struct LimitController {
+    mean_completion_rate: f64,
+    is_overloaded: bool,
+    /// The consecutive intervals that contradict `is_overloaded`.
+    contrary_interval_count: u32,
+}
+
+impl LimitController {
+    /// Returns the limit on pending reads for the next interval, if there is one.
+    fn add_sample(&mut self, sample: Sample) -> Option<usize> {
+        self.mean_completion_rate +=
+            RATE_WEIGHT * (sample.completion_rate - self.mean_completion_rate);
+        let limit = (self.mean_completion_rate * TARGET_LATENCY.as_secs_f64()).max(MIN_LIMIT);
+        let limit = (limit * MIN_LIMIT_SCALE.powf(sample.merge_pressure.min(1.0))).ceil() as usize;
+        let is_congested = sample.has_refused || sample.min_pending_count > limit;
+        self.contrary_interval_count = match is_congested == self.is_overloaded {
+            true => 0,
+            false => self.contrary_interval_count + 1,
+        };
+        if self.contrary_interval_count == PERSISTENCE_INTERVAL_COUNT {
+            (self.is_overloaded, self.contrary_interval_count) = (is_congested, 0);
+        }
+        self.is_overloaded.then_some(limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUEUED: Sample = Sample {
+        completion_rate: 10_000.0,
+        min_pending_count: 1000,
+        has_refused: false,
+        merge_pressure: 0.0,
+    };
+
+    fn repeat_sample(
+        controller: &mut LimitController,
+        sample: Sample,
+        count: u32,
+    ) -> Option<usize> {
+        (0..count).fold(None, |_, _| controller.add_sample(sample))
+    }
+
+    #[test]
+    fn only_a_persistent_queue_begins_an_overload() {
+        let mut controller = LimitController::default();
+        let drained = Sample {
+            min_pending_count: 10,
+            ..QUEUED
+        };
+        for _ in 0..10 {
+            let count = PERSISTENCE_INTERVAL_COUNT - 1;
+            assert_eq!(repeat_sample(&mut controller, QUEUED, count), None);
+            assert_eq!(controller.add_sample(drained), None);
+        }
+        let limit = repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
+        assert_eq!(limit, Some(100));
+    }
+
+    #[test]
+    fn overload_lasts_while_reads_are_refused() {
+        let mut controller = LimitController::default();
+        repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
+        let mut sample = Sample {
+            has_refused: true,
+            ..Sample::default()
+        };
+        assert_eq!(repeat_sample(&mut controller, sample, 50), Some(32));
+        sample.has_refused = false;
+        let limit = repeat_sample(&mut controller, sample, PERSISTENCE_INTERVAL_COUNT);
+        assert_eq!(limit, None);
+    }
+
+    #[test]
+    fn merge_pressure_lowers_the_limit() {
+        let limits = [0.0, 0.5, 1.0, 3.0].map(|merge_pressure| {
+            let sample = Sample {
+                merge_pressure,
+                ..QUEUED
+            };
+            repeat_sample(&mut LimitController::default(), sample, 50)
+        });
+        assert_eq!(limits, [100, 18, 4, 4].map(Some));
+    }
+
+    #[test]
+    fn dropped_permit_admits_the_next_read() {
+        let admission = ReadAdmission::new();
+        admission.limit.store(1, Relaxed);
+        let permit = admission.admit_read().unwrap();
+        let error = admission.admit_read().err().unwrap();
+        assert_eq!(error.code, ErrorCode::TryAgain);
+        drop(permit);
+        assert!(admission.admit_read().is_ok());
+    }
+}
