@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use waybill_store::WriteLoad;
 use waybill_vfs::StorageError;
@@ -49,6 +49,8 @@ pub(crate) struct Background {
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
     checkpoint_scale_factor: f64,
+    /// The fraction of their share that the caches may use.
+    cache_scale: Mutex<f64>,
     write_load: Mutex<WriteLoadMeter>,
     log_ages: Mutex<LogAges>,
     scrub: Mutex<Scrub>,
@@ -71,6 +73,7 @@ impl Background {
             errors: Mutex::default(),
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
+            cache_scale: Mutex::new(1.0),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
             log_ages: Mutex::default(),
             scrub: Mutex::new(scrub),
@@ -122,7 +125,7 @@ impl Database {
         if let Some(error) = self.get_corruption() {
             self.report_corruption(error);
         }
-        self.store.set_checkpoint_scale(self.get_checkpoint_scale());
+        self.divide_memory(&self.background.cache_scale.lock());
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
@@ -158,6 +161,22 @@ impl Database {
         self.store.verify_files_exist()
     }
 
+    /// Limits the caches to `scale`, from 0 to 1, of their share of the memory.
+    pub fn set_cache_scale(&self, scale: f64) {
+        let mut cache_scale = self.background.cache_scale.lock();
+        *cache_scale = scale;
+        self.divide_memory(&cache_scale);
+    }
+
+    /// Sizes the memtables for the current role, and the caches for the rest. The lock orders the calls.
+    fn divide_memory(&self, cache_scale: &MutexGuard<'_, f64>) {
+        let plan = self.options.get_memory_plan();
+        let memtable_bytes = plan.get_memtable_bytes(self.get_checkpoint_scale());
+        let cache_bytes = plan.get_cache_bytes(memtable_bytes) as f64 * **cache_scale;
+        self.store.set_checkpoint_bytes(memtable_bytes);
+        self.store.set_cache_bytes(cache_bytes as u64);
+    }
+
     /// Returns the log after which a checkpoint is due.
     pub(crate) fn get_checkpoint_interval_bytes(&self) -> u64 {
         (self.options.checkpoint_interval_bytes as f64 * self.get_checkpoint_scale()) as u64
@@ -165,7 +184,10 @@ impl Database {
 
     /// A member of a synchronous cluster can become the primary at any moment, so it gets no scale.
     fn get_checkpoint_scale(&self) -> f64 {
-        if !self.is_follower() || self.is_synchronous() || !self.options.has_large_memory_limit() {
+        if !self.is_follower()
+            || self.is_synchronous()
+            || !self.options.get_memory_plan().is_large()
+        {
             return 1.0;
         }
         (self.options.follower_checkpoint_scale * self.background.checkpoint_scale_factor).max(1.0)

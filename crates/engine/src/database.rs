@@ -151,11 +151,6 @@ impl Database {
         self.store.get_statistics()
     }
 
-    /// Limits the evictable part of the block cache to `scale`, from 0 to 1, of its share.
-    pub fn set_cache_scale(&self, scale: f64) {
-        self.store.set_cache_scale(scale);
-    }
-
     /// Follows the LSN of the last witnessed frame.
     pub fn subscribe_durable(&self) -> watch::Receiver<Lsn> {
         self.durable_lsn.subscribe()

@@ -1,16 +1,11 @@
-//! Settings of a database, and the division of its memory limit.
+//! Settings of a database.
 
 use std::time::Duration;
 
 use waybill_store::StoreOptions;
 use waybill_wal::LogOptions;
 
-/// The memory that a busy node needs whatever its limit: code, stacks, the threads' heaps, and the
-/// buffers of the log, flushes and merges.
-const FIXED_OVERHEAD_BYTES: u64 = 128 << 20;
-
-/// Below this limit, the page cache needs the memory more than larger memtables or a free heap do.
-const MIN_LARGE_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
+use crate::MemoryPlan;
 
 /// Settings of a [`crate::Database`].
 #[derive(Clone, Debug)]
@@ -61,53 +56,23 @@ impl Default for DatabaseOptions {
     }
 }
 
-/// The shares add up to about 80% of the limit. The rest is slack for the allocator and stacks, and
-/// for the larger memtables of a follower.
 impl DatabaseOptions {
-    /// Returns the share of the memory limit for the buffers of client connections.
-    pub fn get_connection_budget_bytes(&self) -> u64 {
-        self.memory_limit_bytes / 8
-    }
-
-    /// Returns whether the limit is large enough to trade memory for speed.
-    pub fn has_large_memory_limit(&self) -> bool {
-        self.memory_limit_bytes >= MIN_LARGE_MEMORY_LIMIT_BYTES
+    /// Returns the division of the memory limit.
+    pub fn get_memory_plan(&self) -> MemoryPlan {
+        MemoryPlan::new(self.memory_limit_bytes)
     }
 
     pub(crate) fn get_store_options(&self) -> StoreOptions {
-        let overhead_bytes = FIXED_OVERHEAD_BYTES.min(self.memory_limit_bytes / 2);
         StoreOptions {
             descriptor_limit: self.descriptor_limit,
-            ..StoreOptions::with_memory_limit((self.memory_limit_bytes - overhead_bytes) / 2)
+            ..self.get_memory_plan().get_store_options()
         }
     }
 
     pub(crate) fn get_log_options(&self) -> LogOptions {
         let mut log = self.log.clone();
-        log.tail_cache_bytes = log
-            .tail_cache_bytes
-            .min((self.memory_limit_bytes / 16) as _);
+        let max_bytes = self.get_memory_plan().get_tail_cache_bytes();
+        log.tail_cache_bytes = log.tail_cache_bytes.min(max_bytes as usize);
         log
-    }
-
-    /// Returns the memory that is faulted in ahead of the memtables. The upper bound covers a
-    /// second of the difference between an import's demand and the speed of slow page faults.
-    pub fn get_page_reserve_bytes(&self) -> usize {
-        (self.memory_limit_bytes / 64).min(64 << 20) as usize
-    }
-
-    /// Returns the limit on frames that are appended but not yet applied.
-    pub(crate) fn get_pipeline_budget_bytes(&self) -> u64 {
-        (self.memory_limit_bytes / 32).min(32 << 20)
-    }
-
-    /// Returns the limit on the rows that prefetched commits hold.
-    pub(crate) fn get_read_set_budget_bytes(&self) -> usize {
-        (self.memory_limit_bytes / 32) as usize
-    }
-
-    /// Returns the limit on the writes that the sequencer retains for slow prefetches.
-    pub(crate) fn get_recent_writes_budget_bytes(&self) -> usize {
-        (self.memory_limit_bytes / 32) as usize
     }
 }

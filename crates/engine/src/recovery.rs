@@ -158,7 +158,7 @@ fn replay_log(
         thread::scope(|scope| {
             scope.spawn(|| LazyLock::force(&file_removal));
             scope.spawn(move || { batches }.try_for_each(|batch| sender.send(batch)));
-            run_with_page_supply(options.get_page_reserve_bytes(), || {
+            run_with_page_supply(options.get_memory_plan().get_page_reserve_bytes(), || {
                 receiver.into_iter().try_for_each(&mut replay_batch)
             })
         })?;

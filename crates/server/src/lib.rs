@@ -136,10 +136,10 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
         tracing::warn!(%address, "other machines cannot use this address; set --advertise");
     }
     let node_options = options.get_node_options(address, connector.clone(), &limits);
-    let database_options = node_options.database.clone();
-    memory_governor::prepare_process(&database_options);
+    let memory_plan = node_options.database.get_memory_plan();
+    memory_governor::prepare_process(memory_plan);
     options.advertise = Some(node_options.advertise_address.clone());
-    let budget_bytes = database_options.get_connection_budget_bytes() as usize;
+    let budget_bytes = memory_plan.get_connection_bytes() as usize;
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
     let scheme = if options.security.tls_cert.is_some() {
         "https"
@@ -170,7 +170,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             never = context.read_admission.control_limit(&node) => match never {},
             never = context.expire_snapshots() => match never {},
             never = context.maintain_credentials(hangup, &connector) => match never {},
-            never = govern_memory(&node, &database_options, release_free_heap) => match never {},
+            never = govern_memory(&node, memory_plan, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),

@@ -1,32 +1,49 @@
 //! Keeps the resident memory of the process within `--memory-limit`.
 //!
-//! The fixed shares of the limit bound what is allocated. They cannot see what the allocator and
-//! the memtables' page pool retain after it was freed, or what fragmentation wastes. So this
-//! measures the process. Near the limit it returns retained memory to the kernel, and if that is
-//! not enough it shrinks the block cache, whose blocks the page cache still has.
+//! The [`MemoryPlan`] covers the regular use. It has no share for bursts, and cannot see what the
+//! allocator and the memtables' page pool retain or what fragmentation wastes. So this measures the
+//! process. Near the limit it returns retained memory to the kernel, and if that is not enough it
+//! shrinks the caches.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use waybill_engine::DatabaseOptions;
+use waybill_engine::MemoryPlan;
 use waybill_replication::Node;
 use waybill_store::release_spare_pages;
 
-/// Fractions of the limit. Above the second, memory is released; below the first, the cache grows.
-const LOW_USAGE: f64 = 0.7;
-const HIGH_USAGE: f64 = 0.8;
 const MIN_CACHE_SCALE: f64 = 0.125;
 /// The rest of the limit must last for one interval at the highest allocation rate.
 const BUSY_INTERVAL: Duration = Duration::from_millis(20);
-/// Below `HIGH_USAGE`, the free heap is kept for this long, so that bursts take no page faults.
+/// Below the high watermark, the free heap is kept for this long, so that bursts take no page faults.
 const HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
 const SMALL_LIMIT_HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The resident memory, compared with the watermarks of the plan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Usage {
+    Low,
+    Regular,
+    High,
+}
+
+impl Usage {
+    fn classify(plan: MemoryPlan, resident_bytes: u64) -> Self {
+        if resident_bytes > plan.get_high_watermark_bytes() {
+            Self::High
+        } else if resident_bytes > plan.get_low_watermark_bytes() {
+            Self::Regular
+        } else {
+            Self::Low
+        }
+    }
+}
+
 /// Must be called before the node allocates.
-pub fn prepare_process(options: &DatabaseOptions) {
+pub fn prepare_process(plan: MemoryPlan) {
     // The partly used huge pages of the threads' heaps would waste too much of a small limit.
-    if !options.has_large_memory_limit()
+    if !plan.is_large()
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {
         tracing::warn!(%error, "cannot disable transparent huge pages");
@@ -34,26 +51,21 @@ pub fn prepare_process(options: &DatabaseOptions) {
 }
 
 /// `release_free_heap` makes the global allocator return its free memory to the kernel.
-pub async fn govern_memory(
-    node: &Node,
-    options: &DatabaseOptions,
-    release_free_heap: fn(),
-) -> Infallible {
-    let limit_bytes = options.memory_limit_bytes;
-    let release_interval = if options.has_large_memory_limit() {
+pub async fn govern_memory(node: &Node, plan: MemoryPlan, release_free_heap: fn()) -> Infallible {
+    let release_interval = if plan.is_large() {
         HEAP_RELEASE_INTERVAL
     } else {
         SMALL_LIMIT_HEAP_RELEASE_INTERVAL
     };
-    let measure_usage = || read_resident_bytes().unwrap_or(0) as f64 / limit_bytes as f64;
+    let measure_usage = || Usage::classify(plan, read_resident_bytes().unwrap_or(0));
     let mut cache_scale = 1.0;
     let mut heap_release_time = Instant::now();
     loop {
         let mut usage = measure_usage();
-        if usage > HIGH_USAGE {
-            release_spare_pages(options.get_page_reserve_bytes());
+        if usage == Usage::High {
+            release_spare_pages(plan.get_page_reserve_bytes());
         }
-        if usage > HIGH_USAGE || heap_release_time.elapsed() >= release_interval {
+        if usage == Usage::High || heap_release_time.elapsed() >= release_interval {
             release_free_heap();
             heap_release_time = Instant::now();
             usage = measure_usage();
@@ -62,7 +74,7 @@ pub async fn govern_memory(
         if let Some(database) = node.get_database() {
             database.set_cache_scale(cache_scale);
         }
-        tokio::time::sleep(if usage > LOW_USAGE {
+        tokio::time::sleep(if usage != Usage::Low {
             BUSY_INTERVAL
         } else {
             IDLE_INTERVAL
@@ -72,15 +84,15 @@ pub async fn govern_memory(
 }
 
 /// The cache shrinks within half a second and regrows within ten, as the peak is what counts.
-fn get_next_cache_scale(scale: f64, usage: f64) -> f64 {
+fn get_next_cache_scale(scale: f64, usage: Usage) -> f64 {
     match usage {
-        ..LOW_USAGE => (scale + 0.01).min(1.0),
-        HIGH_USAGE.. => (scale * 0.9).max(MIN_CACHE_SCALE),
-        _ => scale,
+        Usage::Low => (scale + 0.01).min(1.0),
+        Usage::High => (scale * 0.9).max(MIN_CACHE_SCALE),
+        Usage::Regular => scale,
     }
 }
 
-/// Returns `None` without `/proc`, which leaves only the fixed shares.
+/// Returns `None` without `/proc`, which leaves only the plan.
 fn read_resident_bytes() -> Option<u64> {
     let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
     let resident_page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
@@ -94,9 +106,9 @@ mod tests {
     #[test]
     fn cache_scale_follows_usage_within_its_bounds() {
         let repeat = |scale, usage| (0..200).fold(scale, |s, _| get_next_cache_scale(s, usage));
-        assert_eq!(repeat(1.0, 0.9), MIN_CACHE_SCALE);
-        assert_eq!(repeat(0.5, 0.75), 0.5);
-        assert_eq!(repeat(MIN_CACHE_SCALE, 0.5), 1.0);
+        assert_eq!(repeat(1.0, Usage::High), MIN_CACHE_SCALE);
+        assert_eq!(repeat(0.5, Usage::Regular), 0.5);
+        assert_eq!(repeat(MIN_CACHE_SCALE, Usage::Low), 1.0);
     }
 
     #[test]

@@ -18,11 +18,11 @@ pub struct TableOptions {
 /// The budgets of a store. [`StoreOptions::with_memory_limit`] derives all of them.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The bound on memtables, staged rows, range tombstones and the caches together. The block
-    /// cache gets what the others leave.
+    /// The memory of the memtables, the staged rows and the caches while flushes keep up. A flush
+    /// backlog and range tombstones come on top.
     pub memory_limit_bytes: u64,
     /// The memtable size, over all tables, at which a checkpoint is due. It bounds the replay time.
-    /// See also [`Store::set_checkpoint_scale`](crate::Store::set_checkpoint_scale).
+    /// See also [`Store::set_checkpoint_bytes`](crate::Store::set_checkpoint_bytes).
     pub checkpoint_bytes: u64,
     /// The memtable size, over all open stagings, at which the largest one is spilled.
     pub staging_bytes: u64,
@@ -48,7 +48,7 @@ pub struct StoreOptions {
 impl StoreOptions {
     /// Returns the options for a store that may use `memory_limit_bytes` of memory.
     pub fn with_memory_limit(memory_limit_bytes: u64) -> Self {
-        let staging_bytes = (memory_limit_bytes / 8).min(384 * MIB);
+        let staging_bytes = (memory_limit_bytes / 10).min(384 * MIB);
         Self {
             memory_limit_bytes,
             checkpoint_bytes: (memory_limit_bytes / 10).min(192 * MIB),
@@ -92,13 +92,14 @@ impl StoreOptions {
         }
     }
 
-    pub(crate) fn get_cache_bytes(&self) -> u64 {
-        let (_, unflushed_bytes) =
-            self.get_unflushed_limits(self.checkpoint_bytes, self.staging_bytes);
-        let memtable_bytes = self.staging_bytes + unflushed_bytes;
-        self.memory_limit_bytes.saturating_sub(
-            memtable_bytes + self.get_range_tombstone_bytes() + self.result_cache_bytes,
-        )
+    /// Returns the memory for the caches if memtables are sealed at `memtable_bytes`: one generation
+    /// fills while the previous one is flushed.
+    pub fn get_cache_bytes(&self, memtable_bytes: u64) -> u64 {
+        (self.memory_limit_bytes).saturating_sub(2 * memtable_bytes + self.staging_bytes)
+    }
+
+    pub(crate) fn get_block_cache_bytes(&self) -> u64 {
+        (self.get_cache_bytes(self.checkpoint_bytes)).saturating_sub(self.result_cache_bytes)
     }
 }
 

@@ -83,7 +83,7 @@ pub struct Store<S> {
     pub(crate) compactor: Compactor,
     pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) result_cache: Arc<ResultCache>,
-    /// `options.checkpoint_bytes`, scaled.
+    /// Replaces `options.checkpoint_bytes`.
     checkpoint_bytes: AtomicU64,
     /// The memory of the published writes that no checkpoint has sealed.
     pub(crate) unsealed_bytes: AtomicU64,
@@ -104,7 +104,10 @@ impl<S> Store<S> {
         let directory = Directory::new(
             file_system.clone(),
             directory.to_owned(),
-            BlockCache::with_descriptor_limit(options.get_cache_bytes(), options.descriptor_limit),
+            BlockCache::with_descriptor_limit(
+                options.get_block_cache_bytes(),
+                options.descriptor_limit,
+            ),
             checkpoint.manifest.next_number,
         );
         directory.read_footers_ahead(&Vec::from_iter(checkpoint.manifest.iter_files()));
@@ -203,21 +206,21 @@ impl<S> Store<S> {
         flush_pressure.max(self.get_merge_pressure())
     }
 
-    /// Lets memtables grow to `scale` times [`StoreOptions::checkpoint_bytes`]. The store then
-    /// writes less and has fewer runs, but a restart replays more. Memtables can then exceed
-    /// their share of the memory limit by twice the growth.
-    pub fn set_checkpoint_scale(&self, scale: f64) {
-        let bytes = self.options.checkpoint_bytes as f64 * scale;
-        self.checkpoint_bytes.store(bytes as u64, Ordering::Relaxed);
+    /// Replaces [`StoreOptions::checkpoint_bytes`]. With more, the store writes less and has fewer
+    /// runs, but a restart replays more. The caller must shrink the caches to match.
+    pub fn set_checkpoint_bytes(&self, bytes: u64) {
+        self.checkpoint_bytes.store(bytes, Ordering::Relaxed);
     }
 
     pub(crate) fn get_checkpoint_bytes(&self) -> u64 {
         self.checkpoint_bytes.load(Ordering::Relaxed)
     }
 
-    /// See [`waybill_sstable::BlockCache::set_scale`].
-    pub fn set_cache_scale(&self, scale: f64) {
-        self.directory.cache.set_scale(scale);
+    /// Limits the caches to `bytes`, and to at most what the options give them.
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        let block_bytes = bytes.saturating_sub(self.options.result_cache_bytes);
+        let scale = block_bytes as f64 / self.options.get_block_cache_bytes().max(1) as f64;
+        self.directory.cache.set_scale(scale.min(1.0));
     }
 
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at

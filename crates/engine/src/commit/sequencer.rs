@@ -81,7 +81,7 @@ impl Sequencer {
             catalog: state.catalog.clone(),
             recent_writes: RecentWrites::new(
                 state.commit_lsn,
-                options.get_recent_writes_budget_bytes(),
+                options.get_memory_plan().get_recent_writes_bytes(),
             ),
             executor: Executor::default(),
             imports: OpenImports::default(),

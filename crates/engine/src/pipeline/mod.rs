@@ -95,7 +95,7 @@ impl Pipeline {
             applier: Mutex::new(Applier::new(replayer)),
             submissions: Mutex::default(),
             load_request: Mutex::default(),
-            read_set_budget: ReadSetBudget::new(options.get_read_set_budget_bytes()),
+            read_set_budget: ReadSetBudget::new(options.get_memory_plan().get_read_set_bytes()),
             appended: Mutex::new(appended),
             synced: Mutex::default(),
             committed: Mutex::default(),
@@ -174,7 +174,7 @@ impl Pipeline {
 impl Database {
     /// Returns whether the frames that are not yet applied fit in their memory budget.
     pub(crate) fn has_pipeline_capacity(&self) -> bool {
-        self.pipeline.get_unapplied_bytes() < self.options.get_pipeline_budget_bytes()
+        self.pipeline.get_unapplied_bytes() < self.options.get_memory_plan().get_pipeline_bytes()
     }
 
     /// Returns whether all appended frames are durable, and applied if they are committed.

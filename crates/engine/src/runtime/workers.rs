@@ -162,7 +162,7 @@ fn run_disk_check_step(database: &Database, stage: Stage) -> Result<Duration, St
 /// Takes work off the commit path that must not wait behind the disk: it paces bulk I/O while the
 /// log is active and the store keeps up, and faults in the memory of future memtables.
 fn run_pacing_step(database: &Database, _: Stage) -> Result<Duration, StorageError> {
-    while prepare_spare_page(database.options.get_page_reserve_bytes()) {}
+    while prepare_spare_page(database.options.get_memory_plan().get_page_reserve_bytes()) {}
     let is_active = observe_log_activity(database);
     let replay_bytes = database.log.get_bytes_after(database.get_checkpoint_lsn()) as f64;
     let replay_fraction = replay_bytes / database.get_checkpoint_interval_bytes() as f64;

@@ -1,0 +1,143 @@
+//! The division of the memory limit.
+//!
+//! The limit holds a headroom, the buffers and a pool. Memtables and commit ids take from the pool
+//! what they regularly use, and the caches get the rest. Bursts have no share of their own: they
+//! use the headroom until the server has shrunk the caches.
+
+use waybill_store::StoreOptions;
+
+const MIB: u64 = 1 << 20;
+
+/// The memory that a busy node needs whatever its limit: code, stacks, the threads' heaps, and the
+/// buffers of the log, flushes and merges.
+const FIXED_OVERHEAD_BYTES: u64 = 128 * MIB;
+/// What a node can allocate before the caches have shrunk.
+const MIN_HEADROOM_BYTES: u64 = 100 * MIB;
+/// Below this limit, the caches need the memory more than larger memtables or a free heap do.
+const MIN_LARGE_LIMIT_BYTES: u64 = 2048 * MIB;
+
+/// The budgets that follow from one memory limit.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryPlan {
+    limit_bytes: u64,
+}
+
+/// The process as a whole.
+impl MemoryPlan {
+    /// Divides `limit_bytes`, the memory of the process without the page cache.
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes }
+    }
+
+    /// Returns whether the limit is large enough to trade memory for speed.
+    pub fn is_large(self) -> bool {
+        self.limit_bytes >= MIN_LARGE_LIMIT_BYTES
+    }
+
+    /// Returns the resident memory of a node with full caches and no burst.
+    pub fn get_low_watermark_bytes(self) -> u64 {
+        self.get_high_watermark_bytes() - self.get_headroom_bytes() / 2
+    }
+
+    /// Returns the resident memory above which the caches must shrink.
+    pub fn get_high_watermark_bytes(self) -> u64 {
+        self.limit_bytes - self.get_headroom_bytes()
+    }
+
+    fn get_headroom_bytes(self) -> u64 {
+        (self.limit_bytes / 10).max(MIN_HEADROOM_BYTES.min(self.limit_bytes / 5))
+    }
+}
+
+/// The buffers.
+impl MemoryPlan {
+    /// Returns the limit on the buffers of client connections.
+    pub fn get_connection_bytes(self) -> u64 {
+        self.limit_bytes / 8
+    }
+
+    /// Returns the memory that is faulted in ahead of the memtables. The upper bound covers a
+    /// second of the difference between an import's demand and the speed of slow page faults.
+    pub fn get_page_reserve_bytes(self) -> usize {
+        (self.limit_bytes / 64).min(64 * MIB) as usize
+    }
+
+    /// Returns the limit on the newest frames, which are kept for followers.
+    pub(crate) fn get_tail_cache_bytes(self) -> u64 {
+        (self.limit_bytes / 16).min(64 * MIB)
+    }
+
+    /// Returns the limit on frames that are appended but not yet applied.
+    pub(crate) fn get_pipeline_bytes(self) -> u64 {
+        (self.limit_bytes / 32).min(32 * MIB)
+    }
+
+    /// Returns the limit on the rows that prefetched commits hold.
+    pub(crate) fn get_read_set_bytes(self) -> usize {
+        (self.limit_bytes / 32) as usize
+    }
+
+    /// Returns the limit on the writes that the sequencer retains for slow prefetches.
+    pub(crate) fn get_recent_writes_bytes(self) -> usize {
+        (self.limit_bytes / 32) as usize
+    }
+
+    /// Connections, read sets and recent writes reach their limits only in a burst.
+    fn get_regular_buffer_bytes(self) -> u64 {
+        FIXED_OVERHEAD_BYTES.min(self.limit_bytes / 4)
+            + self.get_connection_bytes() / 4
+            + self.get_page_reserve_bytes() as u64
+            + self.get_tail_cache_bytes()
+            + self.get_pipeline_bytes()
+    }
+}
+
+/// The pool.
+impl MemoryPlan {
+    /// Returns the budgets of the store, while nothing else takes from the pool.
+    pub(crate) fn get_store_options(self) -> StoreOptions {
+        StoreOptions::with_memory_limit(self.get_pool_bytes())
+    }
+
+    /// Returns the size at which memtables are sealed, if checkpoints are `scale` times as large as
+    /// by default.
+    pub(crate) fn get_memtable_bytes(self, scale: f64) -> u64 {
+        let scaled_bytes = self.get_store_options().checkpoint_bytes as f64 * scale;
+        (scaled_bytes as u64).min(self.get_pool_bytes() / 5)
+    }
+
+    /// Returns what memtables that are sealed at `memtable_bytes` leave to the caches.
+    pub(crate) fn get_cache_bytes(self, memtable_bytes: u64) -> u64 {
+        self.get_store_options().get_cache_bytes(memtable_bytes)
+    }
+
+    fn get_pool_bytes(self) -> u64 {
+        self.get_low_watermark_bytes() - self.get_regular_buffer_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn caches_get_most_of_a_large_limit_and_a_share_of_the_smallest() {
+        for (limit_mib, min_percent) in [(512, 20), (1024, 40), (4096, 55), (256 << 10, 75)] {
+            let plan = MemoryPlan::new(limit_mib * MIB);
+            let cache_mib = plan.get_cache_bytes(plan.get_memtable_bytes(1.0)) / MIB;
+            assert!(
+                cache_mib * 100 >= limit_mib * min_percent,
+                "limit_mib={limit_mib}, cache_mib={cache_mib}"
+            );
+        }
+    }
+
+    #[test]
+    fn largest_memtables_leave_half_of_the_pool_to_the_caches() {
+        for limit_mib in [512, 1300, 4096, 256 << 10] {
+            let plan = MemoryPlan::new(limit_mib * MIB);
+            let cache_bytes = plan.get_cache_bytes(plan.get_memtable_bytes(1000.0));
+            assert!(cache_bytes >= plan.get_pool_bytes() / 2);
+        }
+    }
+}
