@@ -155,7 +155,10 @@ impl Sequencer {
         submissions.iter().for_each(Submission::load_into_cache);
         let mut completions = Vec::with_capacity(submissions.len());
         for submission in std::mem::take(&mut self.deferred) {
-            self.admit_submission(input, submission, &mut completions);
+            match self.is_awaiting_import(input, &submission) {
+                true => self.deferred.push(submission),
+                false => self.admit_submission(input, submission, &mut completions),
+            }
         }
         let work_limit = self.get_work_bytes() + TURN_BYTES;
         while self.get_work_bytes() < work_limit
@@ -217,6 +220,16 @@ impl Sequencer {
         self.backlog.end_turn(client_id, unfinished, lsn);
     }
 
+    /// Returns whether `submission` publishes an import that is not yet completely staged.
+    #[inline]
+    fn is_awaiting_import(&self, input: &SequencerInput<'_>, submission: &Submission) -> bool {
+        let is_staging = |id| {
+            self.imports
+                .is_staging(id, input.staged_imports.get(&id).map(|staged| staged.0))
+        };
+        matches!(&submission.request, WriteRequest::Commits(batch) if batch.list_imports().any(is_staging))
+    }
+
     /// Returns `submission` if commits of it are left for another turn.
     fn sequence_submission(
         &mut self,
@@ -224,12 +237,7 @@ impl Sequencer {
         mut submission: Submission,
         completions: &mut Vec<Completion>,
     ) -> Option<Submission> {
-        let is_staging = |id| {
-            self.imports
-                .is_staging(id, input.staged_imports.get(&id).map(|staged| staged.0))
-        };
-        if matches!(&submission.request, WriteRequest::Commits(batch) if batch.list_imports().any(is_staging))
-        {
+        if self.is_awaiting_import(input, &submission) {
             self.deferred.push(submission);
             return None;
         }
