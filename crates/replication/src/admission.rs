@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A primary sends frames or checkpoints only after its start-up check, so an outdated disk
 //!   spreads nothing.
-//! - A primary remembers a follower durably before it sends that follower anything.
+//! - A primary remembers a follower durably before it sends that follower anything. If the primary
+//!   is asynchronous, so does one of its earlier followers.
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use waybill_vfs::StorageError;
 use waybill_wal::{DatabaseId, LogPosition};
 
 use crate::failover::{Event, QuorumTracker};
+use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
 use crate::protocol::{
     CloseReason, CopyRequest, Decision, Hello, History, Purpose, UpstreamHistory, decide_handshake,
@@ -74,6 +76,20 @@ fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
     let log_bytes = database.get_log().get_bytes_after(pin.replay_after.lsn);
     // The seed holds its log twice: as it was received, and in the new database.
     pin.position.lsn > history.position.lsn && file_bytes + 2 * log_bytes < remaining_bytes
+}
+
+/// Returns for whom `follower` waits, unless an earlier follower has stored a set that names it.
+fn describe_announcement_wait(record: &NodeRecord, follower: &Peer) -> Option<String> {
+    record.unannounced_ids.contains(&follower.node_id).then(|| {
+        let members = record.list_announced_followers();
+        let addresses: Vec<&str> = members.map(|peer| &*peer.address).collect();
+        format!(
+            "the primary accepts a new follower once one of {} has recorded it, so that an old \
+             disk of the primary cannot overlook it; run `waybill member remove` for those that \
+             are lost",
+            addresses.join(", ")
+        )
+    })
 }
 
 impl NodeState {
@@ -202,6 +218,11 @@ impl NodeState {
                     record.add_follower(follower);
                 }
             })?;
+            if !source.database.is_synchronous()
+                && let Some(wait) = describe_announcement_wait(&self.get_record(), follower)
+            {
+                return postpone(&wait);
+            }
         }
         Ok(Admission::Accepted {
             source,

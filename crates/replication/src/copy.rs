@@ -285,6 +285,7 @@ async fn run_connection(
         has_paused: false,
         is_disk_low: false,
         downstream_backlog_bytes: 0,
+        followers_version: None,
                         }));
                     }
                     Some(message) = output.recv() => channel.output.push_message(&message),

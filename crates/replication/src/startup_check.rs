@@ -49,7 +49,7 @@ impl StartupCheck {
             return;
         }
         self.is_unconfirmed_copy = false;
-        if (followers.term, followers.version) > (self.followers.term, self.followers.version) {
+        if followers.get_rank() > self.followers.get_rank() {
             self.followers.clone_from(followers);
         }
     }

@@ -114,11 +114,13 @@ pub fn confirm_processes(membership: &mut Membership, followers: &[LiveFollower]
     membership.process_ids = process_ids;
 }
 
-/// Returns the membership that `command` asks for, or why it is refused.
+/// Returns the membership that `command` asks for, or why it is refused. A removal may also name a
+/// member of `follower_set` that has no vote.
 pub fn plan_command(
     current: &Membership,
     command: &AdminCommand,
     followers: &[LiveFollower],
+    follower_set: &[Peer],
 ) -> Result<Membership, String> {
     let has_name =
         |peer: &Peer, name: &str| peer.address == name || peer.node_id.to_string() == name;
@@ -157,17 +159,18 @@ pub fn plan_command(
             next.voters.push(peer.clone());
         }
         AdminCommand::RemoveVoter(name) => {
-            let index = next.voters.iter().position(|voter| has_name(voter, name));
-            let voter = next
-                .voters
-                .remove(index.ok_or_else(|| format!("{name} is not a voter"))?);
-            if voter.node_id == current.primary_id {
+            let mut peers = current.voters.iter().chain(follower_set);
+            let node_id = (peers.find(|peer| has_name(peer, name)))
+                .ok_or_else(|| format!("{name} is not a voter or a known follower"))?
+                .node_id;
+            if node_id == current.primary_id {
                 return Err(format!("{name} is the primary; promote another node first"));
             }
+            next.voters.retain(|voter| voter.node_id != node_id);
             if next.removed_ids.len() == MAX_REMOVED_COUNT {
                 next.removed_ids.remove(0);
             }
-            next.removed_ids.push(voter.node_id);
+            next.removed_ids.push(node_id);
         }
         AdminCommand::SetSyncFollowerCount(count) => next.sync_follower_count = *count,
         AdminCommand::Promote(_) => unreachable!("a promotion changes no membership"),
@@ -276,6 +279,7 @@ mod tests {
                 membership,
                 &AdminCommand::RemoveVoter(name.into()),
                 &followers,
+                &[],
             )
         };
         let reduced = remove(&current, "2").unwrap();
@@ -291,7 +295,12 @@ mod tests {
                 .contains("is the primary")
         );
         assert_eq!(
-            plan_command(&reduced, &AdminCommand::AddVoter("2".into()), &followers),
+            plan_command(
+                &reduced,
+                &AdminCommand::AddVoter("2".into()),
+                &followers,
+                &[]
+            ),
             Ok(current.clone())
         );
     }

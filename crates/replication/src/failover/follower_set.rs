@@ -3,6 +3,9 @@
 //! Cascaded followers are members, because one that loses its relay moves to the primary when no
 //! other member may be there to learn that.
 //!
+//! A new member is announced once an earlier one has stored a set that names it. Each set of an old
+//! disk therefore leads, through the sets that its members have stored, to every announced member.
+//!
 //! An absent follower leaves the set, so that it blocks no later restart. That needs another
 //! follower which holds all its frames, and which will tell an old disk of later members.
 
@@ -13,6 +16,7 @@ use waybill_engine::Database;
 use waybill_wal::Lsn;
 
 use super::tracker::FollowerProgress;
+use crate::node_file::NodeRecord;
 use crate::{NodeId, NodeState, Peer};
 
 /// The members that have no connection: since when, and the last LSN that each may hold.
@@ -28,6 +32,7 @@ impl AbsentFollowers {
         database: &Database,
         live: &[FollowerProgress],
     ) {
+        announce_followers(node, live);
         let (record, connected) = (node.get_record(), node.list_descendants());
         let is_connected = |node_id| connected.iter().any(|peer| peer.node_id == node_id);
         let memberships = database.get_memberships();
@@ -51,9 +56,7 @@ impl AbsentFollowers {
             }
         }
         // A follower can connect between the decision to drop it and the write.
-        let is_missing = |peer: &&Peer| {
-            !(record.followers.peers.iter()).any(|member| member.node_id == peer.node_id)
-        };
+        let is_missing = |peer: &&Peer| !record.followers.contains(peer.node_id);
         let missing: Vec<&Peer> = connected.iter().filter(is_missing).collect();
         if !(dropped_ids.is_empty() && missing.is_empty()) {
             node.try_update_record(|record| {
@@ -63,5 +66,22 @@ impl AbsentFollowers {
                 missing.iter().for_each(|peer| record.add_follower(peer));
             });
         }
+    }
+}
+
+/// Announces the new members if one of the `live` followers has stored the current set.
+fn announce_followers(node: &NodeState, live: &[FollowerProgress]) {
+    let is_stored = |record: &NodeRecord| {
+        live.iter().any(|follower| {
+            follower.report.followers_version == Some(record.followers.version)
+                && !record.unannounced_ids.contains(&follower.peer.node_id)
+        })
+    };
+    if !node.get_record().unannounced_ids.is_empty() {
+        node.try_update_record(|record| {
+            if is_stored(record) {
+                record.unannounced_ids.clear();
+            }
+        });
     }
 }

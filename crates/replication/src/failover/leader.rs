@@ -329,6 +329,7 @@ impl Leader {
             &self.node.create_membership(&self.database),
             command,
             &self.followers,
+            &self.node.get_record().followers.peers,
         )?;
         Ok(LoggedChange {
             term: tracker.term,

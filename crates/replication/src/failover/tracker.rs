@@ -32,7 +32,8 @@ struct Progress {
     /// When the last heartbeat was sent that a committing set of voters has answered.
     confirmed_at: Option<Timestamp>,
     lease: Lease,
-    /// Whether a follower has connected, left or changed its offer to vote since the last refresh.
+    /// Whether a follower has connected, left, changed its offer to vote or stored another
+    /// follower set since the last refresh.
     has_follower_changed: bool,
 }
 
@@ -113,7 +114,8 @@ impl QuorumTracker {
                 connected_at: now,
             }
         });
-        has_changed |= follower.report.offers_vote != report.offers_vote;
+        has_changed |= follower.report.offers_vote != report.offers_vote
+            || follower.report.followers_version != report.followers_version;
         follower.report = report;
         follower.received_at = now;
         if let Some(time) = report.heartbeat_time {
@@ -369,6 +371,7 @@ mod tests {
                 has_paused: false,
                 is_disk_low: false,
                 downstream_backlog_bytes: 0,
+                followers_version: None,
             };
             let follower = (&create_peer(index), create_process(index));
             tracker.record_report(Duration::ZERO, index, follower, report);

@@ -66,6 +66,9 @@ pub(crate) struct NodeRecord {
     /// other frames. The node then votes only under a new node id.
     pub may_be_outdated: bool,
     pub followers: FollowerSet,
+    /// The members of `followers` that no earlier member has stored yet. An old disk of this
+    /// primary would not learn of them, so they get no frames.
+    pub unannounced_ids: Vec<NodeId>,
     /// The configured upstream of a follower when it learned `fallbacks`.
     pub upstream_address: Option<String>,
     /// The ancestors of that upstream, primary first.
@@ -97,6 +100,7 @@ impl NodeRecord {
             contents: Contents::Empty,
             may_be_outdated: false,
             followers: FollowerSet::default(),
+            unannounced_ids: Vec::new(),
             upstream_address: None,
             fallbacks: Vec::new(),
             votes: Vec::new(),
@@ -152,10 +156,29 @@ impl NodeRecord {
                 peers,
             };
         }
+        self.unannounced_ids
+            .retain(|&id| self.followers.contains(id));
+        if self.list_announced_followers().next().is_none() {
+            self.unannounced_ids.clear();
+        }
     }
 
-    /// Adds `follower` to the followers of a primary, or updates its address.
+    /// Returns the followers that any old disk of this primary would wait for or learn of.
+    pub fn list_announced_followers(&self) -> impl Iterator<Item = &Peer> {
+        (self.followers.peers.iter()).filter(|peer| !self.unannounced_ids.contains(&peer.node_id))
+    }
+
+    /// Adds `follower` to the followers of a primary, or updates its address. An old disk also
+    /// waits for the address of a member, so the successor at that address needs no announcement.
     pub fn add_follower(&mut self, follower: &Peer) {
+        let is_known =
+            |peer: &Peer| peer.node_id == follower.node_id || peer.address == follower.address;
+        let is_announced = self.list_announced_followers().any(is_known);
+        self.unannounced_ids.retain(|&id| id != follower.node_id);
+        if !is_announced {
+            self.unannounced_ids.push(follower.node_id);
+            self.unannounced_ids.sort();
+        }
         self.update_followers(|peers| {
             match (peers.iter_mut()).find(|peer| peer.node_id == follower.node_id) {
                 Some(peer) => peer.clone_from(follower),

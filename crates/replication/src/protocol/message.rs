@@ -129,6 +129,18 @@ pub struct FollowerSet {
     pub peers: Vec<Peer>,
 }
 
+impl FollowerSet {
+    /// Returns a value that is greater for a later set.
+    pub fn get_rank(&self) -> (u64, u64) {
+        (self.term, self.version)
+    }
+
+    /// Returns whether the follower `node_id` is a member.
+    pub fn contains(&self, node_id: NodeId) -> bool {
+        self.peers.iter().any(|peer| peer.node_id == node_id)
+    }
+}
+
 /// Introduces a follower.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -248,6 +260,8 @@ pub struct Report {
     pub applied_lsn: Lsn,
     /// The `sent_at` of the last heartbeat that the follower has received.
     pub heartbeat_time: Option<Timestamp>,
+    /// The version of the last [`FollowerSet`] from this connection that the follower has stored.
+    pub followers_version: Option<u64>,
     /// Whether the follower has caught up and may become a voter.
     pub offers_vote: bool,
     /// Whether its disk was cloned from another node. A clone is often temporary, so it becomes an

@@ -26,10 +26,20 @@ impl Receiver {
             && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
                 || !self.expects_enrollment(database))
             && (self.is_on_asynchronous_primary(database) || self.node.may_start_serving(now))
+            && !self.awaits_announcement(database)
         {
             self.node.start_serving();
             tracing::info!(upstream = self.address, applied_lsn, "caught up");
         }
+    }
+
+    /// Returns whether this cascaded follower has yet to see itself in the follower set. Until its
+    /// relay has stored such a set, an asynchronous primary would not accept it if the relay failed.
+    fn awaits_announcement(&self, database: &Database) -> bool {
+        let record = self.node.get_record();
+        matches!(self.upstream, Some((_, Role::Follower)))
+            && !(database.is_synchronous() || self.node.process.is_trusted)
+            && !record.followers.contains(record.node_id)
     }
 
     /// Such a primary holds all that it has sent, even while too few voters bound its lag.

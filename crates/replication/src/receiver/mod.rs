@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::directory::remove_seed_directories;
 use crate::node_state::Phase;
 use crate::protocol::{
-    Channel, CloseReason, DecodeError, Heartbeat, Message, SeedOffer, Timestamp,
+    Channel, CloseReason, DecodeError, FollowerSet, Heartbeat, Message, SeedOffer, Timestamp,
 };
 use crate::seed::{Seed, SeedFailure};
 use crate::{NodeId, NodeState, Peer, Role};
@@ -66,6 +66,8 @@ pub(crate) struct Receiver {
     /// The durable LSN and the heartbeat time in the last report.
     reported: (Lsn, Option<Timestamp>),
     reported_descendants: Vec<Peer>,
+    /// See [`Report::followers_version`](crate::protocol::Report::followers_version).
+    followers_version: Option<u64>,
     /// A quorum LSN of the upstream, and when it arrived.
     catch_up_target: Option<(Lsn, Duration)>,
     caught_up_at: Option<Duration>,
@@ -98,6 +100,7 @@ impl Receiver {
             last_heartbeat: None,
             reported: (0, None),
             reported_descendants: Vec::new(),
+            followers_version: None,
             stage: Stage::AwaitingAccept,
             last_received_at: now,
             received_bytes: 0,
@@ -252,8 +255,7 @@ impl Receiver {
                 self.handle_ancestors(ancestors)
             }
             (CopyingFiles | Streaming, Message::Followers(followers)) => {
-                (self.node).try_update_record(|record| record.followers = followers);
-                Ok(())
+                self.handle_followers(now, followers)
             }
             (CopyingFiles | Streaming, Message::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, heartbeat, seed);
@@ -403,6 +405,23 @@ impl Receiver {
         }
         self.node
             .update_shared(|shared| shared.ancestors = ancestors);
+        Ok(())
+    }
+
+    /// Stores the set and reports that. A relay's set can be older than the stored one.
+    fn handle_followers(
+        &mut self,
+        now: Duration,
+        followers: FollowerSet,
+    ) -> Result<(), Interruption> {
+        let is_from_primary = matches!(self.upstream, Some((_, Role::Primary)));
+        let version = followers.version;
+        self.node.update_record(|record| {
+            if is_from_primary || followers.get_rank() > record.followers.get_rank() {
+                record.followers = followers;
+            }
+        })?;
+        (self.followers_version, self.next_report_at) = (Some(version), now);
         Ok(())
     }
 

@@ -69,6 +69,7 @@ impl Receiver {
             durable_lsn,
             applied_lsn: database.map_or(0, Database::get_applied_lsn),
             heartbeat_time: self.reported.1,
+            followers_version: self.followers_version,
             offers_vote,
             is_clone: self.node.get_record().is_clone,
             has_paused: std::mem::take(&mut self.has_paused),

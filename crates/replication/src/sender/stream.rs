@@ -32,7 +32,7 @@ pub(super) struct Stream {
     compressor: FrameCompressor,
     clock_offset: ClockOffset,
     sent_lineage: Vec<Peer>,
-    sent_followers_version: Option<u64>,
+    sent_followers_rank: Option<(u64, u64)>,
     /// Whether commits wait for this follower, so that its frames must not be delayed.
     awaits_follower: bool,
     sent_quorum_lsn: Lsn,
@@ -78,7 +78,7 @@ impl Stream {
             compressor: FrameCompressor::default(),
             clock_offset,
             sent_lineage: Vec::new(),
-            sent_followers_version: None,
+            sent_followers_rank: None,
             process: hello.process,
             next_send_at: now,
             next_heartbeat_at: now,
@@ -227,9 +227,10 @@ impl Stream {
         };
         // Read after the frames, so that it names each follower that may have got them.
         let followers = &node.get_record().followers;
-        if self.source.tracker.is_some() && self.sent_followers_version != Some(followers.version) {
+        let sends_followers = self.source.tracker.is_some() || !self.source.is_fetch;
+        if sends_followers && self.sent_followers_rank != Some(followers.get_rank()) {
             output.push_message(&Message::Followers(followers.clone()));
-            self.sent_followers_version = Some(followers.version);
+            self.sent_followers_rank = Some(followers.get_rank());
         }
         let timings = &node.options.timings;
         // Under load the quorum LSN travels with the next frames, and needs no message of its own.

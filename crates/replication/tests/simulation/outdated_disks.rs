@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{State, Unavailable};
+use waybill_replication::{AdminCommand, State, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, create_cluster};
@@ -72,6 +72,41 @@ fn rolled_back_primary_fetches_its_commits_from_a_follower_that_its_disk_does_no
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
     assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
     cluster.wait_for_convergence(FOLLOWER);
+}
+
+#[test]
+fn new_follower_gets_no_frame_until_an_earlier_follower_has_recorded_it() {
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);
+    cluster.set_reachable(FOLLOWER, false);
+    let later_follower = cluster.start_follower(PRIMARY);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_node(later_follower).get_database().is_none());
+    let error = cluster.get_last_error(later_follower);
+    assert!(error.contains("once one of 1 has recorded it"), "{error}");
+
+    cluster.set_reachable(FOLLOWER, true);
+    cluster.wait_for_convergence(later_follower);
+    cluster.crash_node(later_follower);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.assert_node_waits(PRIMARY, "followers 2,");
+}
+
+#[test]
+fn removal_of_the_only_follower_admits_a_new_one() {
+    for declines_vote in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.add_machine(FaultFileSystem::with_seed(1), Some(PRIMARY));
+        cluster.machines[FOLLOWER].options.declines_vote = declines_vote;
+        cluster.start_node(FOLLOWER).unwrap();
+        cluster.wait_for_convergence(FOLLOWER);
+        cluster.crash_node(FOLLOWER);
+        let later_follower = cluster.start_follower(PRIMARY);
+        cluster.run_for(Duration::from_secs(2));
+        assert!(!cluster.has_converged(later_follower));
+        let command = AdminCommand::RemoveVoter(FOLLOWER.to_string());
+        cluster.run_admin_command(PRIMARY, command).unwrap();
+        cluster.wait_for_convergence(later_follower);
+    }
 }
 
 #[test]

@@ -260,7 +260,7 @@ impl Support<'_> {
     fn includes_followers_of(&self, primary_id: NodeId) -> bool {
         let sets = self.supporters.iter().map(|state| &state.followers);
         let newest = (sets.filter(|set| set.primary_id == Some(primary_id)))
-            .max_by_key(|set| (set.term, set.version));
+            .max_by_key(|set| set.get_rank());
         (self.memberships.iter()).any(|logged| logged.membership.is_synchronous())
             || newest.is_none_or(|set| set.peers.iter().all(|peer| self.includes_follower(peer)))
     }
