@@ -42,14 +42,15 @@ impl AbsentFollowers {
         let previous = std::mem::take(&mut self.0);
         let mut dropped_ids = Vec::new();
         for Peer { node_id, address } in &record.followers.peers {
-            if is_connected(*node_id) {
+            if is_connected(*node_id) || record.unannounced_ids.contains(node_id) {
                 continue;
             }
             let (since, lsn) = *previous.get(node_id).unwrap_or(&(now, durable_lsn));
-            let is_covered =
-                now >= since + timeout && live.iter().any(|other| other.report.durable_lsn >= lsn);
+            let is_covered = live.iter().any(|other| other.report.durable_lsn >= lsn);
             let is_replaced = connected.iter().any(|peer| peer.address == *address);
-            if is_covered || is_replaced || removed_ids.contains(node_id) {
+            // A removed follower may run on, and needs time to connect after its announcement.
+            let is_obsolete = is_covered || removed_ids.contains(node_id);
+            if is_replaced || (is_obsolete && now >= since + timeout) {
                 dropped_ids.push(*node_id);
             } else {
                 self.0.insert(*node_id, (since, lsn));
