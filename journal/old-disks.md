@@ -64,15 +64,26 @@ The first version failed 31 of 800 seeds, 200 in each of four modes. Later runs 
 | A follower that is ahead proves that the primary is old | A clone held frames that its running original had yet to sync, and halted it | Such a follower waits |
 | Asynchronous changes of voters can always wait for the previous one | That one waited for an emptied voter, which could then never be replaced | A replacement does not wait |
 
-## Open
+## New followers
 
-`old-disks` still reports a cluster that waits in 4 of seeds 0 to 799, and no wrong answer. In 729 and 744 a destroyed clone is still a voter or
-a remembered follower when another node restarts. In 493 an asynchronous primary gets a disk with an earlier node id. In 220 a primary restarts with
-`--sync-followers 1` after its only follower was removed. Each needs an operator's command that the simulation does not give.
+At first a follower joined the set at once. If it connected while all members were cut off, an old disk of the primary did not wait for
+it, and served without the commits that only it held. No protocol avoids a wait here: the old disk and the members that it knows have
+exchanged nothing with the newcomer. So a new member gets frames only after an earlier one has stored a set that names it.
+The cost is that it waits while all earlier ones are down, unless it has the address of one.
 
-A follower joins the set without waiting for a member to store that. If it first connects while all members are cut off, an old disk of the primary
-does not wait for it. The commits that only it holds are then lost, and it halts the primary when it returns. Waiting would close this, but would
-keep a new follower out for as long as all earlier ones are down.
+| Wrong guess | Failure | Fix |
+|---|---|---|
+| A leaf is in the set by the time its relay fails | Two tests kill the relay right after the leaf serves. The primary then refused the leaf | Relays forward the set, and a leaf serves once it sees itself there |
+| A removed follower can be dropped as soon as it is absent | It was dropped in the step that announced it, forever: 23 of 800 seeds | It too gets an election timeout |
+| Each member has a stream from the primary | The only member was a leaf whose relay waited for that leaf: 3 of 1,600 seeds | The primary also sends the set in its calls |
+| Such a leaf could be kept from returning to its relay | It also gets there by a restart | Removed again |
+
+## Clusters that rightly wait
+
+About 1% of the `old-disks` seeds (15 of 1,600), 1 of 1,500 `failover` seeds and none of 1,500 `transitions` seeds end with a cluster that needs an
+override: a disk is gone for good, and another node restarts before it is replaced. They used to fail, so any change that shifted the
+schedule could break the tests. Such a run now ends early, but only if the awaited node no longer exists, and the tests bound their share.
+Using the override instead would make the model accept lost commits.
 
 ## A killed primary
 

@@ -116,12 +116,6 @@ impl NodeState {
                 (Role::Follower, ..) if shared.is_campaigning => {
                     return postpone("the upstream is a candidate");
                 }
-                // The prober has a live upstream, and this node may need it there to be announced.
-                (Role::Follower, ..)
-                    if hello.purpose == Purpose::Probe && shared.upstream_address.is_none() =>
-                {
-                    return reject("the upstream is a relay that has lost its own upstream");
-                }
                 (Role::Primary, ..) | (Role::Follower, Phase::Serving, None) => {}
                 (Role::Follower, Phase::Serving | Phase::CatchingUp { .. }, _) if is_fetch => {}
                 // An empty node learns only from the log who the primary is, which may need its vote.

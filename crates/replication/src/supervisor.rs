@@ -317,6 +317,13 @@ impl Supervisor {
                 return leader.pause_writes(now, reply);
             }
             (Action::PauseWrites, _) => return,
+            (Action::StoreFollowers(followers), _) => self.node.try_update_record(|record| {
+                if record.role == Role::Follower
+                    && followers.get_rank() > record.followers.get_rank()
+                {
+                    record.followers = followers;
+                }
+            }),
             (Action::Vote(ballot), role_state) if ballot.term > self.node.get_record().term => {
                 if matches!(role_state, RoleState::Lead(_)) {
                     tracing::info!(candidate = ballot.candidate.address, "stepping down");

@@ -74,12 +74,13 @@ impl Cluster {
         while !condition(self) {
             ensure!(
                 self.world.get_time() < deadline,
-                Convergence,
+                Progress,
                 "waited {PROGRESS_TIMEOUT:?} until {description}; {}",
                 self.describe_nodes()
             );
             if self.world.settings.failover.is_some() && self.world.choose_one_in(100) {
                 self.replace_missing_primary();
+                self.add_missing_voters();
             }
             self.run_steps(POLL_INTERVAL_STEPS)?;
         }

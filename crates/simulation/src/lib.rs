@@ -39,7 +39,7 @@ mod world;
 pub use bit_flips::sweep_bit_flips;
 pub use cluster::Cluster;
 pub use node::{CrashKind, DiskFault};
-pub use runner::{Failure, run_cases, run_seed};
+pub use runner::{Failure, WAITS_FOR_LOST_NODES, run_cases, run_seed};
 pub use settings::Settings;
 pub use sweep::sweep_disk_faults;
 pub use violation::{Check, Violation};

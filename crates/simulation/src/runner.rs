@@ -7,7 +7,7 @@ use std::sync::Once;
 use parking_lot::Mutex;
 
 use crate::faults::{FaultInjector, choose_disk_fault};
-use crate::{Cluster, Counters, Report, Result, Settings, Violation};
+use crate::{Check, Cluster, Counters, Report, Result, Settings, Violation};
 
 thread_local! {
     static CURRENT_CASE: RefCell<Option<String>> = const { RefCell::new(None) };
@@ -23,36 +23,49 @@ pub struct Failure {
     pub violation: Violation,
 }
 
+/// The event of a run that ends early, because its cluster rightly waits for a lost node.
+pub const WAITS_FOR_LOST_NODES: &str = "waits for a lost node";
+
 /// Runs a cluster under random faults, lets it converge, and finally damages a disk.
 pub fn run_seed(settings: Settings) -> Result<Report> {
     let mut cluster = Cluster::new(settings);
+    match run_faults(&mut cluster) {
+        Err(violation) if violation.check == Check::Progress && cluster.awaits_lost_node() => {
+            (cluster.world).record_event(WAITS_FOR_LOST_NODES, format_args!(""));
+        }
+        result => result?,
+    }
+    Ok(cluster.get_report().clone())
+}
+
+fn run_faults(cluster: &mut Cluster) -> Result {
     for index in 0..cluster.machines.len() {
         while cluster.world.choose_one_in(2) {
             let fault = choose_disk_fault(&mut cluster.world);
             cluster.plan_faults(index, [fault]);
         }
     }
-    let mut injector = FaultInjector::new(&mut cluster);
+    let mut injector = FaultInjector::new(cluster);
     let has_old_disks = cluster.world.settings.has_old_disks;
     if has_old_disks {
         // The rollback of a disk that was saved before the first follower is undetectable.
         cluster.check_liveness()?;
     }
     for _ in 0..cluster.world.settings.fault_count {
-        injector.run_until_fault(&mut cluster)?;
+        injector.run_until_fault(cluster)?;
         if has_old_disks {
-            injector.run_until_fault(&mut cluster)?;
-            injector.run_old_disk_scenario(&mut cluster)?;
+            injector.run_until_fault(cluster)?;
+            injector.run_old_disk_scenario(cluster)?;
         }
     }
     if cluster.world.settings.targets_transitions && !has_old_disks {
-        injector.restore_backups(&mut cluster)?;
+        injector.restore_backups(cluster)?;
     }
     cluster.check_liveness()?;
     if cluster.world.settings.failover.is_none() {
-        injector.run_with_stored_damage(&mut cluster)?;
+        injector.run_with_stored_damage(cluster)?;
     }
-    Ok(cluster.get_report().clone())
+    Ok(())
 }
 
 /// Runs each of `cases` on one of `thread_count` threads, until the first failure. Returns the sum

@@ -25,7 +25,9 @@ pub enum Check {
     OutdatedDiskRefused,
     /// Damage yields exactly the right data, or a corruption error that changes no file.
     DamageDetected,
-    /// Once the faults stop, the cluster accepts commits and all nodes reach the same state.
+    /// Once the faults stop, the cluster accepts commits and all nodes catch up.
+    Progress,
+    /// Nodes that have caught up have the same state.
     Convergence,
 }
 

@@ -2,16 +2,22 @@
 
 use std::ops::Range;
 
-use waybill_simulation::{Settings, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults};
+use waybill_simulation::{
+    Settings, WAITS_FOR_LOST_NODES, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults,
+};
 
 const THREAD_COUNT: usize = 2;
 
 /// Asserts that `seeds` violate no check, and that each of `expected_events` occurs in them. A change
 /// that makes the runs miss one of those paths would leave it unchecked.
 fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected_events: &[&str]) {
+    let seed_count = seeds.end - seeds.start;
     let run_case = |seed| run_seed(create_settings(seed)).map(|report| report.counters);
     let counters =
         run_cases(seeds, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
+    // Fewer than 1% of all seeds end so. More would hide a cluster that waits needlessly.
+    let wait_count = counters.get_count(WAITS_FOR_LOST_NODES);
+    assert!(wait_count <= seed_count / 20, "{counters}");
     for name in expected_events {
         assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
     }

@@ -16,7 +16,6 @@ use waybill_engine::Database;
 use waybill_wal::Lsn;
 
 use super::tracker::FollowerProgress;
-use crate::node_file::NodeRecord;
 use crate::{NodeId, NodeState, Peer};
 
 /// The members that have no connection: since when, and the last LSN that each may hold.
@@ -32,7 +31,11 @@ impl AbsentFollowers {
         database: &Database,
         live: &[FollowerProgress],
     ) {
-        announce_followers(node, live);
+        for follower in live {
+            if let Some(version) = follower.report.followers_version {
+                announce_followers(node, follower.peer.node_id, version);
+            }
+        }
         let (record, connected) = (node.get_record(), node.list_descendants());
         let is_connected = |node_id| connected.iter().any(|peer| peer.node_id == node_id);
         let memberships = database.get_memberships();
@@ -70,19 +73,16 @@ impl AbsentFollowers {
     }
 }
 
-/// Announces the new members if one of the `live` followers has stored the current set.
-fn announce_followers(node: &NodeState, live: &[FollowerProgress]) {
-    let is_stored = |record: &NodeRecord| {
-        live.iter().any(|follower| {
-            follower.report.followers_version == Some(record.followers.version)
-                && !record.unannounced_ids.contains(&follower.peer.node_id)
-        })
-    };
-    if !node.get_record().unannounced_ids.is_empty() {
-        node.try_update_record(|record| {
-            if is_stored(record) {
-                record.unannounced_ids.clear();
-            }
-        });
+/// Announces the new members, if the set of `version` that `node_id` has stored is the current one.
+pub(super) fn announce_followers(node: &NodeState, node_id: NodeId, version: u64) {
+    if node.get_record().unannounced_ids.is_empty() {
+        return;
     }
+    node.try_update_record(|record| {
+        if version == record.followers.version
+            && (record.list_announced_followers()).any(|peer| peer.node_id == node_id)
+        {
+            record.unannounced_ids.clear();
+        }
+    });
 }

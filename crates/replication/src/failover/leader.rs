@@ -12,7 +12,7 @@ use waybill_wal::Lsn;
 use super::enrollment::{
     LiveFollower, confirm_processes, is_live, plan_command, plan_enrollment, set_voter,
 };
-use super::follower_set::AbsentFollowers;
+use super::follower_set::{AbsentFollowers, announce_followers};
 use super::proof::describe_restarts;
 use super::quorum::{Standing, Tally};
 use super::survey::Survey;
@@ -190,7 +190,7 @@ impl Leader {
                 } else {
                     timings.reconnect_interval
                 };
-            survey.ask_nodes(now, Action::Describe, self.list_survey_addresses());
+            self.start_survey(now, survey);
         }
         self.watch_disk(now);
         let is_serving = self.start_serving();
@@ -202,6 +202,22 @@ impl Leader {
             false if is_serving && self.is_idle(now) => self.next_survey_at,
             false => self.next_review_at,
         }
+    }
+
+    /// Asks the absent nodes for their terms, and the followers to store a set with new members.
+    fn start_survey(&self, now: Duration, survey: &mut Survey) {
+        let (record, mut addresses) = (self.node.get_record(), self.list_survey_addresses());
+        let action = if self.tracker.is_none() || record.unannounced_ids.is_empty() {
+            Action::Describe
+        } else {
+            addresses.extend(
+                record
+                    .list_announced_followers()
+                    .map(|peer| peer.address.clone()),
+            );
+            Action::StoreFollowers(record.followers.clone())
+        };
+        survey.ask_nodes(now, action, addresses);
     }
 
     /// Starts an epoch in the node's own term, after the start-up check has got `reports`.
@@ -231,6 +247,9 @@ impl Leader {
             None => self.node.record_startup_answer(&self.database, state),
             Some(tracker) if state.term <= tracker.term => {
                 tracker.record_answer(state.peer.node_id, sent_at, state.applied_lsn);
+                if state.followers == self.node.get_record().followers {
+                    announce_followers(&self.node, state.peer.node_id, state.followers.version);
+                }
             }
             Some(_) => {}
         }
@@ -249,7 +268,15 @@ impl Leader {
         let answers = answers.chain([(&own_peer, self.node.process)]);
         let tally = Tally::new(&memberships.first()?.membership, answers);
         let absent = survey.describe_addresses(&tally.list_addresses(Standing::Absent));
-        Some(if self.database.is_synchronous() {
+        let newest = &memberships.last()?.membership;
+        Some(if newest.sync_follower_count >= newest.voters.len() {
+            format!(
+                "commits wait for {} synchronous followers, but only {} followers are voters; \
+                 start more, or run `waybill member add` for removed ones",
+                newest.sync_follower_count,
+                newest.voters.len() - 1
+            )
+        } else if self.database.is_synchronous() {
             format!(
                 "commits wait for more voters (absent: {absent}){}",
                 describe_restarts(&tally)

@@ -25,6 +25,8 @@ pub enum Action {
     Describe,
     /// A primary holds back new writes for a while, and finishes those in flight.
     PauseWrites,
+    /// Store the caller's set. It reaches a follower whose stream does not come from the caller.
+    StoreFollowers(FollowerSet),
     /// Enter the term of the ballot, and vote for its candidate if that is safe.
     Vote(Ballot),
 }

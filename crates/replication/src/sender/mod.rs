@@ -23,8 +23,9 @@ use crate::seed::SeedSource;
 use crate::{NodeState, Role};
 use stream::Stream;
 
-/// How long an answer is withheld while the node is about to be able to accept the follower.
-const MAX_POSTPONEMENT: Duration = Duration::from_millis(500);
+/// An answer is withheld for up to this fraction of the follower's timeout while the node is about
+/// to be able to accept the follower.
+const POSTPONEMENT_DIVISOR: u32 = 4;
 const POSTPONEMENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the caller of [`Sender::poll`] must do next.
@@ -302,12 +303,13 @@ impl Sender {
         hello: &Hello,
         received_at: Duration,
     ) -> Result<(), Failure> {
+        let max_delay = self.node.options.timings.upstream_timeout / POSTPONEMENT_DIVISOR;
         let (source, resume_after) = match self.node.admit_follower(hello)? {
             Admission::Accepted {
                 source,
                 resume_after,
             } => (source, resume_after),
-            Admission::Postponed(_) if now < received_at + MAX_POSTPONEMENT => return Ok(()),
+            Admission::Postponed(_) if now < received_at + max_delay => return Ok(()),
             Admission::Postponed(reason) => return fail(reason),
             Admission::Rejected(reason) => return Err(Failure::Close(reason)),
         };

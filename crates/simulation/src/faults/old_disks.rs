@@ -3,7 +3,7 @@
 //!
 //! Each scenario starts and ends with a converged cluster, so at most one disk is wrong at a time.
 //! Any other fault may accompany it. The operator uses no override, so the history must only grow
-//! and the cluster must converge by itself.
+//! and the cluster must converge by itself, unless it waits for a node that was destroyed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -170,7 +170,7 @@ impl FaultInjector {
     /// still survives the loss of the primary.
     fn run_quick_replacement(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let voter_count = roles.membership.voters.len();
-        if roles.target == roles.primary || voter_count < cluster.machines.len() {
+        if roles.target == roles.primary || voter_count != cluster.machines.len() {
             return Ok(());
         }
         let disk = create_disk(&mut cluster.world);
