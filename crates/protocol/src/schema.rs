@@ -38,7 +38,7 @@ impl ColumnType {
 pub enum LogMode {
     /// The whole row.
     Rows,
-    /// The whole row or only some columns.
+    /// Only some columns, if that is much shorter.
     Changes,
 }
 

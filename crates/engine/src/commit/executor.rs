@@ -1,8 +1,8 @@
 //! Runs the operations of one transaction against reconciled rows and encodes their effects.
 
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
-use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion};
-use waybill_store::StagedView;
+use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion, LogMode};
+use waybill_store::{EntryValue, StagedView};
 use waybill_wal::Lsn;
 
 use super::Span;
@@ -11,6 +11,7 @@ use super::batch::{CommitBatch, RowSlot, Transaction};
 use super::columns::check_row_size;
 use super::recent_writes::RecentWrites;
 use crate::catalog::Catalog;
+use crate::format::operand::encode_update;
 use crate::format::patch::{Assignment, decode_patch, patch_row};
 use crate::format::reader::get_row_version;
 use crate::format::record::Record;
@@ -32,6 +33,8 @@ enum RowState {
     Read(Option<(Lsn, Span)>),
     /// The after-image; `None` if the row is deleted.
     Written(Option<Span>),
+    /// The after-image of a row that only updates have changed, and what they started from.
+    Updated { row: Span, original: (Lsn, Span) },
 }
 
 /// The state that a transaction runs against.
@@ -51,6 +54,7 @@ pub struct Executor {
     rows: Vec<RowState>,
     values: Vec<u8>,
     merged_row: Vec<u8>,
+    operand: Vec<u8>,
     /// The row index that holds the table and start of each deleted range, and its end.
     deleted_ranges: Vec<(usize, Span)>,
     /// The row indexes by table and key. The first range delete fills it.
@@ -93,7 +97,7 @@ impl Executor {
                     )
                 })?;
         }
-        self.encode_records(slots, &batch.arena);
+        self.encode_records(context.catalog, slots, &batch.arena);
         if self.records.len() > MAX_REQUEST_BYTES {
             return Err(Error::invalid(format_args!(
                 "the after-images have {} bytes, the limit is {MAX_REQUEST_BYTES}; use an import",
@@ -255,19 +259,14 @@ impl Executor {
         match self.rows[row_index] {
             RowState::Read(image) => return Ok(image),
             RowState::Written(value) => return Ok(value.map(|value| (Lsn::MAX, value))),
+            RowState::Updated { row, .. } => return Ok(Some((Lsn::MAX, row))),
             RowState::Untouched => {}
         }
         let arena = &context.batch.arena;
         let image =
             (context.recent_writes).reconcile(slot, arena, context.prefetch_lsn, context.import)?;
         self.add_work(image.as_ref().map_or(0, |image| image.1.len()))?;
-        // An after-image is logged, and rows in the log have no trailer.
-        let image = image.map(|(version, row)| {
-            (
-                version,
-                Span::append(&mut self.values, split_trailer(&row).0),
-            )
-        });
+        let image = image.map(|(version, row)| (version, Span::append(&mut self.values, &row)));
         self.rows[row_index] = RowState::Read(image);
         Ok(image)
     }
@@ -288,8 +287,13 @@ impl Executor {
         patch_row(base.get_bytes(&self.values), patch, &mut self.merged_row);
         check_row_size(&self.merged_row)?;
         self.add_work(self.merged_row.len())?;
-        self.rows[row_index] =
-            RowState::Written(Some(Span::append(&mut self.values, &self.merged_row)));
+        let row = Span::append(&mut self.values, &self.merged_row);
+        self.rows[row_index] = match self.rows[row_index] {
+            RowState::Read(Some(original)) | RowState::Updated { original, .. } => {
+                RowState::Updated { row, original }
+            }
+            _ => RowState::Written(Some(row)),
+        };
         Ok(())
     }
 
@@ -354,7 +358,7 @@ impl Executor {
         Ok(())
     }
 
-    fn encode_records(&mut self, slots: &[RowSlot], arena: &[u8]) {
+    fn encode_records(&mut self, catalog: &Catalog, slots: &[RowSlot], arena: &[u8]) {
         for &(row_index, before) in &self.deleted_ranges {
             let RowSlot { table, key, .. } = slots[row_index];
             Record::DeleteRange {
@@ -364,11 +368,43 @@ impl Executor {
             }
             .encode(&mut self.records);
         }
-        for (slot, value) in list_written_rows(slots, &self.rows, &self.values) {
+        for (slot, state) in slots.iter().zip(&mut self.rows) {
+            let value = match *state {
+                RowState::Untouched | RowState::Read(_) => continue,
+                RowState::Written(row) => row.map(|row| row.get_bytes(&self.values)).into(),
+                RowState::Updated {
+                    mut row,
+                    original: (version, original),
+                } => {
+                    let (columns, _) = split_trailer(row.get_bytes(&self.values));
+                    row.end = row.start + columns.len();
+                    let (operand, trailer) = (&mut self.operand, &mut self.merged_row);
+                    operand.clear();
+                    trailer.clear();
+                    let original = (version, original.get_bytes(&self.values));
+                    let value = if catalog.get_log_mode(slot.table) == LogMode::Changes
+                        && encode_update(original, columns, operand, trailer)
+                    {
+                        let start = self.values.len();
+                        self.values.extend_from_within(row.start..row.end);
+                        self.values.extend_from_slice(trailer);
+                        row = Span {
+                            start,
+                            end: self.values.len(),
+                        };
+                        EntryValue::Merge(&operand[..])
+                    } else {
+                        EntryValue::Put(row.get_bytes(&self.values))
+                    };
+                    // Later commits must see the trailer that the store will compute.
+                    *state = RowState::Written(Some(row));
+                    value
+                }
+            };
             Record::Row {
                 table: slot.table,
                 key: slot.key.get_bytes(arena),
-                value: value.into(),
+                value,
             }
             .encode(&mut self.records);
             self.record_ends.push(self.records.len());

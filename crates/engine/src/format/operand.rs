@@ -108,10 +108,6 @@ impl<'a> Operand<'a> {
 /// operand, appends that to `operand`, and appends the trailer of the new stored row to `trailer`.
 /// Appends nothing and returns `false` if the whole row should be logged instead.
 #[inline]
-#[cfg_attr(
-    not(test),
-    expect(dead_code, reason = "commits log whole rows; see journal/operands.md")
-)]
 pub fn encode_update(
     (old_version, old_row): (Lsn, &[u8]),
     new_columns: &[u8],

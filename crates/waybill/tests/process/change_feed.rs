@@ -380,11 +380,7 @@ fn partial_change_needs_consent_unless_the_table_logs_rows() {
     let text = "x".repeat(20_000);
     connection.execute_for_number("TABLE.CREATE u n INT m INT s TEXT");
     let lsn = connection.execute_for_number(&format!("COMMIT - PUT u a 2 m 1 s {text}"));
-    let import_id = connection.execute_for_number("IMPORT.BEGIN");
-    connection.execute(&format!(
-        "IMPORT.PART {import_id} 0 MERGE u a 1 n 7 NULL 1 m"
-    ));
-    connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 1"));
+    connection.execute_for_number("COMMIT - UPDATE u a 1 n 7 NULL 1 m");
     let error = connection.execute(&format!("FEED.READ {lsn}"));
     assert_contains(&error, "pass PARTIAL");
     assert_contains(&error, "TABLE.SETLOG u ROWS");
