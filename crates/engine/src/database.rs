@@ -20,8 +20,8 @@ use crate::recovery::{Recovered, recover};
 use crate::replay::CheckpointMetadata;
 use crate::runtime::signal::Signals;
 use crate::{
-    Catalog, Clock, CommitBatch, DatabaseOptions, DiskLevel, Epoch, PendingOutcomes,
-    STORE_DIRECTORY_NAME, Stage, View, WriteRequest,
+    Catalog, Clock, CommitBatch, CompletionQueue, DatabaseOptions, DiskLevel, Epoch,
+    PendingOutcomes, STORE_DIRECTORY_NAME, Stage, View, WriteRequest,
 };
 
 /// A durable checkpoint whose files stay on disk while this value exists.
@@ -347,7 +347,24 @@ impl Database {
     /// [`CommitBatch::add_commit`] notes, and so do the other writes. Commits should be prefetched.
     /// The caller bounds the memory of its outstanding requests.
     pub fn submit(&self, request: WriteRequest) -> PendingOutcomes {
-        let (submission, outcomes) = Submission::new(request);
+        self.enqueue_submission(request, None)
+    }
+
+    /// As [`Self::submit`], with the outcomes delivered through `queue`.
+    pub fn submit_with_queue(
+        &self,
+        request: WriteRequest,
+        queue: &CompletionQueue,
+    ) -> PendingOutcomes {
+        self.enqueue_submission(request, Some(queue.clone()))
+    }
+
+    fn enqueue_submission(
+        &self,
+        request: WriteRequest,
+        queue: Option<CompletionQueue>,
+    ) -> PendingOutcomes {
+        let (submission, outcomes) = Submission::new(request, queue);
         let mut submissions = self.pipeline.submissions.lock();
         if self.pipeline.is_abandoned.load(SeqCst) {
             return outcomes;

@@ -37,7 +37,9 @@ mod write_load;
 
 pub use catalog::{Catalog, Table};
 pub use clock::{Clock, SystemClock};
-pub use commit::{ClientId, CommitBatch, ImportPart, Outcome, PendingOutcomes, WriteRequest};
+pub use commit::{
+    ClientId, CommitBatch, CompletionQueue, ImportPart, Outcome, PendingOutcomes, WriteRequest,
+};
 pub use database::{CheckpointPin, Database};
 pub use digest::compute_digest;
 pub use disk_space::{DiskLevel, release_reserve_file};

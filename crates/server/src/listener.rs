@@ -11,7 +11,7 @@ use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 
-use waybill_engine::ThreadClass;
+use waybill_engine::{CompletionQueue, ThreadClass};
 
 use crate::ServerError;
 use crate::connection::serve_connection;
@@ -113,22 +113,24 @@ pub async fn accept_connections(mut listener: Listener, context: &Arc<ServerCont
     let thread_count = context.options.get_io_thread_count();
     let threads = match (0..thread_count)
         .map(|_| start_io_thread())
-        .collect::<io::Result<Vec<Handle>>>()
+        .collect::<io::Result<Vec<_>>>()
     {
         Ok(threads) => threads,
         Err(error) => return error,
     };
-    for thread in threads.iter().cycle() {
+    for (thread, completion_queue) in threads.iter().cycle() {
         let (socket, address) = listener.accept_socket().await;
         let socket = socket.into_std();
         let Some(slot) = context.clients.admit_connection(address).await else {
             continue;
         };
         let client = slot.client.clone();
-        let context = context.clone();
+        let (context, completion_queue) = (context.clone(), completion_queue.clone());
         let task = thread.spawn(async move {
-            let serve =
-                async { serve_connection(TcpStream::from_std(socket?)?, slot, &context).await };
+            let serve = async {
+                let socket = TcpStream::from_std(socket?)?;
+                serve_connection(socket, slot, &context, completion_queue).await
+            };
             if let Err(error) = serve.await {
                 tracing::debug!(%error, "connection failed");
             }
@@ -138,7 +140,7 @@ pub async fn accept_connections(mut listener: Listener, context: &Arc<ServerCont
     unreachable!("there is at least one I/O thread")
 }
 
-fn start_io_thread() -> io::Result<Handle> {
+fn start_io_thread() -> io::Result<(Handle, CompletionQueue)> {
     let runtime = Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREAD_COUNT)
@@ -146,11 +148,13 @@ fn start_io_thread() -> io::Result<Handle> {
         .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
         .build()?;
     let handle = runtime.handle().clone();
+    let (completion_queue, delivery) = CompletionQueue::new();
+    runtime.spawn(delivery);
     std::thread::Builder::new()
         .name("io".into())
         .spawn(move || {
             ThreadClass::Foreground.apply();
             runtime.block_on(std::future::pending::<()>());
         })?;
-    Ok(handle)
+    Ok((handle, completion_queue))
 }

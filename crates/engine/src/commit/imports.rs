@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tokio::sync::oneshot;
 use waybill_protocol::limits::MAX_MERGED_VALUE_BYTES;
 use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, RowAction};
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
 use super::columns::{encode_patch, encode_row};
-use super::{Completion, Outcome, Outcomes, SequencerInput};
+use super::completion::OutcomeSender;
+use super::{Completion, Outcome, SequencerInput};
 use crate::DatabaseOptions;
 use crate::catalog::{Catalog, Table};
 use crate::format::operand::Operand;
@@ -146,7 +146,7 @@ struct OpenImport {
 struct QueuedPart {
     part: ImportPart,
     logged_length: usize,
-    sender: oneshot::Sender<Outcomes>,
+    sender: OutcomeSender,
 }
 
 /// The open imports of one epoch.
@@ -260,7 +260,7 @@ impl OpenImports {
     }
 
     /// Queues an accepted part for [`Self::log_queued_parts`].
-    pub fn queue_part(&mut self, part: ImportPart, sender: oneshot::Sender<Outcomes>) {
+    pub fn queue_part(&mut self, part: ImportPart, sender: OutcomeSender) {
         self.queue.push_back(QueuedPart {
             part,
             logged_length: 0,
@@ -322,6 +322,7 @@ impl OpenImports {
                 lsn: builder.get_last().lsn,
                 outcomes,
                 sender,
+                batch: None,
             });
         }
     }

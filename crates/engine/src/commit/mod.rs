@@ -9,6 +9,7 @@ mod backlog;
 mod batch;
 mod budget;
 mod columns;
+mod completion;
 mod executor;
 mod imports;
 mod prefetch;
@@ -21,12 +22,13 @@ pub use backlog::ClientId;
 pub(crate) use backlog::LoadRequest;
 pub use batch::CommitBatch;
 pub(crate) use budget::ReadSetBudget;
+pub(crate) use completion::Completion;
+pub use completion::{CompletionQueue, PendingOutcomes};
 pub use imports::ImportPart;
 pub(crate) use recent_writes::PrefetchPins;
 pub(crate) use sequencer::{Sequencer, SequencerInput};
-use submission::Outcomes;
-pub(crate) use submission::{Completion, Submission};
-pub use submission::{Outcome, PendingOutcomes, WriteRequest};
+pub(crate) use submission::Submission;
+pub use submission::{Outcome, WriteRequest};
 
 /// A range of bytes in an arena.
 #[derive(Clone, Copy, Debug, Default)]

@@ -9,11 +9,12 @@ use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Lsn};
 
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
+use super::completion::Outcomes;
 use super::executor::{ExecutionContext, Executor};
 use super::imports::OpenImports;
 use super::recent_writes::{PrefetchPins, RecentWrites};
 use super::uptime::UptimeClock;
-use super::{Completion, Outcome, Outcomes, Submission, WriteRequest};
+use super::{Completion, Outcome, Submission, WriteRequest};
 use crate::DatabaseOptions;
 use crate::catalog::{Catalog, SchemaPlan};
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
@@ -171,6 +172,10 @@ impl Sequencer {
         }
         self.imports
             .log_queued_parts(&mut self.builder, input, &mut completions);
+        // The I/O threads write to the counter of the pin too, so it is released in one burst.
+        completions
+            .iter_mut()
+            .for_each(Completion::release_read_set);
         self.recent_writes
             .drop_unneeded_writes(input.applied_lsn, input.prefetch_pins);
         completions
@@ -253,8 +258,12 @@ impl Sequencer {
             sender,
         } = submission;
         let builder = &mut self.builder;
+        let mut sequenced_batch = None;
         let outcomes = match request {
-            WriteRequest::Commits(_) => outcomes,
+            WriteRequest::Commits(batch) => {
+                sequenced_batch = Some(batch);
+                outcomes
+            }
             WriteRequest::BeginImport => {
                 vec![
                     input
@@ -280,6 +289,7 @@ impl Sequencer {
             lsn: self.builder.get_last().lsn,
             outcomes,
             sender,
+            batch: sequenced_batch,
         });
         None
     }
@@ -294,7 +304,6 @@ impl Sequencer {
     ) {
         let read_set = batch.read_set.as_ref().expect("the batch is loaded");
         let work_limit = self.get_work_bytes() + TURN_BYTES;
-        outcomes.reserve_exact(batch.commits.len() - outcomes.len());
         for commit in &batch.commits[outcomes.len()..read_set.end_commit_index] {
             outcomes.push(self.sequence_commit(input, batch, read_set.lsn, commit));
             if self.get_work_bytes() >= work_limit {

@@ -1,13 +1,10 @@
-//! A write on its way from a connection to the sequencer, and its outcomes on their way back.
+//! A write on its way from a connection to the sequencer.
 
-use std::pin::Pin;
-use std::task::{Context, Poll};
-
-use tokio::sync::oneshot;
-use waybill_protocol::{Error, ErrorCode};
+use waybill_protocol::Error;
 use waybill_wal::Lsn;
 
-use super::{CommitBatch, ImportPart};
+use super::completion::{OutcomeSender, Outcomes};
+use super::{CommitBatch, Completion, CompletionQueue, ImportPart, PendingOutcomes};
 
 /// The successful result of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,31 +32,24 @@ pub enum WriteRequest {
     AbortImport(u64),
 }
 
-pub(super) type Outcomes = Vec<Result<Outcome, Error>>;
-
 /// A request that waits for the sequencer.
 pub(crate) struct Submission {
     pub request: WriteRequest,
     /// The outcomes of the commits that earlier turns have sequenced.
     pub outcomes: Outcomes,
-    pub(super) sender: oneshot::Sender<Outcomes>,
+    pub(super) sender: OutcomeSender,
 }
 
 impl Submission {
-    pub fn new(request: WriteRequest) -> (Self, PendingOutcomes) {
-        let (sender, receiver) = oneshot::channel();
+    pub fn new(request: WriteRequest, queue: Option<CompletionQueue>) -> (Self, PendingOutcomes) {
         let outcome_count = request.get_outcome_count();
-        (
-            Self {
-                request,
-                outcomes: Vec::new(),
-                sender,
-            },
-            PendingOutcomes {
-                receiver,
-                outcome_count,
-            },
-        )
+        let (sender, pending) = OutcomeSender::new(outcome_count, queue);
+        let submission = Self {
+            request,
+            outcomes: Vec::with_capacity(outcome_count),
+            sender,
+        };
+        (submission, pending)
     }
 
     /// Starts moving the request from the cache of the core that built it. Done for many requests
@@ -83,8 +73,9 @@ impl Submission {
             lsn: 0,
             outcomes,
             sender: self.sender,
+            batch: None,
         }
-        .send();
+        .deliver();
     }
 }
 
@@ -103,50 +94,5 @@ impl WriteRequest {
             Self::Commits(batch) => batch.get_commit_count(),
             _ => 1,
         }
-    }
-}
-
-/// Outcomes that are withheld until the frame at `lsn` is applied. Errors and duplicates are
-/// withheld too, because they can rest on a commit that is not durable yet.
-pub(crate) struct Completion {
-    pub lsn: Lsn,
-    pub(super) outcomes: Outcomes,
-    pub(super) sender: oneshot::Sender<Outcomes>,
-}
-
-impl Completion {
-    /// Returns whether an outcome says more than that the client should try again.
-    pub fn depends_on_state(&self) -> bool {
-        let is_retry = |error: &Error| error.code == ErrorCode::TryAgain;
-        !self
-            .outcomes
-            .iter()
-            .all(|outcome| outcome.as_ref().is_err_and(is_retry))
-    }
-
-    pub fn send(self) {
-        // An error means that the client has disconnected.
-        let _ = self.sender.send(self.outcomes);
-    }
-}
-
-/// Resolves to one result per command of a [`WriteRequest`], once those are durable and visible.
-#[derive(Debug)]
-pub struct PendingOutcomes {
-    receiver: oneshot::Receiver<Outcomes>,
-    outcome_count: usize,
-}
-
-impl Future for PendingOutcomes {
-    type Output = Outcomes;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcomes> {
-        Pin::new(&mut self.receiver).poll(context).map(|result| {
-            result.unwrap_or_else(|_| {
-                let message =
-                    "the node stopped before the write was confirmed; resend it with the same id";
-                vec![Err(Error::new(ErrorCode::Unknown, message)); self.outcome_count]
-            })
-        })
     }
 }

@@ -189,6 +189,6 @@ impl Database {
         let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);
         let completions: Vec<Completion> = queue.drain(..count).collect();
         drop(queue);
-        completions.into_iter().for_each(Completion::send);
+        Completion::send_all(completions);
     }
 }

@@ -182,9 +182,10 @@ impl Session<'_> {
 
     fn submit_to(&mut self, database: &Database, request: WriteRequest, start_time: Instant) {
         let size_bytes = request.get_size_bytes();
+        let outcomes = database.submit_with_queue(request, &self.completion_queue);
         self.transport
             .replies
-            .push_write(database.submit(request), size_bytes, start_time);
+            .push_write(outcomes, size_bytes, start_time);
     }
 
     /// Waits until all earlier writes of the connection have their outcome.
