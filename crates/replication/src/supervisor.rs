@@ -229,7 +229,12 @@ impl Supervisor {
 
     fn handle_answer(&mut self, now: Duration, sent_at: Duration, state: &MemberState) {
         self.node.record_addresses(state);
-        self.handle_term(now, &state.peer, state.term);
+        // The ballot of a switchover is on its way, and a node that has entered its term cannot vote.
+        let awaits_ballot = state.role == ReportedRole::Follower
+            && matches!(&self.role_state, RoleState::Lead(leader) if leader.is_paused());
+        if !awaits_ballot {
+            self.handle_term(now, &state.peer, state.term);
+        }
         let RoleState::Lead(leader) = &self.role_state else {
             return self.node.advance_quorum_lsn_from_peer(state);
         };

@@ -333,13 +333,15 @@ impl FailureDetector {
         }
         self.electable_since = Some(electable_since);
         // The most advanced voter goes first, which avoids both a split vote and a log transfer.
-        let is_better = |state: &&&MemberState| {
-            membership.find_voter(state.peer.node_id).is_some()
+        // One that gives no pre-vote counts too: it may already be a candidate.
+        let is_better = |state: &&MemberState| {
+            state.role == ReportedRole::Follower
+                && membership.find_voter(state.peer.node_id).is_some()
                 && (state.log, state.is_resuming, state.peer.node_id)
                     > (own.log, own.is_resuming, node_id)
         };
         let turn_count =
-            supporters.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());
+            answers.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());
         let start_time =
             electable_since + turn_count * self.node.options.timings.election_timeout / 2;
         // After a restart of the whole cluster, the others leave time for the former primary.

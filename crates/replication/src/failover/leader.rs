@@ -318,6 +318,10 @@ impl Leader {
         self.node.list_addresses(peers)
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.pause.is_some()
+    }
+
     /// Holds back new writes, so that a candidate can fetch the whole log.
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
         self.database.set_writes_paused(true);
