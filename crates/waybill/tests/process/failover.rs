@@ -280,7 +280,9 @@ fn rolling_restart_with_switchovers_loses_no_request_in_either_mode() {
     for sync_follower_count in [0, 1] {
         let mut nodes: [_; 3] = start_cluster(sync_follower_count, "--election-timeout 5s");
         let count = run_with_load(list_addresses(&nodes), |wait_for_commits| {
-            for (old_index, new_index) in [(0, 1), (1, 2), (2, 0)] {
+            let mut old_index = 0;
+            for _ in 0..nodes.len() {
+                let new_index = (old_index + 1) % nodes.len();
                 let output = promote_node(&nodes[new_index], "").expect_status(0);
                 assert_contains(&output.stdout, "no acknowledged commit is lost");
                 wait_for_commits();
@@ -289,11 +291,14 @@ fn rolling_restart_with_switchovers_loses_no_request_in_either_mode() {
                     nodes[index].kill();
                     nodes[index].start();
                 }
-                assert!(is_serving_primary(&nodes[new_index]));
+                // Synchronous followers may elect one of themselves before the primary is back.
+                assert!(sync_follower_count > 0 || is_serving_primary(&nodes[new_index]));
+                let primary = wait_for_primary(&nodes);
+                old_index = nodes.element_offset(primary).unwrap();
             }
         });
         assert_all_count(&nodes, count);
-        // A restarted synchronous primary is elected again.
+        // The restart of a synchronous primary takes one election.
         let expected_term = 4 + 3 * sync_follower_count as u64;
         assert_eq!(nodes[0].connect().get_info_number("term"), expected_term);
     }
