@@ -159,6 +159,7 @@ impl Supervisor {
                     Ok(Message::Close(CloseReason::MissingDatabase(_))) => {
                         self.node
                             .update_startup_check(|check| check.record_lost_disk(&call.address));
+                        self.node.drop_emptied_follower(&call.address);
                         false
                     }
                     Ok(_) => false,

@@ -16,7 +16,7 @@ use waybill_engine::Database;
 use waybill_wal::Lsn;
 
 use super::tracker::FollowerProgress;
-use crate::{NodeId, NodeState, Peer};
+use crate::{NodeId, NodeState, Peer, Role};
 
 /// The members that have no connection: since when, and the last LSN that each may hold.
 #[derive(Default)]
@@ -33,7 +33,7 @@ impl AbsentFollowers {
     ) {
         for follower in live {
             if let Some(version) = follower.report.followers_version {
-                announce_followers(node, follower.peer.node_id, version);
+                announce_followers(node, &follower.peer, version);
             }
         }
         let (record, connected) = (node.get_record(), node.list_descendants());
@@ -73,16 +73,33 @@ impl AbsentFollowers {
     }
 }
 
-/// Announces the new members, if the set of `version` that `node_id` has stored is the current one.
-pub(super) fn announce_followers(node: &NodeState, node_id: NodeId, version: u64) {
+/// Announces the new members, if the set of `version` that `follower` has stored is the current one.
+pub(super) fn announce_followers(node: &NodeState, follower: &Peer, version: u64) {
     if node.get_record().unannounced_ids.is_empty() {
         return;
     }
     node.try_update_record(|record| {
-        if version == record.followers.version
-            && (record.list_announced_followers()).any(|peer| peer.node_id == node_id)
-        {
+        if version == record.followers.version && record.is_announced(follower) {
             record.unannounced_ids.clear();
         }
     });
+}
+
+impl NodeState {
+    /// Drops the member at `address`, where a node without the database has answered, if new
+    /// members wait for it. That node may itself wait for one of them as its relay.
+    pub(crate) fn drop_emptied_follower(&self, address: &str) {
+        let is_connected = self
+            .list_descendants()
+            .iter()
+            .any(|peer| peer.address == address);
+        self.try_update_record(|record| {
+            if record.role == Role::Primary && !record.unannounced_ids.is_empty() && !is_connected {
+                let is_emptied = |peer: &Peer| peer.address == address;
+                if record.list_announced_followers().any(is_emptied) {
+                    record.update_followers(|peers| peers.retain(|peer| !is_emptied(peer)));
+                }
+            }
+        });
+    }
 }

@@ -248,7 +248,7 @@ impl Leader {
             Some(tracker) if state.term <= tracker.term => {
                 tracker.record_answer(state.peer.node_id, sent_at, state.applied_lsn);
                 if state.followers == self.node.get_record().followers {
-                    announce_followers(&self.node, state.peer.node_id, state.followers.version);
+                    announce_followers(&self.node, &state.peer, state.followers.version);
                 }
             }
             Some(_) => {}

@@ -168,12 +168,15 @@ impl NodeRecord {
         (self.followers.peers.iter()).filter(|peer| !self.unannounced_ids.contains(&peer.node_id))
     }
 
-    /// Adds `follower` to the followers of a primary, or updates its address. An old disk also
-    /// waits for the address of a member, so the successor at that address needs no announcement.
+    /// Returns whether an old disk would wait for `follower`, under its node id or its address.
+    pub fn is_announced(&self, follower: &Peer) -> bool {
+        (self.list_announced_followers())
+            .any(|peer| peer.node_id == follower.node_id || peer.address == follower.address)
+    }
+
+    /// Adds `follower` to the followers of a primary, or updates its address.
     pub fn add_follower(&mut self, follower: &Peer) {
-        let is_known =
-            |peer: &Peer| peer.node_id == follower.node_id || peer.address == follower.address;
-        let is_announced = self.list_announced_followers().any(is_known);
+        let is_announced = self.is_announced(follower);
         self.unannounced_ids.retain(|&id| id != follower.node_id);
         if !is_announced {
             self.unannounced_ids.push(follower.node_id);

@@ -92,6 +92,19 @@ fn new_follower_gets_no_frame_until_an_earlier_follower_has_recorded_it() {
 }
 
 #[test]
+fn emptied_relay_does_not_wait_for_its_emptied_leaf() {
+    let mut cluster = Cluster::new();
+    cluster.add_follower(PRIMARY);
+    let leaf = cluster.add_follower(FOLLOWER);
+    cluster.crash_node(FOLLOWER);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.restart_node(leaf, Some(FaultFileSystem::with_seed(7)));
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(8)));
+    cluster.wait_for_convergence(FOLLOWER);
+    cluster.wait_for_convergence(leaf);
+}
+
+#[test]
 fn removal_of_the_only_follower_admits_a_new_one() {
     for declines_vote in [false, true] {
         let mut cluster = Cluster::new();
