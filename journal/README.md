@@ -14,6 +14,7 @@ current ones.
 | | [Log retention](log-retention.md) | How does a 60 s backlog resume at any rate, on a bounded disk? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
+| | [Commit ids](commit-ids.md) | How is a repeated id found without a row for each? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
 | | [Import pacing](import-pacing.md) | How fast may an import run beside commits? |
@@ -22,6 +23,7 @@ current ones.
 | | [Row cache](row-cache.md) | How could rows and prefixes be cached? |
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
+| | [Memory plan](memory-plan.md) | How do the caches get most of the limit? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
 | | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |

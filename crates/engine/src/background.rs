@@ -120,6 +120,15 @@ impl Database {
         self.store.run_compaction()
     }
 
+    pub(crate) fn run_id_maintenance(&self) -> Result<bool, StorageError> {
+        // An asynchronous follower looks up no id before an operator promotes it. With little memory,
+        // its reads need the space more, and loading the tags then takes well under a second.
+        let holds_tags = !self.is_follower()
+            || self.is_synchronous()
+            || self.options.get_memory_plan().is_large();
+        self.commit_ids.run_maintenance(holds_tags)
+    }
+
     pub(crate) fn run_maintenance(&self) -> Result<bool, StorageError> {
         // A read only records the damage that it finds; this logs it.
         if let Some(error) = self.get_corruption() {
@@ -172,7 +181,8 @@ impl Database {
     fn divide_memory(&self, cache_scale: &MutexGuard<'_, f64>) {
         let plan = self.options.get_memory_plan();
         let memtable_bytes = plan.get_memtable_bytes(self.get_checkpoint_scale());
-        let cache_bytes = plan.get_cache_bytes(memtable_bytes) as f64 * **cache_scale;
+        let cache_bytes =
+            plan.get_cache_bytes(memtable_bytes, self.get_commit_id_bytes()) as f64 * **cache_scale;
         self.store.set_checkpoint_bytes(memtable_bytes);
         self.store.set_cache_bytes(cache_bytes as u64);
     }

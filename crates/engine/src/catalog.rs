@@ -12,10 +12,6 @@ use waybill_wal::Lsn;
 use crate::format::FormatError;
 use crate::format::schema::{self, SchemaChange};
 
-/// The hidden table that maps the hash of a commit id to the fingerprint of its operations. The
-/// version of a row is the LSN of that commit.
-pub(crate) const COMMIT_ID_TABLE: TableId = 0;
-
 /// A table with more columns finds them by hash.
 const LINEAR_SEARCH_COLUMN_COUNT: usize = 16;
 

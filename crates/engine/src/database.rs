@@ -13,6 +13,7 @@ use waybill_wal::{DatabaseId, FrameBatch, Log, LogPosition, Lsn};
 
 use crate::background::Background;
 use crate::commit::Submission;
+use crate::commit_ids::CommitIds;
 use crate::disk_space::DiskSpace;
 use crate::pipeline::{Pipeline, Role};
 use crate::progress::PublishedLsn;
@@ -64,6 +65,7 @@ pub struct Database {
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) log: Arc<Log>,
     pub(crate) store: Arc<Store<Catalog>>,
+    pub(crate) commit_ids: Arc<CommitIds>,
     pub(crate) pipeline: Pipeline,
     pub(crate) background: Background,
     pub(crate) disk_space: DiskSpace,
@@ -86,11 +88,12 @@ impl Database {
         let Recovered {
             log,
             store,
+            commit_ids,
             replayer,
             gate,
         } = recover(file_system, directory, database_id, &options)?;
         let (last_lsn, applied_lsn) = (log.report.last.lsn, replayer.get_state().position.lsn);
-        store.set_expiry_lsn(replayer.get_state().commit_ids.expiry_lsn);
+        commit_ids.set_expiry_lsn(replayer.get_state().commit_ids.expiry_lsn);
         let database = Self {
             file_system: file_system.clone(),
             directory: directory.to_owned(),
@@ -99,6 +102,7 @@ impl Database {
             clock,
             log: log.log.clone(),
             store,
+            commit_ids,
             pipeline: Pipeline::new(log, replayer, gate, &options),
             options,
             signals: Signals::default(),
@@ -149,6 +153,11 @@ impl Database {
     /// Returns the counters of the store.
     pub fn get_store_statistics(&self) -> StoreStatistics {
         self.store.get_statistics()
+    }
+
+    /// Returns the memory that the index of the commit ids takes from the caches.
+    pub fn get_commit_id_bytes(&self) -> u64 {
+        self.commit_ids.get_reserved_bytes()
     }
 
     /// Follows the LSN of the last witnessed frame.
@@ -339,7 +348,7 @@ impl Database {
         let pin = self.pipeline.prefetch_pins.load_full();
         let budget = &self.pipeline.read_set_budget;
         batch
-            .prefetch(pin, &self.load_view(), io_mode, budget)
+            .prefetch(pin, &self.load_view(), &self.commit_ids, io_mode, budget)
             .is_ok()
     }
 

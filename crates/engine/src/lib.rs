@@ -15,6 +15,7 @@ mod background;
 mod catalog;
 mod clock;
 mod commit;
+mod commit_ids;
 mod database;
 mod digest;
 mod disk_space;

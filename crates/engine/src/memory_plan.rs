@@ -106,9 +106,16 @@ impl MemoryPlan {
         (scaled_bytes as u64).min(self.get_pool_bytes() / 5)
     }
 
-    /// Returns what memtables that are sealed at `memtable_bytes` leave to the caches.
-    pub(crate) fn get_cache_bytes(self, memtable_bytes: u64) -> u64 {
-        self.get_store_options().get_cache_bytes(memtable_bytes)
+    /// Returns the limit on the index of the commit ids. Every commit probes all of it, so it has
+    /// precedence over the caches.
+    pub(crate) fn get_commit_id_bytes(self) -> u64 {
+        self.get_pool_bytes() * 2 / 5
+    }
+
+    /// Returns what is left to the caches by commit ids of `id_bytes`, and by memtables that are
+    /// sealed at `memtable_bytes`.
+    pub(crate) fn get_cache_bytes(self, memtable_bytes: u64, id_bytes: u64) -> u64 {
+        (self.get_store_options().get_cache_bytes(memtable_bytes)).saturating_sub(id_bytes)
     }
 
     fn get_pool_bytes(self) -> u64 {
@@ -124,7 +131,7 @@ mod tests {
     fn caches_get_most_of_a_large_limit_and_a_share_of_the_smallest() {
         for (limit_mib, min_percent) in [(512, 20), (1024, 40), (4096, 55), (256 << 10, 75)] {
             let plan = MemoryPlan::new(limit_mib * MIB);
-            let cache_mib = plan.get_cache_bytes(plan.get_memtable_bytes(1.0)) / MIB;
+            let cache_mib = plan.get_cache_bytes(plan.get_memtable_bytes(1.0), 0) / MIB;
             assert!(
                 cache_mib * 100 >= limit_mib * min_percent,
                 "limit_mib={limit_mib}, cache_mib={cache_mib}"
@@ -133,11 +140,12 @@ mod tests {
     }
 
     #[test]
-    fn largest_memtables_leave_half_of_the_pool_to_the_caches() {
+    fn largest_memtables_and_ids_leave_a_tenth_of_the_pool_to_the_caches() {
         for limit_mib in [512, 1300, 4096, 256 << 10] {
             let plan = MemoryPlan::new(limit_mib * MIB);
-            let cache_bytes = plan.get_cache_bytes(plan.get_memtable_bytes(1000.0));
-            assert!(cache_bytes >= plan.get_pool_bytes() / 2);
+            let cache_bytes =
+                plan.get_cache_bytes(plan.get_memtable_bytes(1000.0), plan.get_commit_id_bytes());
+            assert!(cache_bytes >= plan.get_pool_bytes() / 10);
         }
     }
 }

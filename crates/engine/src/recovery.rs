@@ -13,6 +13,7 @@ use waybill_wal::{
     open_log,
 };
 
+use crate::commit_ids::{CommitIdWriter, CommitIds};
 use crate::format::operand::RowMerger;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
@@ -50,6 +51,7 @@ pub fn create_database(
 pub(crate) struct Recovered {
     pub log: OpenedLog,
     pub store: Arc<Store<Catalog>>,
+    pub commit_ids: Arc<CommitIds>,
     pub replayer: Replayer,
     /// Holds the rest of the log.
     pub gate: QuorumGate,
@@ -78,6 +80,11 @@ pub(crate) fn recover(
         catalog,
         &RowMerger,
         options.get_store_options(),
+    )?;
+    let id_writer = CommitIdWriter::open(
+        &store,
+        metadata.state.commit_ids.expiry_lsn,
+        options.get_memory_plan().get_commit_id_bytes(),
     )?;
     let log = open_log(
         file_system,
@@ -108,7 +115,8 @@ pub(crate) fn recover(
 
     let mut recovered = Recovered {
         gate: QuorumGate::new(&metadata.state, log.witness.get_quorum_lsn()),
-        replayer: Replayer::new(writer, metadata, log_directory),
+        commit_ids: id_writer.get_shared().clone(),
+        replayer: Replayer::new(writer, id_writer, metadata, log_directory),
         log,
         store,
     };
@@ -127,6 +135,7 @@ fn replay_log(
         store,
         replayer,
         gate,
+        ..
     } = recovered;
     let (checkpoint_lsn, last_lsn) = (replayer.get_state().position.lsn, log.report.last.lsn);
     let cursor = log.log.open_cursor(replay_after.lsn)?;

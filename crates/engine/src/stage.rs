@@ -27,13 +27,15 @@ pub enum Stage {
     CheckDisk,
     /// Prepares and truncates log segments.
     Maintain,
+    /// Allocates, loads and frees the index of the commit ids.
+    MaintainIds,
     /// Verifies stored files.
     Scrub,
 }
 
 impl Stage {
     /// All stages, in the order in which a write passes them.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Sequence,
         Self::Load,
         Self::Write,
@@ -43,6 +45,7 @@ impl Stage {
         Self::Compact,
         Self::CheckDisk,
         Self::Maintain,
+        Self::MaintainIds,
         Self::Scrub,
     ];
 }
@@ -162,6 +165,7 @@ impl Database {
                 report(self.verify_files_exist_if_due().and(space_result), &[])
             }
             Stage::Maintain => report(self.run_maintenance(), &[]),
+            Stage::MaintainIds => report(self.run_id_maintenance(), &[]),
             Stage::Scrub => report(self.run_scrub(), &[]),
         };
         self.wake_stalled_apply();

@@ -74,7 +74,7 @@ pub fn list_info_fields(
 }
 
 /// All values are 0 while the database is not open.
-fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 12] {
+fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 13] {
     let get = |get_value: fn(&Database) -> u64| database.map_or(0, get_value);
     let store = database
         .map(Database::get_store_statistics)
@@ -103,6 +103,7 @@ fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 12
             "log_written_bytes",
             get(|database| database.get_log().get_written_bytes()),
         ),
+        ("commit_id_index_bytes", get(Database::get_commit_id_bytes)),
         ("store_memtable_bytes", store.memtable_bytes),
         ("store_file_bytes", store.file_bytes),
         ("store_flushed_bytes", store.flushed_bytes),

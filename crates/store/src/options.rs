@@ -84,6 +84,12 @@ impl StoreOptions {
         self.memory_limit_bytes / 16
     }
 
+    /// Returns the length below which a merge combines files. Those of a table that `expires` do not
+    /// accumulate, so they may stay small.
+    pub(crate) fn get_min_movable_bytes(&self, expires: bool) -> u64 {
+        self.file_bytes / if expires { 128 } else { 4 }
+    }
+
     /// Returns the length below which removing a file is too cheap to avoid.
     pub(crate) fn get_min_spare_bytes(&self) -> u64 {
         match self.spare_bytes {

@@ -14,8 +14,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::action::{BoundAction, bind_action};
 use super::budget::Reservation;
 use super::{ClientId, Span};
-use crate::catalog::{COMMIT_ID_TABLE, Catalog};
-use crate::format::payload::{FENCED_FINGERPRINT, get_commit_id_key};
+use crate::catalog::Catalog;
+use crate::commit_ids::{ID_TABLE, IdKey, get_id_key};
+use crate::format::payload::FENCED_FINGERPRINT;
 
 /// A commit with at most this many rows finds repeated keys by linear search.
 const LINEAR_SEARCH_ROW_COUNT: usize = 16;
@@ -63,8 +64,16 @@ pub(super) struct CommitId {
     pub fingerprint: [u8; 8],
     /// An LSN below that of any earlier attempt, or `Lsn::MAX` if the client has stated none.
     pub after_lsn: Lsn,
-    /// The id's row in the commit id table.
+    /// The id's last commit as a row: its key, its LSN as the version, and its fingerprint.
     pub row: RowSlot,
+}
+
+impl CommitId {
+    #[inline]
+    pub fn get_key<'a>(&self, arena: &'a [u8]) -> &'a IdKey {
+        let key = self.row.key.get_bytes(arena).as_array();
+        key.expect("the key of the row is that of the id")
+    }
 }
 
 #[derive(Debug)]
@@ -278,12 +287,7 @@ impl CommitBatch {
                 _ => fingerprint.max(1).to_le_bytes(),
             },
             after_lsn: Lsn::MAX,
-            row: RowSlot::new(
-                &mut self.arena,
-                COMMIT_ID_TABLE,
-                &get_commit_id_key(id),
-                RowDemand::Value,
-            ),
+            row: RowSlot::new(&mut self.arena, ID_TABLE, &get_id_key(id), RowDemand::Value),
         });
         self.commits.push(Commit { id, body });
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use waybill_prefetch::issue_deferred_prefetches;
 use waybill_protocol::Error;
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, ReadError, Row};
 use waybill_wal::Lsn;
@@ -12,6 +13,7 @@ use super::Span;
 use super::backlog::TURN_BYTES;
 use super::batch::{CommitBatch, CommitBody, ReadSet, RowDemand, RowSlot};
 use super::budget::{ReadSetBudget, Reservation};
+use crate::commit_ids::{CommitIdReader, CommitIds};
 use crate::{View, convert_storage_error};
 
 /// Limit on the values that the `UPDATE`, `INCR`, `REQUIRE` and `IF` operations of a commit read.
@@ -39,8 +41,8 @@ type ReserveBytes<'a> = &'a mut dyn FnMut(usize) -> bool;
 #[derive(Clone, Copy)]
 struct Lookup {
     commit_index: usize,
-    /// The index in the batch's rows, or `None` for the row of the commit's id.
-    row_index: Option<usize>,
+    /// The index in the batch's rows.
+    row_index: usize,
 }
 
 impl CommitBatch {
@@ -51,13 +53,14 @@ impl CommitBatch {
         &mut self,
         pin: Arc<()>,
         view: &View,
+        ids: &CommitIds,
         io_mode: IoMode,
         budget: &Arc<ReadSetBudget>,
     ) -> Result<(), WouldBlock> {
         let arena_offset = self.arena.len();
         let mut reservation = Reservation::default();
         let mut reserve = |bytes| bytes <= TURN_BYTES && reservation.try_grow(budget, bytes);
-        match self.load_commits(0..self.commits.len(), view, io_mode, &mut reserve) {
+        match self.load_commits(0..self.commits.len(), view, ids, io_mode, &mut reserve) {
             Ok(()) => {
                 self.read_set = Some(ReadSet {
                     lsn: view.get_lsn(),
@@ -75,11 +78,18 @@ impl CommitBatch {
 
     /// Reads the rows for one turn, from the commit at `first_index` on. It needs no reservation,
     /// because only one batch has its turn at a time.
-    pub(crate) fn load_turn(&mut self, first_index: usize, pin: Arc<()>, view: &View) {
+    pub(crate) fn load_turn(
+        &mut self,
+        first_index: usize,
+        pin: Arc<()>,
+        view: &View,
+        ids: &CommitIds,
+    ) {
         let arena_offset = self.arena.len();
         let mut index = first_index;
         while index < self.commits.len() && self.arena.len() - arena_offset < TURN_BYTES {
-            let result = self.load_commits(index..index + 1, view, IoMode::Blocking, &mut |_| true);
+            let result =
+                self.load_commits(index..index + 1, view, ids, IoMode::Blocking, &mut |_| true);
             assert!(result.is_ok(), "the load may block and has no budget");
             index += 1;
         }
@@ -101,6 +111,58 @@ impl CommitBatch {
     }
 
     fn load_commits(
+        &mut self,
+        commit_indexes: Range<usize>,
+        view: &View,
+        ids: &CommitIds,
+        io_mode: IoMode,
+        reserve: ReserveBytes<'_>,
+    ) -> Result<(), LoadError> {
+        if io_mode == IoMode::CacheOnly && commit_indexes.len() > MAX_CACHE_ONLY_ROW_COUNT {
+            return Err(LoadError::WouldBlock);
+        }
+        let (ids, initial_length) = (ids.open_reader(), self.arena.len());
+        // The CPU cache misses of the ids overlap with the lookups of the rows.
+        let commits = self.commits[commit_indexes.clone()].iter();
+        for id in commits.filter_map(|commit| commit.id.as_ref()) {
+            ids.prefetch_id(id.get_key(&self.arena));
+        }
+        issue_deferred_prefetches();
+        self.load_rows(commit_indexes.clone(), view, io_mode, reserve)?;
+        self.load_ids(commit_indexes, &ids, io_mode)
+            .inspect_err(|_| self.arena.truncate(initial_length))
+    }
+
+    fn load_ids(
+        &mut self,
+        commit_indexes: Range<usize>,
+        ids: &CommitIdReader,
+        io_mode: IoMode,
+    ) -> Result<(), LoadError> {
+        let mut result = Ok(());
+        for commit in &mut self.commits[commit_indexes] {
+            let Some(id) = &mut commit.id else { continue };
+            match ids.find_id(id.get_key(&self.arena), io_mode) {
+                Ok(record) => {
+                    id.row.prefetched = record.map(|record| {
+                        (
+                            record.lsn,
+                            Span::append(&mut self.arena, &record.fingerprint),
+                        )
+                    });
+                }
+                // The later ids are looked up too, so that their disk reads overlap.
+                Err(ReadError::WouldBlock) => result = Err(LoadError::WouldBlock),
+                // Without the id's record, the error must precede deduplication.
+                Err(ReadError::Storage(error)) => {
+                    (commit.id, commit.body) = (None, Err(convert_storage_error(&error)));
+                }
+            }
+        }
+        result
+    }
+
+    fn load_rows(
         &mut self,
         commit_indexes: Range<usize>,
         view: &View,
@@ -171,12 +233,8 @@ impl CommitBatch {
                 if self.get_slot(lookup).is_none() {
                     continue;
                 }
-                // The row of an id stays when the rest of its commit fails.
-                if lookup.row_index.is_none() || commit_start.0 != Some(lookup.commit_index) {
-                    commit_start = (
-                        lookup.row_index.and(Some(lookup.commit_index)),
-                        self.arena.len(),
-                    );
+                if commit_start.0 != Some(lookup.commit_index) {
+                    commit_start = (Some(lookup.commit_index), self.arena.len());
                 }
                 let result = match result {
                     Ok(row) => {
@@ -197,10 +255,7 @@ impl CommitBatch {
                 };
                 if let Err(error) = result {
                     self.arena.truncate(commit_start.1);
-                    let commit = &mut self.commits[lookup.commit_index];
-                    commit.body = Err(error);
-                    // Without the id's row, the error must precede deduplication.
-                    commit.id.take_if(|_| lookup.row_index.is_none());
+                    self.commits[lookup.commit_index].body = Err(error);
                 }
             }
         }
@@ -209,14 +264,13 @@ impl CommitBatch {
 
     fn list_lookups(&self, commit_indexes: Range<usize>, view: &View) -> Vec<Lookup> {
         let mean_row_count = self.rows.len().div_ceil(self.commits.len().max(1));
-        let mut lookups = Vec::with_capacity(commit_indexes.len() * (1 + mean_row_count));
+        let mut lookups = Vec::with_capacity(commit_indexes.len() * mean_row_count);
         for commit_index in commit_indexes {
             let commit = &self.commits[commit_index];
             let create_lookup = |row_index| Lookup {
                 commit_index,
                 row_index,
             };
-            lookups.extend(commit.id.is_some().then_some(None).map(create_lookup));
             if let Ok(CommitBody::Transaction(transaction)) = &commit.body {
                 // The sequencer rejects a commit whose table was dropped after it was bound.
                 let row_indexes = transaction.rows.clone().filter(|&index| {
@@ -224,7 +278,7 @@ impl CommitBatch {
                     row.demand != RowDemand::Nothing
                         && view.get_schema().get_table(row.table).is_some()
                 });
-                lookups.extend(row_indexes.map(Some).map(create_lookup));
+                lookups.extend(row_indexes.map(create_lookup));
             }
         }
         lookups
@@ -233,10 +287,7 @@ impl CommitBatch {
     /// Returns `None` if the row is no longer needed, because its commit has failed.
     fn get_slot(&self, lookup: Lookup) -> Option<&RowSlot> {
         let commit = &self.commits[lookup.commit_index];
-        match lookup.row_index {
-            Some(index) => commit.body.is_ok().then(|| &self.rows[index]),
-            None => Some(&commit.id.as_ref()?.row),
-        }
+        commit.body.is_ok().then(|| &self.rows[lookup.row_index])
     }
 
     /// Returns the version of `row`, and its value if the commit needs that.
@@ -249,11 +300,7 @@ impl CommitBatch {
     }
 
     fn store_row(&mut self, lookup: Lookup, row: Option<(Lsn, &[u8])>) {
-        let slot = match (lookup.row_index, &mut self.commits[lookup.commit_index].id) {
-            (Some(index), _) => &mut self.rows[index],
-            (None, id) => &mut id.as_mut().expect("the lookup is that of an id").row,
-        };
-        slot.prefetched =
+        self.rows[lookup.row_index].prefetched =
             row.map(|(version, value)| (version, Span::append(&mut self.arena, value)));
     }
 }

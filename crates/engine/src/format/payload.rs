@@ -1,7 +1,7 @@
 //! The payload of each kind of frame, and the summary that binds a commit to its chain.
 
 use waybill_wal::{BatchBuilder, Frame, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES};
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Decoder, FormatError, append_bytes, append_varint};
 
@@ -11,12 +11,6 @@ const HAS_CHUNKS: u8 = 4;
 
 /// The fingerprint that `COMMIT.RESOLVE` logs for an id that must never commit.
 pub const FENCED_FINGERPRINT: [u8; 8] = [0; 8];
-
-/// Returns the key of a commit id in the commit id table.
-#[inline]
-pub fn get_commit_id_key(id: &[u8]) -> [u8; 16] {
-    xxh3_128(id).to_le_bytes()
-}
 
 /// The most record bytes in one import frame.
 pub const MAX_IMPORT_CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES - size_of::<u64>();

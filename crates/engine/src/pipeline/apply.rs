@@ -109,9 +109,7 @@ impl Database {
             pipeline.staged_imports.store(Arc::new(imports));
         }
         let expiry_lsn = replayer.get_state().commit_ids.expiry_lsn;
-        if pipeline.commit_id_expiry_lsn.swap(expiry_lsn, SeqCst) != expiry_lsn {
-            self.store.set_expiry_lsn(expiry_lsn);
-        }
+        self.commit_ids.set_expiry_lsn(expiry_lsn);
         self.applied_lsn.publish_lsn(step.last_lsn);
         self.send_completions();
         let skipped_request = view_requests.pop_front_if(|_| step.skips_view_request);

@@ -56,7 +56,6 @@ pub(crate) struct Pipeline {
     pub prefetch_pins: PrefetchPins,
     pub read_set_budget: Arc<ReadSetBudget>,
     pub staged_imports: ArcSwap<StagedImports>,
-    commit_id_expiry_lsn: AtomicU64,
     /// The LSN of the last witness whose write has begun.
     next_witness_lsn: AtomicU64,
     /// The length of all frames appended since the start, and of those that are not yet applied.
@@ -82,13 +81,11 @@ impl Pipeline {
         gate: QuorumGate,
         options: &DatabaseOptions,
     ) -> Self {
-        let state = replayer.get_state();
         let appended = AppendQueue {
             batches: Vec::new(),
             position: log.report.last,
         };
         Self {
-            commit_id_expiry_lsn: state.commit_ids.expiry_lsn.into(),
             sequencer: Mutex::default(),
             writer: Mutex::new(log.writer),
             witness: Mutex::new((log.witness, Duration::ZERO)),

@@ -67,7 +67,7 @@ impl Database {
             now: self.clock.get_monotonic_time(),
             unix_time: self.clock.get_unix_time(),
             applied_lsn: self.get_applied_lsn(),
-            commit_id_expiry_lsn: pipeline.commit_id_expiry_lsn.load(SeqCst),
+            commit_id_expiry_lsn: self.commit_ids.get_expiry_lsn(),
             unapplied_bytes: pipeline.get_unapplied_bytes() as usize,
             disk_refusal: self.get_disk_refusal(),
             staged_imports: &pipeline.staged_imports.load(),
@@ -117,7 +117,12 @@ impl Database {
         let submission = &mut request.submission;
         if let WriteRequest::Commits(batch) = &mut submission.request {
             let pin = self.pipeline.prefetch_pins.load_full();
-            batch.load_turn(submission.outcomes.len(), pin, &self.get_view());
+            batch.load_turn(
+                submission.outcomes.len(),
+                pin,
+                &self.get_view(),
+                &self.commit_ids,
+            );
         }
         // An error means that the epoch has ended, and the outcome is reported as unknown.
         let _ = request.sender.send(request.submission);

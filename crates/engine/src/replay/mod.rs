@@ -14,14 +14,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use waybill_store::EntryValue;
 use waybill_store::{KeyPrefix, RowWrite, StagedView, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
 
 use crate::LoggedMembership;
-use crate::catalog::{COMMIT_ID_TABLE, Catalog};
-use crate::format::payload::{ChainSummary, CommitHeader, EpochHeader, Payload, get_commit_id_key};
+use crate::catalog::Catalog;
+use crate::commit_ids::CommitIdWriter;
+use crate::format::payload::{ChainSummary, CommitHeader, EpochHeader, Payload};
 use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
@@ -37,33 +37,21 @@ pub type StagedImports = BTreeMap<Lsn, (ChainSummary, StagedView)>;
 #[derive(Default)]
 struct PendingRows<'a> {
     rows: Vec<RowWrite<'a>>,
-    commit_ids: Vec<([u8; 16], &'a [u8; 8], Lsn)>,
 }
 
 impl PendingRows<'_> {
     fn write_to(&mut self, writer: &mut StoreWriter<Catalog>) {
-        let mut rows: Vec<RowWrite<'_>> = std::mem::take(&mut self.rows);
-        rows.extend(
-            self.commit_ids
-                .iter()
-                .map(|(key, fingerprint, lsn)| RowWrite {
-                    table: COMMIT_ID_TABLE,
-                    key,
-                    value: EntryValue::Put(*fingerprint),
-                    version: *lsn,
-                    commit_lsn: *lsn,
-                }),
-        );
-        if !rows.is_empty() {
-            writer.write_rows(&rows);
+        if !self.rows.is_empty() {
+            writer.write_rows(&self.rows);
+            self.rows.clear();
         }
-        self.commit_ids.clear();
     }
 }
 
 /// Applies frames to the store.
 pub struct Replayer {
     writer: StoreWriter<Catalog>,
+    id_writer: CommitIdWriter,
     state: ReplayState,
     /// The last frame passed in. It trails `state.position` while imports are staged again.
     position: LogPosition,
@@ -82,11 +70,13 @@ impl Replayer {
     /// Continues from a checkpoint. The first batch must follow `metadata.replay_after`.
     pub fn new(
         writer: StoreWriter<Catalog>,
+        id_writer: CommitIdWriter,
         metadata: CheckpointMetadata,
         log_directory: PathBuf,
     ) -> Self {
         Self {
             writer,
+            id_writer,
             state: metadata.state,
             position: metadata.replay_after,
             checkpoint_imports: metadata.open_imports,
@@ -110,6 +100,8 @@ impl Replayer {
             .iter()
             .try_for_each(|batch| self.apply_batch(batch, &mut pending))?;
         pending.write_to(&mut self.writer);
+        self.id_writer
+            .write_to(&mut self.writer, self.state.commit_lsn);
         Ok(())
     }
 
@@ -252,13 +244,6 @@ impl Replayer {
 
     /// An epoch frame aborts all open chains.
     fn apply_epoch(&mut self, lsn: Lsn, header: &EpochHeader) {
-        if self.state.epochs.is_empty() {
-            let options = TableOptions {
-                key_prefix: KeyPrefix::None,
-                expires: true,
-            };
-            self.writer.create_table(COMMIT_ID_TABLE, options);
-        }
         let epoch = Epoch::new(header, lsn, self.position.lsn);
         self.state.epochs.push(epoch);
         self.state.commit_times.begin_epoch();
@@ -323,8 +308,7 @@ impl Replayer {
             self.apply_record(Record::decode(&mut decoder)?, lsn, lsn, pending)?;
         }
         if let Some((id, fingerprint)) = header.id {
-            let key = get_commit_id_key(id);
-            pending.commit_ids.push((key, fingerprint, lsn));
+            self.id_writer.add_id(id, *fingerprint, lsn);
         }
         self.state.commit_ids.record_commit(header.uptime_ms, lsn);
         let oldest_import = self.imports.keys().next().copied();

@@ -60,6 +60,7 @@ impl Database {
             ("check-disk", 1, Foreground, Stage::CheckDisk, run_disk_check_step),
             ("pace", 1, Foreground, Stage::Maintain, run_pacing_step),
             ("flush", flush_count, urgent, Stage::Flush, run_flush_step),
+            ("maintain-ids", 1, urgent, Stage::MaintainIds, run_step),
             ("compact", compact_count, deferrable, Stage::Compact, run_step),
             ("scrub", 1, deferrable, Stage::Scrub, run_step),
         ];

@@ -31,6 +31,7 @@ const INFO_METRICS: &[(&str, &str, &str)] = &[
     ("max_connections", "max_connections", "The limit on client connections."),
     ("memory_limit_bytes", "memory_limit_bytes", "The limit on the memory of the process."),
     ("connection_buffer_bytes", "connection_buffer_bytes", "Memory of large requests and replies."),
+    ("commit_id_index_bytes", "commit_id_index_bytes", "Memory of the index of commit ids."),
     ("log_retained_bytes", "log_retained_bytes", "Size of the log on disk."),
     ("log_written_bytes_total", "log_written_bytes", "Bytes written to the log."),
     ("store_memtable_bytes", "store_memtable_bytes", "Memory of rows that are not in table files."),

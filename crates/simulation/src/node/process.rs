@@ -31,7 +31,7 @@ pub enum Task {
 }
 
 /// Each task with the limit on its scheduling weight.
-const TASKS: [(Task, u64); 14] = [
+const TASKS: [(Task, u64); 15] = [
     (Task::Stage(Stage::Sequence), 32),
     (Task::Stage(Stage::Load), 32),
     (Task::Stage(Stage::Write), 32),
@@ -41,6 +41,7 @@ const TASKS: [(Task, u64); 14] = [
     (Task::Stage(Stage::Compact), 16),
     (Task::Stage(Stage::CheckDisk), 8),
     (Task::Stage(Stage::Maintain), 8),
+    (Task::Stage(Stage::MaintainIds), 8),
     (Task::Stage(Stage::Scrub), 2),
     (Task::Supervisor, 64),
     (Task::SeedJob, 32),

@@ -67,12 +67,13 @@ pub(crate) fn choose_merge(
     if is_bottom && tombstone_sizes.sum::<u64>() > options.get_range_tombstone_bytes() {
         return Some(0..runs.len());
     }
+    let min_length = options.get_min_movable_bytes(false);
     (1..=runs.len()).rev().map(|end| 0..end).find(|range| {
         let (inputs, is_bottom) = (&runs[range.clone()], is_bottom && range.end == runs.len());
         let garbage_bytes = estimate_garbage_bytes(inputs, is_bottom);
         let mut rewritten_bytes = 0;
         garbage_bytes > 0.0
-            && classify_files(inputs, is_bottom, options).all(|(_, file, is_movable)| {
+            && classify_files(inputs, is_bottom, min_length).all(|(_, file, is_movable)| {
                 rewritten_bytes += if is_movable { 0 } else { file.get_length() };
                 rewritten_bytes as f64 * MIN_GARBAGE_FRACTION <= garbage_bytes
             })
@@ -106,14 +107,13 @@ fn estimate_garbage_bytes(inputs: &[Arc<Run>], is_bottom: bool) -> f64 {
     shadowed_bytes.max(deleted_bytes) + range_tombstone_bytes
 }
 
-/// Returns each file of `inputs` with its run, and whether a merge can take it over unchanged. Small
-/// files are never movable, so that they are combined.
-pub(crate) fn classify_files<'a>(
-    inputs: &'a [Arc<Run>],
+/// Returns each file of `inputs` with its run, and whether a merge can take it over unchanged. Files
+/// below `min_length` are never movable, so that they are combined.
+pub(crate) fn classify_files(
+    inputs: &[Arc<Run>],
     is_bottom: bool,
-    options: &StoreOptions,
-) -> impl Iterator<Item = (&'a Run, &'a Arc<TableFile>, bool)> {
-    let min_length = options.file_bytes / 4;
+    min_length: u64,
+) -> impl Iterator<Item = (&Run, &Arc<TableFile>, bool)> {
     inputs.iter().enumerate().flat_map(move |(index, run)| {
         let (newer, older) = (&inputs[..index], &inputs[index + 1..]);
         let is_above_expiry = older.iter().any(|run| run.record.expiry_lsn > 0);

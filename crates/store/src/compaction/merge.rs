@@ -184,7 +184,8 @@ fn list_movable_files<'a>(
     options: &StoreOptions,
 ) -> Vec<(&'a Run, &'a Arc<TableFile>)> {
     let has_expired_rows = |run: &Run| job.is_bottom && run.record.min_version < job.expiry_lsn;
-    let mut files: Vec<_> = garbage::classify_files(inputs, job.is_bottom, options)
+    let min_length = options.get_min_movable_bytes(job.options.expires);
+    let mut files: Vec<_> = garbage::classify_files(inputs, job.is_bottom, min_length)
         .filter(|&(run, _, is_movable)| is_movable && !has_expired_rows(run))
         .map(|(run, file, _)| (run, file))
         .collect();

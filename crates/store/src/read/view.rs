@@ -171,6 +171,44 @@ impl<S> View<S> {
         Ok(())
     }
 
+    /// Calls `visit` for each row with `lower <= key < upper`, in ascending key order. Its disk reads
+    /// are large, and bypass the caches.
+    pub fn scan_sequentially(
+        &self,
+        table: TableId,
+        lower: &[u8],
+        upper: Option<&[u8]>,
+        mut visit: impl FnMut(&[u8], u64, &[u8]),
+    ) -> Result<(), StorageError> {
+        let Some(table) = self.find_table(table) else {
+            return Ok(());
+        };
+        let options = IteratorOptions {
+            sequence: self.sequence,
+            ..IteratorOptions::sequential(KeyRange { lower, upper })
+        };
+        let visit = |key: &[u8], version, value: &[u8]| {
+            visit(key, version, value);
+            ControlFlow::Continue(())
+        };
+        let scan = scan_layers(
+            &table.layers,
+            options,
+            self.operator,
+            table.expiry_lsn,
+            visit,
+        );
+        (run_to_completion(scan).map(drop))
+            .inspect_err(|error| self.record_error(error))
+            .map_err(ReadError::into_storage_error)
+    }
+
+    /// Returns whether `table` exists in the view.
+    #[inline]
+    pub fn has_table(&self, table: TableId) -> bool {
+        self.find_table(table).is_some()
+    }
+
     /// Returns the first damage that a read through any view of the store has found.
     pub fn get_corruption(&self) -> Option<&StorageError> {
         self.corruption.get()

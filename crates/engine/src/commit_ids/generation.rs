@@ -1,0 +1,265 @@
+//! The index of the ids in one range of LSNs, and its stored form.
+//!
+//! ```text
+//! key:     first LSN: u64 | part: u8 | segment index: u32, all big-endian
+//! version: the last LSN
+//! ```
+//!
+//! The rows are written in key order, over many commits. The summary is the last, so the rows of a
+//! generation without one are ignored. A row that is missing after that has expired.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use waybill_prefetch::issue_deferred_prefetches;
+use waybill_store::{IoMode, ReadError, Row, ScanOptions};
+use waybill_vfs::StorageError;
+use waybill_wal::Lsn;
+
+use super::index::{
+    IDS_PER_SEGMENT, Locators, MAX_LSN_OFFSET, Probe, SEGMENT_TAG_BYTES, Slots, Tags,
+};
+use super::record::{IdRecord, find_record};
+use super::{GENERATION_TABLE, IdKey};
+use crate::View;
+
+pub type RowKey = [u8; 13];
+
+#[derive(Clone, Copy)]
+enum Part {
+    Locators,
+    Tags,
+    /// One row, whose key has the segment count and whose value is the id count.
+    Summary,
+}
+
+fn encode_key(first_lsn: Lsn, part: Part, segment_index: usize) -> RowKey {
+    let mut key = [part as u8; _];
+    key[..8].copy_from_slice(&first_lsn.to_be_bytes());
+    key[9..].copy_from_slice(&(segment_index as u32).to_be_bytes());
+    key
+}
+
+/// Returns the first LSN and the segment index.
+fn decode_key(key: &[u8]) -> Option<(Lsn, usize)> {
+    let first_lsn = Lsn::from_be_bytes(*key.first_chunk()?);
+    Some((first_lsn, u32::from_be_bytes(*key.last_chunk()?) as usize))
+}
+
+#[derive(Clone)]
+pub struct Generation {
+    pub first_lsn: Lsn,
+    /// `Lsn::MAX` while the generation takes inserts.
+    pub last_lsn: Lsn,
+    /// The views from this LSN on have its rows. `Lsn::MAX` until all are written.
+    pub stored_lsn: Lsn,
+    /// 0 while the generation takes inserts.
+    pub id_count: u64,
+    segment_count: usize,
+    /// The parts that are in memory.
+    pub tags: Option<Arc<Tags>>,
+    pub locators: Option<Arc<Locators>>,
+}
+
+impl Generation {
+    /// Returns a generation that takes inserts into `slots`.
+    pub fn new(first_lsn: Lsn, slots: Slots) -> Self {
+        Self {
+            first_lsn,
+            last_lsn: Lsn::MAX,
+            stored_lsn: Lsn::MAX,
+            id_count: 0,
+            segment_count: slots.get_segment_count(),
+            tags: Some(slots.tags),
+            locators: Some(slots.locators),
+        }
+    }
+
+    /// Returns the complete generations of `view`, oldest first, with no part in memory.
+    pub fn list_stored(view: &View) -> Result<Vec<Self>, StorageError> {
+        let (mut generations, mut upper_key) = (Vec::new(), None::<RowKey>);
+        loop {
+            let mut first_lsn = None;
+            let visit_last_row = |key: &[u8], last_lsn, value: &[u8]| {
+                first_lsn = decode_key(key).map(|(first_lsn, _)| first_lsn);
+                generations.extend(Self::decode_summary(key, last_lsn, value));
+                ControlFlow::Break(())
+            };
+            let scan = ScanOptions {
+                upper: upper_key.as_ref().map(|key| &key[..]),
+                is_reverse: true,
+                ..ScanOptions::ALL
+            };
+            view.scan(GENERATION_TABLE, scan, IoMode::Blocking, visit_last_row)
+                .map_err(ReadError::into_storage_error)?;
+            let Some(first_lsn) = first_lsn else {
+                generations.reverse();
+                return Ok(generations);
+            };
+            upper_key = Some(encode_key(first_lsn, Part::Locators, 0));
+        }
+    }
+
+    fn decode_summary(key: &[u8], last_lsn: Lsn, value: &[u8]) -> Option<Self> {
+        let (first_lsn, segment_count) = decode_key(key)?;
+        (key == encode_key(first_lsn, Part::Summary, segment_count)).then_some(Self {
+            first_lsn,
+            last_lsn,
+            stored_lsn: 0,
+            id_count: u64::from_le_bytes(*value.as_array()?),
+            segment_count,
+            tags: None,
+            locators: None,
+        })
+    }
+
+    pub fn get_tag_bytes(&self) -> u64 {
+        (self.segment_count * SEGMENT_TAG_BYTES) as u64
+    }
+
+    pub fn read_tags(&self, view: &View) -> Result<Tags, StorageError> {
+        let mut tags = Tags::new(self.segment_count);
+        let [lower, upper] =
+            [0, self.segment_count].map(|index| encode_key(self.first_lsn, Part::Tags, index));
+        view.scan_sequentially(GENERATION_TABLE, &lower, Some(&upper), |key, _, value| {
+            if let Some(((_, segment_index), segment)) = decode_key(key).zip(value.as_array()) {
+                tags.decode_segment(segment_index, segment);
+            }
+        })?;
+        Ok(tags)
+    }
+
+    #[inline]
+    pub fn prefetch_id(&self, key: &IdKey) {
+        if let Some(tags) = &self.tags {
+            tags.prefetch(&Probe::new(key, self.first_lsn, self.segment_count));
+        }
+    }
+
+    /// Returns the last record of `key`. `view` must have the parts that are not in memory.
+    #[inline]
+    pub fn find_id(
+        &self,
+        view: &View,
+        key: &IdKey,
+        mode: IoMode,
+    ) -> Result<Option<IdRecord>, ReadError> {
+        let probe = Probe::new(key, self.first_lsn, self.segment_count);
+        let slot_indexes = match &self.tags {
+            Some(tags) => tags.find_slots(&probe),
+            None => (self.read_segment(view, Part::Tags, &probe, mode)?)
+                .and_then(|row| Some(probe.find_stored_slots(row.get_value().as_array()?)))
+                .unwrap_or_default(),
+        };
+        let mut last_record = None;
+        // Slots fill in probe order, so a repeated id has its last record in the last slot.
+        for slot_index in slot_indexes {
+            if let Some(first_lsn) = self.locate_row(view, &probe, slot_index, mode)? {
+                last_record = find_record(view, first_lsn, key, mode)?.or(last_record);
+            }
+        }
+        Ok(last_record)
+    }
+
+    /// Returns the first LSN of the row of records that a slot refers to, if the slot matches `probe`.
+    #[cold]
+    fn locate_row(
+        &self,
+        view: &View,
+        probe: &Probe,
+        slot_index: usize,
+        mode: IoMode,
+    ) -> Result<Option<Lsn>, ReadError> {
+        let locator = match &self.locators {
+            Some(locators) => Some(locators.get_locator(probe.segment_index, slot_index)),
+            None => (self.read_segment(view, Part::Locators, probe, mode)?).and_then(|row| {
+                let segment = row.get_value().as_array()?;
+                Some(Locators::get_stored_locator(segment, slot_index))
+            }),
+        };
+        let lsn_offset = locator.and_then(|locator| probe.decode_locator(locator));
+        Ok(lsn_offset.map(|offset| self.first_lsn + offset))
+    }
+
+    fn read_segment<'a>(
+        &self,
+        view: &'a View,
+        part: Part,
+        probe: &Probe,
+        mode: IoMode,
+    ) -> Result<Option<Row<'a>>, ReadError> {
+        let key = encode_key(self.first_lsn, part, probe.segment_index);
+        view.get(GENERATION_TABLE, &key, mode)
+    }
+}
+
+/// A generation as its writer sees it.
+pub struct GenerationBuilder {
+    pub first_lsn: Lsn,
+    pub last_lsn: Lsn,
+    pub id_count: u64,
+    pub slots: Slots,
+    encoded_row_count: usize,
+}
+
+impl GenerationBuilder {
+    pub fn new(first_lsn: Lsn, slots: Slots) -> Self {
+        Self {
+            first_lsn,
+            last_lsn: first_lsn,
+            id_count: 0,
+            slots,
+            encoded_row_count: 0,
+        }
+    }
+
+    /// Returns the fraction of its capacity that is used.
+    pub fn get_load(&self) -> f64 {
+        self.id_count as f64 / (self.slots.get_segment_count() * IDS_PER_SEGMENT) as f64
+    }
+
+    /// Indexes the records of one row. Returns `false` if they need a new generation; some may then
+    /// have a slot in both.
+    pub fn insert_row(&mut self, records: &[IdRecord]) -> bool {
+        let lsn_offset = records[0].lsn - self.first_lsn;
+        if self.get_load() >= 1.0 || lsn_offset > MAX_LSN_OFFSET {
+            return false;
+        }
+        let segment_count = self.slots.get_segment_count();
+        let probes =
+            (records.iter()).map(|record| Probe::new(&record.key, self.first_lsn, segment_count));
+        probes.clone().for_each(|probe| self.slots.prefetch(&probe));
+        issue_deferred_prefetches();
+        if !{ probes }.all(|probe| self.slots.insert(&probe, lsn_offset)) {
+            return false;
+        }
+        self.last_lsn = records[records.len() - 1].lsn;
+        self.id_count += records.len() as u64;
+        true
+    }
+
+    pub fn is_encoded(&self) -> bool {
+        self.encoded_row_count > 2 * self.slots.get_segment_count()
+    }
+
+    /// Appends the value of the next row to `output`, and returns its key. No insert may follow.
+    pub fn encode_next_row(&mut self, output: &mut Vec<u8>) -> RowKey {
+        let (row_index, segment_count) = (self.encoded_row_count, self.slots.get_segment_count());
+        self.encoded_row_count += 1;
+        let segment_index = row_index % segment_count;
+        match row_index / segment_count {
+            0 => {
+                self.slots.locators.encode_segment(segment_index, output);
+                encode_key(self.first_lsn, Part::Locators, segment_index)
+            }
+            1 => {
+                self.slots.tags.encode_segment(segment_index, output);
+                encode_key(self.first_lsn, Part::Tags, segment_index)
+            }
+            _ => {
+                output.extend(self.id_count.to_le_bytes());
+                encode_key(self.first_lsn, Part::Summary, segment_count)
+            }
+        }
+    }
+}

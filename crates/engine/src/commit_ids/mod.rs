@@ -1,0 +1,233 @@
+//! Remembers the ids of recent commits, exactly and in bounded memory.
+//!
+//! The ids are appended to a [log of records](record). A [hash index](index) finds the few records
+//! that can have an id, and comparing them decides. The index is a list of
+//! [generations](generation): only the newest takes inserts, and the oldest expires as a whole.
+//!
+//! Records and full generations are packed into large rows of two hidden tables. So checkpoints,
+//! re-seeds, backups and the scrub cover them. Their keys only increase, so merges move their files
+//! without rewriting them.
+//!
+//! Invariants:
+//! - An id is in the index before a view with its commit is published.
+//! - A part of a generation leaves memory only once a published view has it.
+//! - A generation is dropped only once the sequencer can see that all its ids have expired.
+
+mod generation;
+mod index;
+mod record;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::Mutex;
+use waybill_store::{IoMode, ReadError, Store, TableId};
+use waybill_vfs::StorageError;
+use waybill_wal::Lsn;
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::generation::Generation;
+use self::index::Slots;
+pub(crate) use self::record::IdRecord;
+pub(crate) use self::writer::CommitIdWriter;
+use crate::{Catalog, View};
+
+/// Has a row for each id: its key, its LSN as the version, and its fingerprint. The sequencer keeps
+/// its recent ids in that form. Format version 1 stores the table, which is read until it has expired.
+pub(crate) const ID_TABLE: TableId = 0;
+const RECORD_TABLE: TableId = TableId::MAX;
+const GENERATION_TABLE: TableId = TableId::MAX - 1;
+
+/// The hash by which an id is remembered.
+pub(crate) type IdKey = [u8; 16];
+
+#[inline]
+pub(crate) fn get_id_key(id: &[u8]) -> IdKey {
+    xxh3_128(id).to_le_bytes()
+}
+
+/// The part of the ids that threads share.
+pub(crate) struct CommitIds {
+    store: Arc<Store<Catalog>>,
+    /// Oldest first.
+    generations: ArcSwap<Vec<Generation>>,
+    /// The ids of commits below this LSN have expired.
+    expiry_lsn: AtomicU64,
+    budget_bytes: u64,
+    /// The size of the generation that the writer fills or is about to, whichever is larger.
+    peak_segment_count: AtomicUsize,
+    next_slots: Mutex<NextSlots>,
+}
+
+/// The memory of the next generation, whose page faults would stall replay.
+#[derive(Default)]
+enum NextSlots {
+    #[default]
+    NotRequested,
+    Requested {
+        segment_count: usize,
+    },
+    Ready(Slots),
+}
+
+impl CommitIds {
+    /// Returns a reader that finds all ids of the views that were taken before this call.
+    #[inline]
+    pub fn open_reader(&self) -> CommitIdReader {
+        // The view is second, so that it has the parts that these generations lack.
+        let generations = self.generations.load();
+        let view = self.store.load_view();
+        CommitIdReader { generations, view }
+    }
+
+    /// Returns the LSN below which a reader may miss ids.
+    pub fn get_expiry_lsn(&self) -> Lsn {
+        self.expiry_lsn.load(SeqCst)
+    }
+
+    /// Lets the ids of commits below `lsn` disappear.
+    pub fn set_expiry_lsn(&self, lsn: Lsn) {
+        if self.expiry_lsn.fetch_max(lsn, SeqCst) < lsn {
+            self.store.set_expiry_lsn(lsn);
+        }
+    }
+
+    /// Returns the memory of the index at its next peak, when the writer changes generations.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        let generations = self.generations.load();
+        let stored = generations
+            .iter()
+            .filter(|generation| generation.tags.is_some() && generation.locators.is_none());
+        self.get_writer_bytes() + stored.map(Generation::get_tag_bytes).sum::<u64>()
+    }
+
+    fn get_writer_bytes(&self) -> u64 {
+        2 * Slots::get_size_bytes(self.peak_segment_count.load(SeqCst))
+    }
+
+    /// Frees what has expired or is stored, and performs one allocation or load. Returns whether
+    /// there was any work. Without `holds_tags`, each lookup reads a row of each stored generation.
+    pub fn run_maintenance(&self, holds_tags: bool) -> Result<bool, StorageError> {
+        let has_freed_memory = self.free_unneeded_parts();
+        if self.allocate_next_slots() {
+            return Ok(true);
+        }
+        let tag_budget_bytes = match holds_tags {
+            true => self.budget_bytes.saturating_sub(self.get_writer_bytes()),
+            false => 0,
+        };
+        Ok(self.fit_tags_to_budget(tag_budget_bytes)? || has_freed_memory)
+    }
+
+    fn free_unneeded_parts(&self) -> bool {
+        let (expiry_lsn, view_lsn) = (self.get_expiry_lsn(), self.store.load_view().get_lsn());
+        let is_expired = |generation: &Generation| generation.last_lsn < expiry_lsn;
+        let has_stored_locators = |generation: &Generation| {
+            generation.locators.is_some() && generation.stored_lsn <= view_lsn
+        };
+        let has_work = (self.generations.load().iter())
+            .any(|generation| is_expired(generation) || has_stored_locators(generation));
+        if has_work {
+            self.update_generations(|generations| {
+                generations.retain(|generation| !is_expired(generation));
+                for generation in generations {
+                    if has_stored_locators(generation) {
+                        generation.locators = None;
+                    }
+                }
+            });
+        }
+        has_work
+    }
+
+    fn allocate_next_slots(&self) -> bool {
+        let NextSlots::Requested { segment_count } = *self.next_slots.lock() else {
+            return false;
+        };
+        let slots = Slots::new(segment_count);
+        let mut next_slots = self.next_slots.lock();
+        // The writer may have stopped waiting.
+        if matches!(*next_slots, NextSlots::Requested { segment_count: count } if count == segment_count)
+        {
+            *next_slots = NextSlots::Ready(slots);
+        }
+        true
+    }
+
+    /// Evicts or loads the tags of one stored generation, so that the newest ones within
+    /// `budget_bytes` end up in memory. Returns whether it did.
+    fn fit_tags_to_budget(&self, budget_bytes: u64) -> Result<bool, StorageError> {
+        let generations = self.generations.load_full();
+        let (mut total_bytes, mut excess, mut missing) = (0, None, None);
+        for generation in generations.iter().rev() {
+            if generation.locators.is_none() {
+                total_bytes += generation.get_tag_bytes();
+                match (generation.tags.is_some(), total_bytes <= budget_bytes) {
+                    (true, false) => excess = Some(generation),
+                    (false, true) => missing = missing.or(Some(generation)),
+                    _ => {}
+                }
+            }
+        }
+        let (first_lsn, tags) = match (excess, missing) {
+            (Some(generation), _) => (generation.first_lsn, None),
+            (None, Some(generation)) => {
+                let tags = generation.read_tags(&self.store.get_view())?;
+                (generation.first_lsn, Some(Arc::new(tags)))
+            }
+            (None, None) => return Ok(false),
+        };
+        self.update_generation(first_lsn, |generation| generation.tags.clone_from(&tags));
+        Ok(true)
+    }
+
+    /// `update` is repeated if another thread changes the list meanwhile.
+    fn update_generations(&self, update: impl Fn(&mut Vec<Generation>)) {
+        self.generations.rcu(|generations| {
+            let mut generations = Vec::clone(generations);
+            update(&mut generations);
+            generations
+        });
+    }
+
+    /// Does nothing if the generation has expired.
+    fn update_generation(&self, first_lsn: Lsn, update: impl Fn(&mut Generation)) {
+        self.update_generations(|generations| {
+            let mut generations = generations.iter_mut();
+            if let Some(generation) = generations.find(|other| other.first_lsn == first_lsn) {
+                update(generation);
+            }
+        });
+    }
+}
+
+/// Looks up ids. For short use.
+pub(crate) struct CommitIdReader {
+    generations: Guard<Arc<Vec<Generation>>>,
+    view: Guard<Arc<View>>,
+}
+
+impl CommitIdReader {
+    /// Defers the CPU cache prefetches for a later [`Self::find_id`].
+    #[inline]
+    pub fn prefetch_id(&self, key: &IdKey) {
+        for generation in self.generations.iter() {
+            generation.prefetch_id(key);
+        }
+    }
+
+    /// Returns the last commit with the id. It may have expired.
+    #[inline]
+    pub fn find_id(&self, key: &IdKey, mode: IoMode) -> Result<Option<IdRecord>, ReadError> {
+        for generation in self.generations.iter().rev() {
+            if let Some(record) = generation.find_id(&self.view, key, mode)? {
+                return Ok(Some(record));
+            }
+        }
+        record::find_version_1_record(&self.view, key, mode)
+    }
+}
