@@ -4,7 +4,7 @@
 
 The targets are multiples of PostgreSQL and Valkey figures from a noisy machine, and our own gains had
 been timed beside compilers. We needed alternating runs on a VM that runs nothing else, and had about
-40 minutes of it. The results are in `docs/performance.md` and `benchmarks/results/comparison.csv`.
+40 minutes of it. The results are in `docs/performance.md` and `data/comparison.csv`.
 
 ## Method
 

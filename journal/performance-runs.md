@@ -35,7 +35,7 @@ per connection and without the import. PostgreSQL's read p99 was 13 ms or more i
 | PostgreSQL | 15,000 | 0 of 3 | 59.1†, 20.5†, 12.8† | 274†, 51.7†, 35.1† | 148†, 49.7†, 75.8† |
 | PostgreSQL | 20,000 | 0 of 3 | 1530†, 34.6†, 115† | 1570†, 70.7†, 174† | 330†, 50.7†, 109† |
 
-![Commit p99 against the offered rate, for each run](../docs/plots/ledger-latency.svg)
+![Commit p99 against the offered rate, for each run](data/ledger-latency.svg)
 
 ### Without the shared disk
 
@@ -49,7 +49,7 @@ It is not the ledger load, because those followers pay nothing for their syncs.
 
 ### Long runs
 
-[One run of `9c34f56`](../benchmarks/results/soak.csv) at 100,000 commits/s, with an import each minute, lasted 290 s, which is about what the disk holds. The host withheld 0.1% of the CPU time.
+[One run of `9c34f56`](data/soak.csv) at 100,000 commits/s, with an import each minute, lasted 290 s, which is about what the disk holds. The host withheld 0.1% of the CPU time.
 It kept its rate with right answers, and memory and the number of runs levelled off. But **commit p99 exceeded 10 ms in 4 of 29 windows**.
 
 | | |
@@ -88,10 +88,10 @@ Closed loops last 5 s, so **the peak rates are bursts**; [20 s with reads and an
 PostgreSQL gets uniform keys for its commits, and the followers' CPUs while nothing reads. Waybill's reads are skewed, so most hit its
 [result cache](../docs/storage.md#the-result-cache).
 
-![Peak rates of each run; hollow markers are disturbed runs](../docs/plots/peak-rates.svg)
+![Peak rates of each run; hollow markers are disturbed runs](data/peak-rates.svg)
 
 A failed follower does not raise commit p99 at peak. It was 38, 37 and 39 ms with all four, 35, 29 and 29 with
-one frozen, and 31, 40 and 32 with one killed. [Request shapes](../benchmarks/results/shapes.md) times 64 other workloads.
+one frozen, and 31, 40 and 32 with one killed. [Request shapes](data/shapes.md) times 64 other workloads.
 
 ## Cost per request
 
@@ -141,8 +141,7 @@ git worktree add ../baseline 4cd7929 && (cd ../baseline && cargo build --release
 benchmarks/peers/compare.py /var/tmp/comparison --systems waybill --label baseline \
     --waybill ../baseline/target/release/waybill
 
-benchmarks/results/report.py    # the plots and the ledger table, from comparison.csv beside it
 ```
 
 [benchmarks/peers](../benchmarks/peers/README.md) defines the figures and the peers' settings.
-[comparison.csv](../benchmarks/results/comparison.csv) has every run.
+[comparison.csv](data/comparison.csv) has every run.

@@ -104,7 +104,7 @@ class Cluster:
 
 
 class PeerCluster(Cluster):
-    """PostgreSQL or Valkey, through peers.sh."""
+    """Another database, through peers.sh."""
 
     def install_binaries(self):
         if not (self.settings.work_directory / "peers" / self.system).exists():

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures Waybill, PostgreSQL and Valkey in turn, with the same followers and CPU lists.
+"""Measures Waybill, PostgreSQL, Valkey and Tarantool in turn, with the same followers and CPU lists.
 
 Prints CSV. Needs cargo, and micromamba for the peers.
 """
@@ -22,6 +22,7 @@ DEFAULT_RATES = {
     "waybill": [40_000, 80_000, 100_000, 125_000, 150_000],
     "postgres": [10_000, 15_000, 20_000],
     "valkey": [20_000, 30_000],
+    "tarantool": [20_000, 30_000],
 }
 
 

@@ -23,7 +23,7 @@ COLUMNS = [
 ]
 BASE_COMMIT_RATE = 40_000
 # Beside more commits, a peer's import does not end within the timeout.
-PEER_IMPORT_COMMIT_RATES = {"postgres": 30_000, "valkey": 5_000}
+PEER_IMPORT_COMMIT_RATES = {"postgres": 30_000, "valkey": 5_000, "tarantool": 5_000}
 READ_RATE = 150_000
 WARM_UP_S = 1
 # The first change of a page after a checkpoint logs the whole page, so uniform commits change all
@@ -67,13 +67,13 @@ class Session:
     def wait_for_followers(self, followers=None):
         self.run_ledgerbench(["wait-for-replicas"], followers, is_retried=True)
 
-    def build_ledgerbench_command(self, arguments, followers=None):
+    def build_ledgerbench_command(self, arguments, followers=None, cpu_list=None):
         primary, *all_followers = self.cluster.addresses
         followers = all_followers if followers is None else followers
         command = [LEDGERBENCH, "--backend", self.cluster.system, "--primary", primary]
         command += ["--replicas", ",".join(followers)] if followers else []
         command += ["--shipments", self.options.shipments, *arguments]
-        return pin_command(list(map(str, command)), self.options.generator_cpus)
+        return pin_command(list(map(str, command)), cpu_list or self.options.generator_cpus)
 
     def build_waybill_command(self, arguments):
         command = [self.options.generator, "bench", "--json"]
@@ -101,37 +101,40 @@ class Session:
                     raise
                 time.sleep(0.005)
 
-    def get_read_thread_count(self):
-        """A closed loop of reads gets every CPU of the generator, or that would be its limit."""
-        return len(parse_cpu_list(self.options.generator_cpus)) or max(os.cpu_count() // 4, 1)
+    def get_read_cpus(self):
+        """A closed loop of reads also gets the idle primary's CPUs, or it would be the limit."""
+        cpu_lists = [self.options.generator_cpus, *self.cluster.settings.node_cpu_lists[:1]]
+        return ",".join(filter(None, cpu_lists))
 
-    def run_waybill_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
+    def run_checked_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
+        """Runs `waybill bench`, which checks each answer and each 10 s window."""
         arguments = ["--commit-rate", commit_rate, "--commit-connections", connections]
         arguments += ["--commit-depth", depth, "--read-rate", read_rate, "--duration", duration_s]
         arguments += ["--import-rows", self.options.import_rows]
-        arguments += ["--read-threads", self.get_read_thread_count()] if read_rate == "max" else []
         arguments += ["--import-interval", 60 if has_import else 0]
         *records, report = self.run_generator(self.build_waybill_command(arguments), duration_s)
         windows = [record for record in records if record["type"] == "window"]
         for kind in ("commits", "reads"):
             latency = report[kind]["latency_ms"]
             latency["p99"] = max(window[kind]["latency_ms"]["p99"] for window in windows)
-        read_count = report["reads"]["rate"] * (duration_s + WARM_UP_S)
         return report | {
-            "request_count": report["acknowledged_commit_count"] if commit_rate else read_count,
-            "import_duration_s": report["max_import_duration_s"],
+            "request_count": report["acknowledged_commit_count"],
             "has_passed": report["verdict"] == "pass",
         }
 
-    def run_peer_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
+    def run_common_load(self, commit_rate, connections, depth, read_rate, has_import, duration_s):
         arguments = ["run", "--mix", self.mix, "--duration", duration_s, "--warm-up", WARM_UP_S]
         arguments += ["--writers", connections if commit_rate else 0, "--write-depth", depth]
         arguments += ["--readers", 64 if read_rate else 0]
-        arguments += ["--threads", self.get_read_thread_count()] if read_rate == "max" else []
+        cpu_list = self.get_read_cpus() if read_rate == "max" else self.options.generator_cpus
+        if "max" in (commit_rate, read_rate):
+            cpu_count = len(parse_cpu_list(cpu_list)) or max(os.cpu_count() // 4, 1)
+            arguments += ["--threads", cpu_count]
         for option, rate in (("--write-rate", commit_rate), ("--read-rate", read_rate)):
             arguments += [option, rate] if rate not in (0, "max") else []
         arguments += ["--import-rows", self.options.import_rows] if has_import else []
-        report = self.run_ledgerbench(arguments, duration_s=duration_s)
+        command = self.build_ledgerbench_command(arguments, cpu_list=cpu_list)
+        report = self.run_generator(command, duration_s)[-1]
         if read_rate and report["reads"]["inconsistent_count"]:
             raise RuntimeError(f"{report['reads']['inconsistent_count']} inconsistent reads")
         loads = [load for load in (report["commits"], report["reads"]) if load]
@@ -150,7 +153,8 @@ class Session:
         self.cluster.assign_primary_cpus(has_reads=bool(read_rate))
         groups = ([0], self.follower_indexes)
         initial = [self.cluster.get_usage(group) for group in groups]
-        run = self.run_waybill_load if self.is_waybill else self.run_peer_load
+        is_ledger_load = commit_rate and read_rate and has_import
+        run = self.run_checked_load if is_ledger_load else self.run_common_load
         duration_s = duration_s or self.options.duration
         report = run(commit_rate, connections, depth, read_rate, has_import, duration_s)
         # The followers' cost is complete only once they have applied every commit.
@@ -238,8 +242,8 @@ class Session:
 
     def measure_peak_reads(self):
         report, row = self.run_load(0, read_rate="max")
-        event_count = report.get("mean_events_per_read") or report["reads"]["mean_event_count"]
-        yield row | {"variant": event_count, "value": report["reads"]["rate"]}
+        reads = report["reads"]
+        yield row | {"variant": reads["mean_event_count"], "value": reads["rate"]}
 
     def measure_replay(self):
         commit_count = self.create_backlog(self.options.duration * BASE_COMMIT_RATE)

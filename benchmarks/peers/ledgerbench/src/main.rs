@@ -1,11 +1,13 @@
 //! Load generator for the shipment ledger workload. Each subcommand prints one JSON line.
 
 mod backend;
+mod iproto;
 mod lag;
 mod load;
 mod metrics;
 mod postgres;
 mod resp;
+mod tarantool;
 mod valkey;
 mod waybill;
 mod workload;
@@ -31,6 +33,7 @@ const IMPORT_MARGIN: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum BackendName {
     Postgres,
+    Tarantool,
     /// Valkey commands; also works with Kvrocks.
     Valkey,
     /// Valkey commands, with tracking reads in a read-only Lua script.
@@ -218,6 +221,7 @@ async fn main() -> Result<()> {
     let options = Options::parse();
     let report = match options.backend {
         BackendName::Postgres => run_command::<postgres::Postgres>(&options).await?,
+        BackendName::Tarantool => run_command::<tarantool::Tarantool>(&options).await?,
         BackendName::Valkey => run_command::<valkey::Valkey<false>>(&options).await?,
         BackendName::ValkeyLua => run_command::<valkey::Valkey<true>>(&options).await?,
         BackendName::Waybill => run_command::<waybill::Waybill>(&options).await?,

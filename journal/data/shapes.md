@@ -4,7 +4,7 @@ One run of `cargo run --release --example shapes` at commit `db0d7d1`, on one no
 [32-core VM](../../docs/performance.md#hardware), with 0.25% steal time. An earlier run of the same build was up to five times slower
 in some groups, probably because the host was busy. The probes are small requests on other connections.
 
-The [result cache](../../docs/storage.md#the-result-cache) answers the shapes that repeat few `GET`s: those over 1,000 tables, of a hot row,
+The result cache answers the shapes that repeat few `GET`s: those over 1,000 tables, of a hot row,
 with a read option, and beside stalled clients. [Performance](../../docs/performance.md) has a killed or frozen follower at peak.
 
 | Shape                                          | Operations/s |  p50 ms |  p99 ms | CPU µs/operation | Slowest probe read ms | Slowest probe commit ms | CPU by thread |
