@@ -86,7 +86,7 @@ Closed loops last 5 s, so **the peak rates are bursts**; [20 s with reads and an
 220,000 commits/s. A multiple compares with the better peer of the same round. The peers' best known results, on quieter hosts, are
 68,900 commits/s with 16 in flight, 47,600 with one, and a replay of 125,000. Against those, the first figure meets its target in 1 of 7 runs, replay in 1 of 7, and the second figure in none.
 PostgreSQL gets uniform keys for its commits, and the followers' CPUs while nothing reads. Waybill's reads are skewed, so most hit its
-[result cache](../docs/storage.md#the-result-cache).
+[result cache](read-path.md#the-result-cache).
 
 ![Peak rates of each run; hollow markers are disturbed runs](data/peak-rates.svg)
 

@@ -21,7 +21,6 @@
 //!   first remove them from it.
 
 mod bit_flips;
-mod cached_reads;
 mod cluster;
 mod faults;
 mod model;

@@ -13,9 +13,12 @@ use crate::model::Model;
 use crate::model::request::Value;
 use crate::model::state::{self, Row, State};
 use crate::violation::{ensure, violation};
-use crate::workload::generate_key;
+use crate::workload::{format_key, generate_key};
 use crate::world::World;
 use crate::{Result, Violation};
+
+/// Few enough that the smallest row cache holds their rows.
+const REPEATED_KEY_INDEXES: [u64; 2] = [0, 9];
 
 /// Why a view was not confirmed. The caller decides whether a fault explains a storage error.
 #[derive(Debug, thiserror::Error)]
@@ -28,14 +31,7 @@ pub enum ReadFailure {
 
 /// Compares all tables and rows of `view` with the model.
 pub fn check_whole_view(view: &View, model: &Model) -> Result<(), ReadFailure> {
-    let state = check_schema(view, model)?;
-    for (table, expected) in view.get_schema().list_tables().zip(state.tables.values()) {
-        let reader = TableReader {
-            view,
-            table,
-            expected,
-            io_mode: IoMode::Blocking,
-        };
+    for reader in list_readers(view, model)? {
         reader.check_scan("", None, false, usize::MAX)?;
     }
     Ok(())
@@ -43,7 +39,7 @@ pub fn check_whole_view(view: &View, model: &Model) -> Result<(), ReadFailure> {
 
 /// Compares a random lookup or scan of `view` with the model.
 pub fn check_random_read(view: &View, world: &mut World) -> Result<(), ReadFailure> {
-    let (mut key, other_key) = (generate_key(world), generate_key(world));
+    let (key, other_key) = (generate_key(world), generate_key(world));
     let (state, random) = (check_schema(view, &world.model)?, &mut world.random);
     let tables = view.get_schema().list_tables().zip(state.tables.values());
     let Some((table, expected)) = tables.choose(random) else {
@@ -70,17 +66,35 @@ pub fn check_random_read(view: &View, world: &mut World) -> Result<(), ReadFailu
             is_reverse,
             limit,
         ),
-        _ => {
-            key.truncate(key.find('/').expect("a key has a prefix"));
-            // The character '0' follows '/'.
-            reader.check_scan(
-                &format!("{key}/"),
-                Some(&format!("{key}0")),
-                is_reverse,
-                limit,
-            )
+        _ => reader.check_prefix_scan(&key, is_reverse, limit),
+    }
+}
+
+/// Compares the same few lookups and prefix scans of each table with the model, so that the row cache
+/// answers them across writes. Makes no random choice.
+pub fn check_repeated_reads(view: &View, world: &World) -> Result<(), ReadFailure> {
+    for reader in list_readers(view, &world.model)? {
+        for index in REPEATED_KEY_INDEXES {
+            let key = format_key(&world.settings, index);
+            reader.check_lookup(&key)?;
+            reader.check_prefix_scan(&key, true, 3)?;
+            reader.check_prefix_scan(&key, false, usize::MAX)?;
         }
     }
+    Ok(())
+}
+
+/// Checks the schema of `view`, and returns a blocking reader of each table.
+fn list_readers<'a>(view: &'a View, model: &'a Model) -> Result<Vec<TableReader<'a>>> {
+    let state = check_schema(view, model)?;
+    let tables = view.get_schema().list_tables().zip(state.tables.values());
+    let readers = tables.map(|(table, expected)| TableReader {
+        view,
+        table,
+        expected,
+        io_mode: IoMode::Blocking,
+    });
+    Ok(readers.collect())
 }
 
 /// Returns the version of a row in `view`, or 0 if it is absent, as a client's read would.
@@ -152,6 +166,19 @@ impl TableReader<'_> {
             .as_ref()
             .map(|row| (key.as_bytes(), row.get_version(), row.get_value()));
         Ok(self.compare_rows(actual, self.expected.rows.get(key).map(|row| (key, &**row)))?)
+    }
+
+    /// Scans the prefix of `key`.
+    fn check_prefix_scan(
+        &self,
+        key: &str,
+        is_reverse: bool,
+        limit: usize,
+    ) -> Result<(), ReadFailure> {
+        let (prefix, _) = key.split_once('/').expect("a key has a prefix");
+        // The character '0' follows '/'.
+        let (lower, upper) = (format!("{prefix}/"), format!("{prefix}0"));
+        self.check_scan(&lower, Some(&upper), is_reverse, limit)
     }
 
     fn check_scan(

@@ -26,8 +26,8 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
 #[test]
 fn random_faults_violate_no_check() {
     let expected_events = [
-        "cache hits from a newer view",
-        "cache hits from an older view",
+        "cache hits in an old view",
+        "cache hits in the current view",
         "commits of an import",
         "commits of several frames",
         "compactions",

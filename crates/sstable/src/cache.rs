@@ -43,10 +43,10 @@ pub struct BlockCache {
     pinned_descriptor_count: AtomicU64,
     pinned_descriptor_limit: u64,
     capacity_bytes: u64,
-    /// Written only while `scale` is locked.
+    /// Written only while `limit_bytes` is locked.
     reserved_bytes: AtomicU64,
-    /// The fraction of the unreserved capacity that `extents` may use.
-    scale: Mutex<f64>,
+    /// The part of the capacity that reservations and `extents` may use together.
+    limit_bytes: Mutex<u64>,
     next_file_id: AtomicU64,
 }
 
@@ -67,7 +67,7 @@ impl BlockCache {
             pinned_descriptor_limit,
             capacity_bytes,
             reserved_bytes: AtomicU64::new(0),
-            scale: Mutex::new(1.0),
+            limit_bytes: Mutex::new(capacity_bytes),
             next_file_id: AtomicU64::new(0),
         })
     }
@@ -82,14 +82,12 @@ impl BlockCache {
         self.reserved_bytes.load(Relaxed)
     }
 
-    /// Limits the evicting cache to `scale`, from 0 to 1, of the capacity that is not reserved.
-    pub fn set_scale(&self, scale: f64) {
-        assert!((0.0..=1.0).contains(&scale), "scale={scale}");
-        let mut current_scale = self.scale.lock();
-        if *current_scale != scale {
-            *current_scale = scale;
-            self.resize(self.get_pinned_bytes(), scale);
-        }
+    /// Limits the evicting cache to what the reservations leave of `bytes`, or of the capacity if that
+    /// is lower.
+    pub fn set_limit(&self, bytes: u64) {
+        let mut limit_bytes = self.limit_bytes.lock();
+        *limit_bytes = bytes.min(self.capacity_bytes);
+        self.resize(self.get_pinned_bytes(), *limit_bytes);
     }
 
     /// Returns the number of files that the cache keeps open.
@@ -122,9 +120,9 @@ impl BlockCache {
         if !is_available() {
             return None;
         }
-        let scale = self.scale.lock();
+        let limit_bytes = self.limit_bytes.lock();
         is_available().then(|| {
-            self.resize(self.get_pinned_bytes() + length, *scale);
+            self.resize(self.get_pinned_bytes() + length, *limit_bytes);
             Reservation {
                 cache: self.clone(),
                 length,
@@ -132,11 +130,9 @@ impl BlockCache {
         })
     }
 
-    fn resize(&self, reserved_bytes: u64, scale: f64) {
+    fn resize(&self, reserved_bytes: u64, limit_bytes: u64) {
         self.reserved_bytes.store(reserved_bytes, Relaxed);
-        let unreserved_bytes = self.capacity_bytes - reserved_bytes;
-        self.extents
-            .set_capacity((unreserved_bytes as f64 * scale) as u64);
+        (self.extents).set_capacity(limit_bytes.saturating_sub(reserved_bytes));
     }
 }
 
@@ -175,8 +171,8 @@ pub(crate) struct Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let scale = self.cache.scale.lock();
+        let limit_bytes = self.cache.limit_bytes.lock();
         self.cache
-            .resize(self.cache.get_pinned_bytes() - self.length, *scale);
+            .resize(self.cache.get_pinned_bytes() - self.length, *limit_bytes);
     }
 }

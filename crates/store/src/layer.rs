@@ -9,6 +9,7 @@ use waybill_sstable::{KeyPrefix, StoredValue};
 
 use crate::TableId;
 use crate::range_tombstones::RangeTombstones;
+use crate::row_cache::CacheEntry;
 use crate::run::Run;
 
 #[derive(Clone)]
@@ -42,8 +43,15 @@ impl LayerEntry<'_> {
     }
 }
 
-/// The result of a point lookup. It holds its memtable entry or block without a copy.
-pub struct Row<'a>(LayerEntry<'a>);
+/// The result of a point lookup. It holds its memtable entry, block or cache entry without a copy.
+pub struct Row<'a>(RowSource<'a>);
+
+enum RowSource<'a> {
+    /// Never a tombstone or an operand.
+    Layers(LayerEntry<'a>),
+    /// Has one row.
+    Cache(CacheEntry),
+}
 
 impl<'a> Row<'a> {
     /// Converts the result of a lookup in all layers. Returns `None` for a tombstone.
@@ -54,20 +62,35 @@ impl<'a> Row<'a> {
         if let LayerEntry::Folded(folded) = &mut entry {
             folded.finish(operator);
         }
-        (!entry.get_value().is_tombstone()).then_some(Self(entry))
+        (!entry.get_value().is_tombstone()).then_some(Self(RowSource::Layers(entry)))
+    }
+
+    /// Returns `None` if the row was deleted after it was cached.
+    pub(crate) fn from_cache_entry(entry: CacheEntry) -> Option<Self> {
+        let has_row = entry.iter_rows().next().is_some();
+        has_row.then_some(Self(RowSource::Cache(entry)))
+    }
+
+    pub(crate) fn is_in_memtable(&self) -> bool {
+        matches!(self.0, RowSource::Layers(LayerEntry::Memory(..)))
     }
 
     /// Returns the version that the row was written with.
+    #[inline]
     pub fn get_version(&self) -> u64 {
-        self.0.get_version()
+        match &self.0 {
+            RowSource::Layers(entry) => entry.get_version(),
+            RowSource::Cache(entry) => entry.iter_rows().next().expect("it has a row").version,
+        }
     }
 
     /// Returns the bytes of the row.
+    #[inline]
     pub fn get_value(&self) -> &[u8] {
-        self.0
-            .get_value()
-            .into_bytes()
-            .expect("a row is not a tombstone")
+        match &self.0 {
+            RowSource::Layers(entry) => entry.get_value().into_bytes().expect("it is a row"),
+            RowSource::Cache(entry) => entry.iter_rows().next().expect("it has a row").value,
+        }
     }
 }
 

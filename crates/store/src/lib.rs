@@ -20,6 +20,7 @@ mod manifest;
 mod options;
 mod range_tombstones;
 mod read;
+mod row_cache;
 mod run;
 mod state;
 mod store;
@@ -32,9 +33,9 @@ pub use checkpoint::{
 pub use compaction::tiering::WriteLoad;
 pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
-pub use read::result_cache::{CacheOutcome, MAX_CACHED_RESULT_BYTES, ResultKey};
 pub use read::scan::ScanOptions;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
+pub use row_cache::RowCacheStatistics;
 pub use store::{Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
 pub use waybill_memtable::{prepare_spare_page, release_spare_pages};

@@ -28,8 +28,6 @@ pub struct StoreOptions {
     pub staging_bytes: u64,
     /// The staged size up to which a commit copies the rows instead of adding layers.
     pub staging_copy_bytes: u64,
-    /// The memory for the results of hot lookups and prefix scans.
-    pub result_cache_bytes: u64,
     /// The length at which a file is finished. One compaction step writes about one file.
     pub file_bytes: u64,
     /// The number of files that stay open. A read of another one must reopen it, which blocks.
@@ -54,7 +52,6 @@ impl StoreOptions {
             checkpoint_bytes: (memory_limit_bytes / 10).min(192 * MIB),
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
-            result_cache_bytes: (memory_limit_bytes / 32).min(1024 * MIB),
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
@@ -102,10 +99,6 @@ impl StoreOptions {
     /// fills while the previous one is flushed.
     pub fn get_cache_bytes(&self, memtable_bytes: u64) -> u64 {
         (self.memory_limit_bytes).saturating_sub(2 * memtable_bytes + self.staging_bytes)
-    }
-
-    pub(crate) fn get_block_cache_bytes(&self) -> u64 {
-        (self.get_cache_bytes(self.checkpoint_bytes)).saturating_sub(self.result_cache_bytes)
     }
 }
 

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use crate::layer::{Layer, LayerSlot};
 use crate::range_tombstones::RangeTombstones;
 use crate::read::view::TableView;
+use crate::row_cache::{RowCache, TableCache};
 use crate::run::Run;
 use crate::{Checkpoint, TableId, TableOptions};
 
@@ -35,6 +36,7 @@ pub(crate) type DurableTables = BTreeMap<TableId, DurableTable>;
 struct RecentTable {
     options: TableOptions,
     expiry_lsn: u64,
+    cache: Arc<TableCache>,
     /// Newest first.
     slots: VecDeque<Arc<LayerSlot>>,
 }
@@ -77,7 +79,7 @@ impl PendingCheckpoint {
 
 /// A change of structure. The writer collects these until it publishes.
 pub(crate) enum Edit {
-    CreateTable(TableId, TableOptions),
+    CreateTable(TableId, TableOptions, Arc<TableCache>),
     DropTable(TableId),
     SetExpiryLsn(TableId, u64),
     /// Adds the newest layer of its table.
@@ -97,7 +99,7 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(durable: Arc<Checkpoint>) -> Self {
+    pub fn new(durable: Arc<Checkpoint>, row_cache: &Arc<RowCache>) -> Self {
         let mut state = Self {
             recent_tables: RecentTables::new(),
             pending_checkpoints: VecDeque::new(),
@@ -106,7 +108,8 @@ impl State {
             table_views: Arc::default(),
         };
         for (&id, table) in &durable.tables {
-            state.add_table(id, table.options, table.expiry_lsn);
+            let cache = row_cache.add_table(id, table.options);
+            state.add_table(id, table.options, table.expiry_lsn, cache);
             state.refresh_table(id);
         }
         state
@@ -114,10 +117,10 @@ impl State {
 
     pub fn apply_edit(&mut self, edit: Edit) {
         let table = match edit {
-            Edit::CreateTable(id, options) => {
+            Edit::CreateTable(id, options, cache) => {
                 let is_reused = self.durable.tables.contains_key(&id);
                 assert!(!is_reused, "table id {id} is reused");
-                self.add_table(id, options, 0);
+                self.add_table(id, options, 0, cache);
                 id
             }
             Edit::DropTable(id) => {
@@ -156,6 +159,7 @@ impl State {
                 id,
                 key_prefix: table.options.key_prefix,
                 expiry_lsn: table.expiry_lsn,
+                cache: table.cache.clone(),
                 layers: recent_layers.chain(runs.cloned().map(Layer::Run)).collect(),
             }
         });
@@ -206,13 +210,20 @@ impl State {
         }
     }
 
-    fn add_table(&mut self, id: TableId, options: TableOptions, expiry_lsn: u64) {
+    fn add_table(
+        &mut self,
+        id: TableId,
+        options: TableOptions,
+        expiry_lsn: u64,
+        cache: Arc<TableCache>,
+    ) {
         let slots = VecDeque::new();
         self.recent_tables.insert(
             id,
             RecentTable {
                 options,
                 expiry_lsn,
+                cache,
                 slots,
             },
         );

@@ -18,14 +18,17 @@ use crate::checkpoint::stage_manifest;
 use crate::compaction::Compactor;
 use crate::layer::Layer;
 use crate::manifest::{MANIFEST_NAME, RunRecord};
-use crate::read::result_cache::ResultCache;
 use crate::read::tombstone_spans::SpanQueue;
+use crate::row_cache::{RowCache, RowCacheStatistics};
 use crate::run::Run;
 use crate::run::directory::{Directory, parse_file_name};
 use crate::state::{DurableTable, DurableTables, State};
 use crate::write::flush::{FlushQueue, QueuedBytes};
 use crate::write::staging::StagingContext;
 use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, TableId, View};
+
+/// Blocks keep this fraction of the caches, for range scans and the filters that are not pinned.
+const MIN_BLOCK_SHARE_DIVISOR: u64 = 8;
 
 /// Counters since the store was opened, and its current shape.
 #[derive(Clone, Debug, Default)]
@@ -40,6 +43,8 @@ pub struct StoreStatistics {
     pub compacted_bytes: u64,
     /// The total length of the files of the current view.
     pub file_bytes: u64,
+    /// The size and the counters of the row cache.
+    pub row_cache: RowCacheStatistics,
     /// The tables of the current view, sorted by id.
     pub tables: Vec<TableStatistics>,
 }
@@ -82,7 +87,7 @@ pub struct Store<S> {
     pub(crate) stagings: StagingContext,
     pub(crate) compactor: Compactor,
     pub(crate) span_queue: Arc<SpanQueue>,
-    pub(crate) result_cache: Arc<ResultCache>,
+    pub(crate) row_cache: Arc<RowCache>,
     /// Replaces `options.checkpoint_bytes`.
     checkpoint_bytes: AtomicU64,
     /// The memory of the published writes that no checkpoint has sealed.
@@ -101,13 +106,11 @@ impl<S> Store<S> {
         operator: &'static dyn MergeOperator,
         options: StoreOptions,
     ) -> Result<(Arc<Self>, StoreWriter<S>)> {
+        let cache_bytes = options.get_cache_bytes(options.checkpoint_bytes);
         let directory = Directory::new(
             file_system.clone(),
             directory.to_owned(),
-            BlockCache::with_descriptor_limit(
-                options.get_block_cache_bytes(),
-                options.descriptor_limit,
-            ),
+            BlockCache::with_descriptor_limit(cache_bytes, options.descriptor_limit),
             checkpoint.manifest.next_number,
         );
         directory.read_footers_ahead(&Vec::from_iter(checkpoint.manifest.iter_files()));
@@ -122,13 +125,16 @@ impl<S> Store<S> {
             };
             tables.insert(id, table);
         }
-        let state = State::new(Arc::new(Checkpoint {
-            tables,
-            ..checkpoint
-        }));
+        let row_cache = RowCache::new(cache_bytes, operator);
+        let state = State::new(
+            Arc::new(Checkpoint {
+                tables,
+                ..checkpoint
+            }),
+            &row_cache,
+        );
         let compactor = Compactor::new(&state.durable);
         let span_queue = Arc::new(SpanQueue::new(options.min_tombstone_span_length));
-        let result_cache = Arc::new(ResultCache::new(options.result_cache_bytes));
         let store = Arc::new(Self {
             checkpoint_bytes: options.checkpoint_bytes.into(),
             options,
@@ -142,7 +148,6 @@ impl<S> Store<S> {
                 corruption: Arc::default(),
                 operator,
                 span_queue: span_queue.clone(),
-                result_cache: result_cache.clone(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
@@ -150,10 +155,11 @@ impl<S> Store<S> {
             stagings: StagingContext::default(),
             compactor,
             span_queue,
-            result_cache,
+            row_cache,
             unsealed_bytes: AtomicU64::new(0),
             scrubbed_number: AtomicU64::new(0),
         });
+        store.set_cache_bytes(cache_bytes);
         store.reschedule_compaction();
         Ok((store.clone(), StoreWriter::new(store)))
     }
@@ -216,11 +222,13 @@ impl<S> Store<S> {
         self.checkpoint_bytes.load(Ordering::Relaxed)
     }
 
-    /// Limits the caches to `bytes`, and to at most what the options give them.
+    /// Limits the caches to `bytes`. Indexes and filters come first, then rows, and blocks get what the
+    /// rows do not use. Call this periodically, because those shares change.
     pub fn set_cache_bytes(&self, bytes: u64) {
-        let block_bytes = bytes.saturating_sub(self.options.result_cache_bytes);
-        let scale = block_bytes as f64 / self.options.get_block_cache_bytes().max(1) as f64;
-        self.directory.cache.set_scale(scale.min(1.0));
+        let block_cache = &self.directory.cache;
+        let unpinned_bytes = bytes.saturating_sub(block_cache.get_pinned_bytes());
+        (self.row_cache).set_capacity(unpinned_bytes - unpinned_bytes / MIN_BLOCK_SHARE_DIVISOR);
+        block_cache.set_limit(bytes.saturating_sub(self.row_cache.get_statistics().used_bytes));
     }
 
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at
@@ -296,6 +304,7 @@ impl<S> Store<S> {
             flushed_bytes: self.flush_queue.get_written_bytes(),
             compacted_bytes: self.compactor.get_written_bytes(),
             file_bytes: tables.iter().map(|table| table.file_bytes).sum(),
+            row_cache: self.row_cache.get_statistics(),
             tables,
         }
     }
@@ -320,7 +329,6 @@ impl<S> Store<S> {
             tables: state.table_views.clone(),
             corruption: old_view.corruption.clone(),
             span_queue: self.span_queue.clone(),
-            result_cache: self.result_cache.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.
         drop(state);

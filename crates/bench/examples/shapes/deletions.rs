@@ -20,7 +20,7 @@ fn add_head_scan<'r>(request: &'r mut Request, rows: Rows, limit: u64) -> &'r mu
 }
 
 /// Scans from the first key of `rows`, where the first live row has `DELETED_ROW_COUNT` as index.
-/// Each scan has its own upper bound, so that the result cache answers none.
+/// Each scan has its own upper bound, so that the row cache answers none.
 fn scan_past_deleted_rows(server: &Server, name: &str, rows: Rows) -> Result<u64> {
     Shape::new(name, 4, 4).run(
         server,

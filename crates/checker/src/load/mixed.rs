@@ -184,7 +184,7 @@ pub fn run_reader(client: Client, shipment_count: u64) {
     });
 }
 
-/// Repeats each set of queries about 200 times, so that the result cache answers them across
+/// Repeats each set of queries about 200 times, so that the row cache answers them across
 /// writes, range deletes and imports, and alternately in a snapshot and in the newest state.
 pub fn run_repeating_reader(mut client: Client, shipment_count: u64) {
     let mut query_seed = client.random.random();

@@ -202,7 +202,7 @@ pub fn add_queries(request: &mut Request, random: &mut SmallRng, tables: &[&str]
     }
 }
 
-/// Adds queries that the result cache accepts. The scans of a prefix differ in one option each, so
+/// Adds queries that the row cache accepts. The scans of a prefix differ in one option each, so
 /// that they get a wrong result if the cache ignores that option.
 pub fn add_cacheable_queries(request: &mut Request, random: &mut SmallRng, shipment_count: u64) {
     let shipment = get_shipment_key(choose_skewed(random, shipment_count));

@@ -7,7 +7,7 @@ use waybill_engine::View;
 use waybill_protocol::{Arguments, Error, ProtocolVersion, ReplyWriter};
 use waybill_store::{IoMode, LOOKUP_BATCH_LENGTH, run_interleaved};
 
-use super::query::{BoundQuery, Lookup, ReadContext, ResultBuffer};
+use super::query::{BoundQuery, Lookup, ReadContext};
 use super::{Interruption, MAX_INLINE_ARGUMENT_COUNT};
 use crate::counters;
 
@@ -18,7 +18,6 @@ pub struct Group<'a> {
     queries: Vec<BoundQuery<'a>>,
     /// Parallel to `queries`, once they are looked up.
     lookups: Vec<Result<Lookup<'a>, Interruption>>,
-    results: ResultBuffer,
 }
 
 /// A read whose next queries are in a [`Group`].
@@ -39,7 +38,6 @@ impl<'a> Group<'a> {
             },
             queries: Vec::with_capacity(capacity),
             lookups: Vec::new(),
-            results: ResultBuffer::new(capacity.div_ceil(2)),
         }
     }
 
@@ -87,11 +85,7 @@ impl<'a> Group<'a> {
             }
             self.lookups[index] = lookup;
         };
-        run_interleaved(
-            &self.queries,
-            |query| query.look_up(context, &self.results),
-            finish,
-        );
+        run_interleaved(&self.queries, |query| query.look_up(context), finish);
     }
 
     fn write_results(
@@ -108,7 +102,6 @@ impl<'a> Group<'a> {
                 lookup => self.queries[index].write_result(
                     self.context,
                     lookup?,
-                    &self.results,
                     writer,
                     &mut check_length,
                 )?,

@@ -4,7 +4,6 @@
 //! interleaved so that their CPU cache misses overlap. The replies are then written in order.
 
 mod admission;
-mod cache_bypass;
 mod deferred;
 mod group;
 mod query;

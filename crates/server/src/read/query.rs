@@ -1,17 +1,13 @@
 //! Executes one query of a `READ` in two phases: its lookup, which is interleaved with those of
 //! other queries, and the writing of its result, which follows the order of the reply.
 
-use std::cell::RefCell;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use waybill_engine::{Table, View};
 use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
-use waybill_store::{
-    CacheOutcome, IoMode, MAX_CACHED_RESULT_BYTES, ResultKey, Row, ScanOptions, run_alone,
-};
+use waybill_store::{IoMode, Row, ScanOptions, run_alone};
 
 use super::Interruption;
-use super::cache_bypass::{record_probe, should_bypass_cache};
 use super::rows::write_row;
 
 /// The lookup of a short scan encodes its rows into a buffer. A longer scan writes straight into the
@@ -39,32 +35,10 @@ pub struct BoundQuery<'a> {
 /// What the first phase of a query has found.
 pub enum Lookup<'a> {
     Row(Option<Row<'a>>),
-    /// An encoded result in the [`ResultBuffer`].
-    Buffered(Range<usize>),
     /// The result of a short scan, which grows while other lookups run.
     EncodedRows(Vec<u8>),
     /// A long scan has no first phase, nor has a query that must wait for the disk.
     Skipped,
-}
-
-/// The results that the lookups of a group have encoded in one step. They share one allocation.
-pub struct ResultBuffer(RefCell<Vec<u8>>);
-
-impl ResultBuffer {
-    pub fn new(read_count: usize) -> Self {
-        Self(RefCell::new(Vec::with_capacity(
-            read_count * TYPICAL_SCAN_BYTES,
-        )))
-    }
-
-    /// Returns the range that `write` has appended.
-    #[inline]
-    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) -> Range<usize> {
-        let mut buffer = self.0.borrow_mut();
-        let start_offset = buffer.len();
-        write(&mut buffer);
-        start_offset..buffer.len()
-    }
 }
 
 impl<'a> BoundQuery<'a> {
@@ -77,42 +51,11 @@ impl<'a> BoundQuery<'a> {
     }
 
     /// An interleaved lookup.
-    pub async fn look_up(
-        &self,
-        context: ReadContext<'a>,
-        results: &ResultBuffer,
-    ) -> Result<Lookup<'a>, Interruption> {
-        let mut admitted_key = None;
-        if !should_bypass_cache()
-            && let Some(key) = self.create_result_key(context)
-        {
-            let copy_result =
-                |result: &[u8]| results.append(|buffer| buffer.extend_from_slice(result));
-            let outcome = context.view.find_result(&key, copy_result).await;
-            record_probe(matches!(outcome, CacheOutcome::Hit(_)));
-            match outcome {
-                CacheOutcome::Hit(range) => return Ok(Lookup::Buffered(range)),
-                CacheOutcome::Admitted => admitted_key = Some(key),
-                CacheOutcome::Refused => {}
-            }
-        }
+    pub async fn look_up(&self, context: ReadContext<'a>) -> Result<Lookup<'a>, Interruption> {
         match self.query {
             Query::Get { key, .. } => {
                 let row = context.view.find_row(self.table.id, key, context.io_mode);
-                let row = row.await?;
-                let value_length = row.as_ref().map_or(0, |row| row.get_value().len());
-                let Some(result_key) =
-                    admitted_key.filter(|_| value_length < MAX_CACHED_RESULT_BYTES)
-                else {
-                    return Ok(Lookup::Row(row));
-                };
-                Ok(Lookup::Buffered(results.append(|buffer| {
-                    let start_offset = buffer.len();
-                    self.write_found_row(&mut ReplyWriter::new(buffer, context.version), row);
-                    context
-                        .view
-                        .store_result(&result_key, &buffer[start_offset..]);
-                })))
+                Ok(Lookup::Row(row.await?))
             }
             Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => Ok(Lookup::Skipped),
             Query::Scan { .. } => {
@@ -124,29 +67,7 @@ impl<'a> BoundQuery<'a> {
                     Err(Interruption::TooLong) => return Ok(Lookup::Skipped),
                     result => result?,
                 }
-                if let Some(key) = admitted_key {
-                    context.view.store_result(&key, &rows);
-                }
                 Ok(Lookup::EncodedRows(rows))
-            }
-        }
-    }
-
-    /// Returns `None` if the result cannot be cached. A new column changes no result, because null
-    /// columns are omitted.
-    fn create_result_key(&self, context: ReadContext<'_>) -> Option<ResultKey<'_>> {
-        let (view, version) = (context.view, context.version as u16);
-        match &self.query {
-            Query::Get { key, .. } => view.create_lookup_key(self.table.id, key, version),
-            Query::Scan { limit, .. } if *limit > MAX_SHORT_SCAN_ROW_COUNT => None,
-            Query::Scan {
-                range,
-                is_reverse,
-                limit,
-                ..
-            } => {
-                let variant = (*limit as u16) << 3 | u16::from(*is_reverse) << 2 | version;
-                view.create_scan_key(self.table.id, &range.lower, range.upper.as_deref(), variant)
             }
         }
     }
@@ -156,7 +77,6 @@ impl<'a> BoundQuery<'a> {
         &self,
         context: ReadContext<'_>,
         lookup: Lookup<'_>,
-        results: &ResultBuffer,
         writer: &mut ReplyWriter<'_>,
         mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
@@ -166,11 +86,10 @@ impl<'a> BoundQuery<'a> {
                 check_length(writer.get_offset() + value_length)?;
                 self.write_found_row(writer, row);
             }
-            Lookup::Buffered(range) => writer.write_encoded(&results.0.borrow()[range]),
             Lookup::EncodedRows(rows) => writer.write_encoded(&rows),
             Lookup::Skipped if let Query::Get { key, .. } = self.query => {
                 let row = run_alone(context.view.find_row(self.table.id, key, context.io_mode))?;
-                self.write_result(context, Lookup::Row(row), results, writer, check_length)?;
+                self.write_result(context, Lookup::Row(row), writer, check_length)?;
             }
             Lookup::Skipped => run_alone(self.write_scan(context, writer, check_length))?,
         }

@@ -9,9 +9,8 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{NodeStatus, Role, State};
 use waybill_wal::{CursorError, LogCursor, LogScanner, Lsn};
 
-use crate::cached_reads::check_cached_reads;
 use crate::model::Model;
-use crate::reads::{ReadFailure, check_random_read, check_whole_view};
+use crate::reads::{ReadFailure, check_random_read, check_repeated_reads, check_whole_view};
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
 use crate::world::World;
@@ -377,7 +376,15 @@ impl Observer {
             true => check_whole_view(&view, &world.model),
             false => check_random_read(&view, world),
         }?;
-        Ok(check_cached_reads(&view, world)?)
+        let count_hits = || database.get_store_statistics().row_cache.hit_count;
+        let initial_hit_count = count_hits();
+        check_repeated_reads(&view, world)?;
+        let counter_name = match view.get_lsn() < database.get_view().get_lsn() {
+            true => "cache hits in an old view",
+            false => "cache hits in the current view",
+        };
+        (world.report.counters).add(counter_name, count_hits() - initial_hit_count);
+        Ok(())
     }
 }
 

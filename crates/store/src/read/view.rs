@@ -13,9 +13,9 @@ use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
 use crate::read::iterator_options::{Access, IteratorOptions};
 use crate::read::lookup::find_entry;
-use crate::read::result_cache::ResultCache;
 use crate::read::scan::{ScanOptions, scan_layers};
 use crate::read::tombstone_spans::{SpanQueue, SpanReport};
+use crate::row_cache::{Fill, Probe, TableCache};
 use crate::{SequenceNumber, TableId};
 
 /// The number of lookups whose cache misses one core can overlap.
@@ -27,6 +27,7 @@ pub(crate) struct TableView {
     pub key_prefix: KeyPrefix,
     /// The rows with a lower version have expired.
     pub expiry_lsn: u64,
+    pub cache: Arc<TableCache>,
     /// Newest first.
     pub layers: Arc<[Layer]>,
 }
@@ -45,7 +46,6 @@ pub struct View<S> {
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
     pub(crate) operator: &'static dyn MergeOperator,
     pub(crate) span_queue: Arc<SpanQueue>,
-    pub(crate) result_cache: Arc<ResultCache>,
 }
 
 impl<S> View<S> {
@@ -99,11 +99,30 @@ impl<S> View<S> {
         let Some(table) = self.find_table(table) else {
             return Ok(None);
         };
-        let key = LookupKey::new(table.key_prefix, key);
-        let result = find_entry(&table.layers, key, self.sequence, mode, self.operator).await;
+        let fill = match table.cache.find_row(key, self.sequence).await {
+            Probe::Hit(entry) => return Ok(Row::from_cache_entry(entry)),
+            Probe::Miss(fill) => Some(fill),
+            Probe::Uncacheable => None,
+        };
+        let lookup_key = LookupKey::new(table.key_prefix, key);
+        let result = find_entry(
+            &table.layers,
+            lookup_key,
+            self.sequence,
+            mode,
+            self.operator,
+        )
+        .await;
         let entry = result.inspect_err(|error| self.record_error(error))?;
         let row = entry.and_then(|entry| Row::from_entry(entry, self.operator));
-        Ok(row.filter(|row| row.get_version() >= table.expiry_lsn))
+        let row = row.filter(|row| row.get_version() >= table.expiry_lsn);
+        // Filters find absent rows cheaply, and a row that stays in memtables would only cost updates.
+        if let Some((mut fill, row)) = fill.zip(row.as_ref().filter(|row| !row.is_in_memtable())) {
+            fill.begin();
+            fill.add_row(key, row.get_version(), row.get_value());
+            fill.finish();
+        }
+        Ok(row)
     }
 
     /// Calls `visit` with the key, version and value of each row of `scan`, until it returns `Break`.
@@ -131,16 +150,46 @@ impl<S> View<S> {
         let Some(table) = self.find_table(table).filter(|_| scan.limit > 0) else {
             return Ok(());
         };
-        let ScanOptions { lower, upper, .. } = scan;
         let mut remaining_count = scan.limit;
-        let visit = |key: &[u8], version, value: &[u8]| {
-            visit(key, version, value)?;
+        let mut is_abandoned = false;
+        let mut visit = |key: &[u8], version, value: &[u8]| {
+            is_abandoned = visit(key, version, value).is_break();
             remaining_count -= 1;
-            match remaining_count {
-                0 => ControlFlow::Break(()),
-                _ => ControlFlow::Continue(()),
+            match is_abandoned || remaining_count == 0 {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
             }
         };
+        let mut fill = match table.cache.find_scan(scan, self.sequence).await {
+            Probe::Hit(entry) => {
+                entry.visit_rows(visit);
+                return Ok(());
+            }
+            Probe::Miss(fill) => Some(fill),
+            Probe::Uncacheable => None,
+        };
+        fill.iter_mut().for_each(Fill::begin);
+        let visit = |key: &[u8], version, value: &[u8]| {
+            fill.iter_mut()
+                .for_each(|fill| fill.add_row(key, version, value));
+            visit(key, version, value)
+        };
+        self.scan_table_layers(table, scan, mode, visit).await?;
+        if let Some(fill) = fill.filter(|_| !is_abandoned) {
+            fill.finish();
+        }
+        Ok(())
+    }
+
+    /// Ignores the limit of `scan`.
+    async fn scan_table_layers(
+        &self,
+        table: &TableView,
+        scan: ScanOptions<'_>,
+        mode: IoMode,
+        visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        let ScanOptions { lower, upper, .. } = scan;
         let prefix = table.key_prefix.get_scan_prefix(lower, upper);
         let hashed_prefix = prefix.map(HashedKey::new);
         let options = IteratorOptions {

@@ -1,5 +1,7 @@
 //! The newest layer of a table, which the writer changes.
 
+use std::sync::Arc;
+
 use waybill_memtable::Entry;
 
 use crate::SequenceNumber;
@@ -8,11 +10,13 @@ use crate::layer::Layer;
 use crate::range_tombstones::RangeTombstones;
 use crate::read::iterator_options::IteratorOptions;
 use crate::read::merging_iterator::MergingIterator;
+use crate::row_cache::TableCache;
 use crate::state::Edit;
 use crate::write::flush::OpenMemtable;
 
 pub(crate) struct ActiveLayer {
     pub memtable: OpenMemtable,
+    cache: Arc<TableCache>,
     /// Includes the unpublished ones, which the slot does not have.
     range_tombstones: RangeTombstones,
     /// The sequence number of the newest entry, or 0.
@@ -20,9 +24,10 @@ pub(crate) struct ActiveLayer {
 }
 
 impl ActiveLayer {
-    pub fn new(memtable: OpenMemtable) -> Self {
+    pub fn new(memtable: OpenMemtable, cache: Arc<TableCache>) -> Self {
         Self {
             memtable,
+            cache,
             range_tombstones: RangeTombstones::default(),
             last_entry_sequence: SequenceNumber::ZERO,
         }
@@ -34,6 +39,7 @@ impl ActiveLayer {
 
     /// Returns whether the range tombstones have changed.
     pub fn insert_entries(&mut self, entries: &[Entry<'_>]) -> bool {
+        self.cache.apply_writes(entries);
         let is_deleted = |entry: &Entry<'_>| {
             (self.range_tombstones.find_covering(entry.key))
                 .is_some_and(|fragment| entry.sequence_number < fragment.sequence)

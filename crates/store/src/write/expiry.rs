@@ -28,7 +28,7 @@ impl<S> StoreWriter<S> {
         }
         let previous_lsn = mem::replace(&mut table.expiry_lsn, expiry_lsn);
         let sequence = self.assign_sequence_number(commit_lsn);
-        (self.store.result_cache.prefix_versions).stamp_table(id, sequence);
+        self.tables[&id].cache.expire_rows(expiry_lsn, sequence);
         if let Some(table) = self.store.load_view().find_table(id) {
             self.backlog
                 .add_expired_versions(&table.layers, previous_lsn..expiry_lsn);

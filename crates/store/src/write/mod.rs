@@ -24,9 +24,9 @@ use self::active_layer::ActiveLayer;
 use self::checkpoint_backlog::CheckpointBacklog;
 use self::flush::OpenMemtable;
 use self::parallel_insert::{InsertThreads, is_worth_parallel_insert};
-use crate::read::prefix_versions::PrefixId;
+use crate::row_cache::TableCache;
 use crate::state::Edit;
-use crate::{KeyPrefix, SequenceNumber, Store, TableId, TableOptions};
+use crate::{SequenceNumber, Store, TableId, TableOptions};
 
 /// A write of one row.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,7 @@ pub struct RowWrite<'a> {
 
 struct WriterTable {
     options: TableOptions,
+    cache: Arc<TableCache>,
     /// Created by the first write after a seal.
     active_layer: Option<ActiveLayer>,
     /// All writes with a higher sequence number are in the active layer.
@@ -56,9 +57,10 @@ struct WriterTable {
 }
 
 impl WriterTable {
-    fn new(options: TableOptions, expiry_lsn: u64) -> Self {
+    fn new(options: TableOptions, expiry_lsn: u64, cache: Arc<TableCache>) -> Self {
         Self {
             options,
+            cache,
             active_layer: None,
             sealed_sequence: SequenceNumber::ZERO,
             expiry_lsn,
@@ -87,10 +89,15 @@ pub struct StoreWriter<S> {
 impl<S> StoreWriter<S> {
     pub(crate) fn new(store: Arc<Store<S>>) -> Self {
         let checkpoint = store.get_checkpoint();
-        let tables = checkpoint
-            .tables
-            .iter()
-            .map(|(&id, table)| (id, WriterTable::new(table.options, table.expiry_lsn)));
+        let view = store.get_view();
+        let tables = checkpoint.tables.iter().map(|(&id, table)| {
+            let cache = view
+                .find_table(id)
+                .expect("the view is that of the checkpoint")
+                .cache
+                .clone();
+            (id, WriterTable::new(table.options, table.expiry_lsn, cache))
+        });
         let key_prefixes = tables
             .clone()
             .map(|(id, table)| (id, table.options.key_prefix));
@@ -116,11 +123,15 @@ impl<S> StoreWriter<S> {
 
     /// Creates an empty table. Panics if `id` was used before.
     pub fn create_table(&mut self, id: TableId, options: TableOptions) {
-        let previous = self.tables.insert(id, WriterTable::new(options, 0));
+        let cache = self.store.row_cache.add_table(id, options);
+        let previous = self
+            .tables
+            .insert(id, WriterTable::new(options, 0, cache.clone()));
         assert!(previous.is_none(), "table {id} exists");
         let key_prefixes = &self.store.stagings.key_prefixes;
         key_prefixes.lock().insert(id, options.key_prefix);
-        self.unpublished_edits.push(Edit::CreateTable(id, options));
+        self.unpublished_edits
+            .push(Edit::CreateTable(id, options, cache));
     }
 
     /// Drops a table. Panics if it does not exist.
@@ -137,10 +148,6 @@ impl<S> StoreWriter<S> {
     /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
     pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
         let batches = group_by_table(rows, |row| self.assign_sequence_number(row.commit_lsn));
-        for (id, entries) in &batches {
-            let stamps = &self.store.result_cache.prefix_versions;
-            stamps.stamp_entries(*id, self.get_key_prefix(*id), entries, self.sequence);
-        }
         if is_worth_parallel_insert(&batches) {
             return self.insert_in_parallel(batches);
         }
@@ -154,11 +161,9 @@ impl<S> StoreWriter<S> {
     /// Must precede the operands of its commit, which would already be folded into deleted rows.
     pub fn delete_range(&mut self, table: TableId, from: &[u8], before: &[u8], commit_lsn: u64) {
         let sequence = self.assign_sequence_number(commit_lsn);
-        let stamps = &self.store.result_cache.prefix_versions;
-        match (self.get_key_prefix(table)).get_scan_prefix(from, Some(before)) {
-            Some(prefix) => stamps.stamp_prefix(PrefixId::from_prefix(table, prefix), sequence),
-            None => stamps.stamp_table(table, sequence),
-        }
+        self.tables[&table]
+            .cache
+            .delete_range(from, before, sequence);
         if let Some(table) = self.store.load_view().find_table(table) {
             self.backlog.add_deleted_range(&table.layers, from, before);
         }
@@ -223,13 +228,6 @@ impl<S> StoreWriter<S> {
         self.sequence
     }
 
-    fn get_key_prefix(&self, id: TableId) -> KeyPrefix {
-        match self.tables.get(&id) {
-            Some(table) => table.options.key_prefix,
-            None => panic!("table {id} does not exist"),
-        }
-    }
-
     fn assert_is_published(&self) {
         let view = self.store.load_view();
         assert!(
@@ -272,7 +270,7 @@ impl<S> StoreWriter<S> {
                 queue.create_memtable(id, table.options.key_prefix, None, self.store.operator);
             self.unpublished_edits
                 .push(Edit::AddLayer(memtable.slot.clone()));
-            ActiveLayer::new(memtable)
+            ActiveLayer::new(memtable, table.cache.clone())
         });
         let result = modify(layer);
         self.backlog.memory_bytes += layer.get_memory_bytes();

@@ -15,6 +15,7 @@ use super::{RowWrite, StoreWriter, group_by_table};
 use crate::key::LookupKey;
 use crate::layer::LayerSlot;
 use crate::read::lookup::find_entry;
+use crate::row_cache::KeyFilter;
 use crate::state::Edit;
 use crate::write::flush::OpenMemtable;
 use crate::{KeyPrefix, SequenceNumber, Store, TableId};
@@ -29,6 +30,8 @@ pub struct Staging {
     memtables: Arc<StagedMemtables>,
     view: StagedView,
     tables_with_operands: BTreeSet<TableId>,
+    /// Tells the row cache which of its entries the commit invalidates.
+    key_filters: BTreeMap<TableId, KeyFilter>,
 }
 
 impl Staging {
@@ -135,6 +138,7 @@ impl<S> Store<S> {
             origin: self.directory.allocate_number(),
             memtables: Arc::default(),
             tables_with_operands: BTreeSet::new(),
+            key_filters: BTreeMap::new(),
             view: StagedView {
                 slots: Arc::default(),
                 operator: self.operator,
@@ -155,6 +159,8 @@ impl<S> Store<S> {
             if entries.iter().any(|entry| entry.value.is_operand()) {
                 staging.tables_with_operands.insert(id);
             }
+            let filter = staging.key_filters.entry(id).or_default();
+            (self.row_cache).record_staged_entries(filter, id, key_prefix, &entries);
             let mut memtables = staging.memtables.lock();
             let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
             let memtable = memtables.entry(id).or_insert_with(|| {
@@ -182,7 +188,7 @@ impl<S> StoreWriter<S> {
     /// Applies the rows of `staging` above all earlier writes and below all later ones, also those
     /// with the same `commit_lsn`. The cost does not depend on the number of rows beyond
     /// `staging_copy_bytes`.
-    pub fn commit_staging(&mut self, staging: Staging, commit_lsn: u64) {
+    pub fn commit_staging(&mut self, mut staging: Staging, commit_lsn: u64) {
         let mut open_memtables = mem::take(&mut *staging.memtables.lock());
         let mut copy_budget_bytes = self.store.options.staging_copy_bytes;
         self.sequence_lsn = None;
@@ -192,7 +198,6 @@ impl<S> StoreWriter<S> {
             if !self.tables.contains_key(&slot.table) {
                 continue;
             }
-            (self.store.result_cache.prefix_versions).stamp_table(slot.table, sequence);
             if staging.tables_with_operands.contains(&slot.table) {
                 self.add_expiry_marker(slot.table);
             }
@@ -211,6 +216,11 @@ impl<S> StoreWriter<S> {
             } else {
                 // Replaying a staging that had to spill would take long.
                 self.backlog.memory_bytes += self.store.get_checkpoint_bytes();
+            }
+            if let Some(filter) = staging.key_filters.remove(&slot.table) {
+                self.tables[&slot.table]
+                    .cache
+                    .commit_import(filter, sequence);
             }
             self.retire_active_layer(slot.table);
             self.unpublished_edits.push(Edit::AddLayer(slot.clone()));

@@ -5,8 +5,8 @@ use std::path::Path;
 use waybill_faultfs::FaultFileSystem;
 use waybill_store::EntryValue;
 use waybill_store::{
-    Checkpoint, IoMode, ReadError, RowWrite, Staging, StoreOptions, install_checkpoint,
-    verify_checkpoint_file,
+    Checkpoint, IoMode, ReadError, RowWrite, ScanOptions, Staging, StoreOptions,
+    install_checkpoint, verify_checkpoint_file,
 };
 use waybill_vfs::{FileSystem, replace_file};
 
@@ -183,7 +183,7 @@ fn cache_only_scan_stops_at_many_point_tombstones_but_seeks_past_range_tombstone
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     let scan_first_row = |fixture: &Fixture| {
         let view = fixture.store.get_view();
-        scan_rows(&view, TABLE, (b"", None), false, 1, IoMode::CacheOnly)
+        scan_rows(&view, TABLE, FIRST_ROW, IoMode::CacheOnly)
     };
     fixture.put_rows(0..20_000);
     fixture.complete_checkpoint();
@@ -215,7 +215,11 @@ fn create_store_with_span() -> Fixture {
 
 fn count_rows(fixture: &Fixture, reverse: bool, mode: IoMode) -> Result<usize, ReadError> {
     let view = fixture.store.get_view();
-    scan_rows(&view, TABLE, (b"", None), reverse, usize::MAX, mode).map(|rows| rows.len())
+    let scan = ScanOptions {
+        is_reverse: reverse,
+        ..ScanOptions::ALL
+    };
+    scan_rows(&view, TABLE, scan, mode).map(|rows| rows.len())
 }
 
 #[test]
@@ -315,8 +319,13 @@ fn reads_keys_that_differ_only_after_16_bytes() {
         if reverse {
             expected.reverse();
         }
-        let range = (&lower[..], Some(&upper[..]));
-        let rows = scan_rows(&view, TABLE, range, reverse, usize::MAX, IoMode::Blocking);
+        let scan = ScanOptions {
+            lower: &lower,
+            upper: Some(&upper),
+            is_reverse: reverse,
+            limit: usize::MAX,
+        };
+        let rows = scan_rows(&view, TABLE, scan, IoMode::Blocking);
         assert!(rows.unwrap() == expected, "group={group} reverse={reverse}");
     }
 }

@@ -185,7 +185,7 @@ fn queue_head_stays_cheap_to_scan_in_large_table() {
         }
         checkpoint_and_compact(&mut fixture);
         let view = fixture.store.get_view();
-        let rows = scan_rows(&view, TABLE, (b"", None), false, 1, IoMode::CacheOnly).unwrap();
+        let rows = scan_rows(&view, TABLE, FIRST_ROW, IoMode::CacheOnly).unwrap();
         assert_eq!(rows[0].0, format_key((round + 1) * 500));
     }
 }

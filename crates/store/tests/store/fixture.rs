@@ -39,21 +39,18 @@ pub fn format_key(index: u64) -> Vec<u8> {
     format!("{index:019}").into_bytes()
 }
 
+pub const FIRST_ROW: ScanOptions<'static> = ScanOptions {
+    limit: 1,
+    ..ScanOptions::ALL
+};
+
 pub fn scan_rows<S>(
     view: &View<S>,
     table: TableId,
-    (lower, upper): (&[u8], Option<&[u8]>),
-    reverse: bool,
-    limit: usize,
+    scan: ScanOptions<'_>,
     mode: IoMode,
 ) -> Result<Vec<ScannedRow>, ReadError> {
     let mut rows = Vec::new();
-    let scan = ScanOptions {
-        lower,
-        upper,
-        is_reverse: reverse,
-        limit,
-    };
     view.scan(table, scan, mode, |key, version, value| {
         rows.push((key.to_vec(), version, value.to_vec()));
         ControlFlow::Continue(())
@@ -62,14 +59,7 @@ pub fn scan_rows<S>(
 }
 
 pub fn scan_table<S>(view: &View<S>, table: TableId) -> Result<Vec<ScannedRow>, ReadError> {
-    scan_rows(
-        view,
-        table,
-        (b"", None),
-        false,
-        usize::MAX,
-        IoMode::Blocking,
-    )
+    scan_rows(view, table, ScanOptions::ALL, IoMode::Blocking)
 }
 
 pub fn list_model_rows(model: &Model, table: TableId) -> Vec<ScannedRow> {

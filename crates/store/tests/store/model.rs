@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::fixture::assert_matches_model;
-use crate::workload::{Workload, check_cached_results, check_random_reads};
+use crate::workload::{Workload, check_random_reads, check_repeated_reads};
 
 /// `WAYBILL_SEED_COUNT` overrides `default_count`, for a longer search.
 fn get_seed_count(default_count: u64) -> u64 {
@@ -29,7 +29,10 @@ fn views_and_recovered_checkpoints_match_model() {
                 0..10 => old_views.push(view),
                 10..18 if !old_views.is_empty() => assert_matches_model(&old_views.remove(0)),
                 20..80 if let Some(view) = old_views.last() => {
-                    old_view_hit_count += check_cached_results(view);
+                    let count_hits = || workload.fixture.store.get_statistics().row_cache.hit_count;
+                    let initial_hit_count = count_hits();
+                    check_repeated_reads(view);
+                    old_view_hit_count += count_hits() - initial_hit_count;
                 }
                 18 | 19 => {
                     old_views.clear();

@@ -1,7 +1,6 @@
 //! Random operations on a [`Fixture`].
 
 use std::collections::BTreeMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
@@ -9,12 +8,12 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use waybill_store::WriteLoad;
 use waybill_store::{
-    CacheOutcome, EntryValue, IoMode, KeyPrefix, ReadError, RowWrite, Staging, StoreOptions,
-    TableId, TableOptions, View, run_to_completion,
+    EntryValue, IoMode, KeyPrefix, ReadError, RowWrite, ScanOptions, Staging, StoreOptions,
+    TableId, TableOptions, View,
 };
 use waybill_vfs::StorageError;
 
-use crate::fixture::{Fixture, Model, list_model_rows, scan_rows};
+use crate::fixture::{Fixture, Model, scan_rows};
 
 type StagedEntry = (u64, EntryValue<Vec<u8>>);
 
@@ -68,91 +67,90 @@ fn read_with_fallback<T>(mut read: impl FnMut(IoMode) -> Result<T, ReadError>) -
     }
 }
 
-/// Compares the cached results of a few lookups and prefix scans with the model, and caches those
-/// that are missing. The queries repeat across views. Returns the number of hits.
-pub fn check_cached_results(view: &View<Model>) -> usize {
-    let mut hit_count = 0;
-    for (&table, rows) in view.get_schema().iter() {
+/// Compares a few lookups and prefix scans with the model. The queries repeat across views, so that
+/// the row cache answers them.
+pub fn check_repeated_reads(view: &View<Model>) {
+    for &table in view.get_schema().keys() {
         for group in (0..50).step_by(7) {
-            let [row, short_row, lower, middle, upper] =
-                ["/1", "", "/", "/5", "0"].map(|suffix| format!("{group:02}{suffix}").into_bytes());
-            let lookups = [&row, &short_row].map(|key| {
-                let expected = hash_rows(rows.get_key_value(key).into_iter());
-                (view.create_lookup_key(table, key, 0), expected)
-            });
-            let scans = [&middle, &upper].map(|upper| {
-                let expected = hash_rows(rows.range(lower.clone()..upper.clone()));
-                (
-                    view.create_scan_key(table, &lower, Some(upper), 0),
-                    expected,
-                )
-            });
-            for (key, expected) in lookups.into_iter().chain(scans) {
-                let Some(key) = key else { continue };
-                match run_to_completion(view.find_result(&key, <[u8]>::to_vec)) {
-                    CacheOutcome::Hit(result) => {
-                        let lsn = view.get_lsn();
-                        assert_eq!(result, expected, "table={table} group={group} lsn={lsn}");
-                        hit_count += 1;
-                    }
-                    CacheOutcome::Admitted => view.store_result(&key, &expected),
-                    CacheOutcome::Refused => {}
+            let [row, short_row, lower, upper, successor] =
+                ["/1", "", "/", "0", "/2"].map(|suffix| format!("{group:02}{suffix}").into_bytes());
+            check_lookups(view, table, &[row.clone(), short_row.clone()]);
+            let next_group = [short_row[0], short_row[1] + 1];
+            // Each range is a whole prefix under one `KeyPrefix`.
+            let ranges = [
+                (&lower, &upper[..]),
+                (&short_row, &next_group),
+                (&row, &successor),
+            ];
+            for (lower, upper) in ranges {
+                let limit = [1, 3, 10, usize::MAX][group % 4];
+                for (is_reverse, limit) in [(true, limit), (true, 2), (false, limit)] {
+                    let upper = Some(upper);
+                    check_scan(
+                        view,
+                        table,
+                        ScanOptions {
+                            lower,
+                            upper,
+                            is_reverse,
+                            limit,
+                        },
+                    );
                 }
             }
         }
     }
-    hit_count
-}
-
-fn hash_rows(rows: impl Iterator<Item = impl Hash>) -> [u8; 8] {
-    let mut hasher = DefaultHasher::new();
-    rows.for_each(|row| row.hash(&mut hasher));
-    hasher.finish().to_le_bytes()
 }
 
 /// Compares random lookups and scans of `view` with its model.
 pub fn check_random_reads(view: &View<Model>, random: &mut SmallRng) {
-    check_cached_results(view);
+    check_repeated_reads(view);
     let model = view.get_schema();
     let next_table = model.keys().last().map_or(0, |table| table + 1);
     for table in model.keys().copied().chain([0, next_table]) {
-        let context = format!("table={table} lsn={}", view.get_lsn());
         let keys: Vec<_> = (0..8).map(|_| generate_key(random)).collect();
-        let results = view.get_many(keys.iter().map(|key| (table, &key[..])), IoMode::CacheOnly);
-        for (key, result) in keys.into_iter().zip(results) {
-            let row = match result {
-                Err(ReadError::WouldBlock) => view.get(table, &key, IoMode::Blocking).unwrap(),
-                result => result.unwrap(),
-            };
-            let row = row.map(|row| (row.get_version(), row.get_value().to_vec()));
-            let expected = model.get(&table).and_then(|rows| rows.get(&key));
-            assert_eq!(
-                row.as_ref(),
-                expected,
-                "{context} key={}",
-                key.escape_ascii()
-            );
-        }
+        check_lookups(view, table, &keys);
         let (lower, upper) = generate_range(random);
-        let upper = random.random_ratio(5, 6).then_some(&upper[..]);
-        let (reverse, limit) = (
-            random.random(),
-            *[1, 10, usize::MAX].choose(random).unwrap(),
-        );
-        let mut expected = list_model_rows(model, table);
-        expected.retain(|(key, ..)| *key >= lower && upper.is_none_or(|upper| **key < *upper));
-        if reverse {
-            expected.reverse();
-        }
-        expected.truncate(limit);
-        let rows = read_with_fallback(|mode| {
-            scan_rows(view, table, (&lower, upper), reverse, limit, mode)
-        });
-        assert!(
-            rows == expected,
-            "{context} range={lower:?}..{upper:?} reverse={reverse}"
-        );
+        let scan = ScanOptions {
+            lower: &lower,
+            upper: random.random_ratio(5, 6).then_some(&upper[..]),
+            is_reverse: random.random(),
+            limit: *[1, 10, usize::MAX].choose(random).unwrap(),
+        };
+        check_scan(view, table, scan);
     }
+}
+
+fn check_lookups(view: &View<Model>, table: TableId, keys: &[Vec<u8>]) {
+    let results = view.get_many(keys.iter().map(|key| (table, &key[..])), IoMode::CacheOnly);
+    for (key, result) in keys.iter().zip(results) {
+        let row = match result {
+            Err(ReadError::WouldBlock) => view.get(table, key, IoMode::Blocking).unwrap(),
+            result => result.unwrap(),
+        };
+        let row = row.map(|row| (row.get_version(), row.get_value().to_vec()));
+        let expected = view.get_schema().get(&table).and_then(|rows| rows.get(key));
+        let (lsn, key) = (view.get_lsn(), key.escape_ascii());
+        assert_eq!(row.as_ref(), expected, "table={table} lsn={lsn} key={key}");
+    }
+}
+
+fn check_scan(view: &View<Model>, table: TableId, scan: ScanOptions<'_>) {
+    let model_rows = view.get_schema().get(&table).into_iter();
+    let mut expected: Vec<_> = model_rows
+        .flat_map(|rows| rows.range(scan.lower.to_vec()..))
+        .take_while(|(key, _)| scan.upper.is_none_or(|upper| &key[..] < upper))
+        .map(|(key, (version, value))| (key, version, value))
+        .collect();
+    if scan.is_reverse {
+        expected.reverse();
+    }
+    let rows = read_with_fallback(|mode| scan_rows(view, table, scan, mode));
+    let rows = rows
+        .iter()
+        .map(|(key, version, value)| (key, version, value));
+    let is_equal = rows.eq(expected.into_iter().take(scan.limit));
+    assert!(is_equal, "table={table} lsn={} {scan:?}", view.get_lsn());
 }
 
 impl Workload {
@@ -165,7 +163,6 @@ impl Workload {
             checkpoint_bytes: random.random_range(1..200_000),
             staging_bytes: random.random_range(1..100_000),
             staging_copy_bytes: random.random_range(0..40_000),
-            result_cache_bytes: [0, 1 << 16, 1 << 22][seed as usize % 3],
             file_bytes: random.random_range(1..40_000),
             merge_ratio: random.random_range(1.2..5.0),
             max_run_count: random.random_range(2..20),
@@ -195,6 +192,7 @@ impl Workload {
     /// Performs an operation of the writer, or a background step.
     pub fn run_step(&mut self) -> Result<(), StorageError> {
         let store = self.fixture.store.clone();
+        store.set_cache_bytes([1 << 22, 1 << 16, 1 << 22, 0][self.fixture.lsn as usize / 40 % 4]);
         match self.random.random_range(0..100) {
             0..18 => drop(store.run_flush()?),
             18..33 => drop(store.run_compaction()?),

@@ -9,7 +9,7 @@ fn repeated_reads_follow_every_kind_of_write_and_keep_their_snapshot() {
     let primary = Node::create_primary("");
     let mut client = primary.connect();
     let mut expect_reply = |request: &str, expected: &str| {
-        // The third repetition of a query is answered from the result cache.
+        // The repetitions of a scan are answered from the row cache.
         let repetition_count = if request.starts_with("READ") { 4 } else { 1 };
         for _ in 0..repetition_count {
             client.send(&[request]);

@@ -1,0 +1,110 @@
+//! A Bloom filter of the entries that an import changes, whose number is not known in advance.
+
+use waybill_memtable::Entry;
+
+use super::entry::{EntryKey, EntryKind};
+use crate::{KeyPrefix, TableId};
+
+const FIRST_WORD_COUNT: usize = 1024;
+const GROWTH_FACTOR: usize = 4;
+/// At this load, 0.5% of absent hashes pass one generation.
+const HASHES_PER_WORD: usize = 4;
+
+/// Each hash sets four bits of one word. A full generation is followed by a larger one.
+#[derive(Default)]
+pub(crate) struct KeyFilter {
+    generations: Vec<Box<[u64]>>,
+    /// How many more hashes the last generation takes.
+    free_count: usize,
+    /// The filter has outgrown its budget, and admits every hash.
+    is_saturated: bool,
+}
+
+impl KeyFilter {
+    /// Adds the keys and the prefixes of `entries`.
+    pub(super) fn add_entries(
+        &mut self,
+        table: TableId,
+        key_prefix: KeyPrefix,
+        entries: &[Entry<'_>],
+        budget_bytes: u64,
+    ) {
+        let mut previous_prefix = None;
+        for entry in entries {
+            self.add_hash(
+                EntryKey::new(table, EntryKind::Row, entry.key).hash,
+                budget_bytes,
+            );
+            if let Some(prefix) = key_prefix.get_complete_prefix(entry.key)
+                && previous_prefix.replace(prefix) != Some(prefix)
+            {
+                let key = EntryKey::new(table, EntryKind::ForwardPrefix, prefix);
+                self.add_hash(key.hash, budget_bytes);
+            }
+        }
+    }
+
+    pub(super) fn may_contain(&self, hash: u64) -> bool {
+        let mask = get_mask(hash);
+        let has_hash = |words: &[u64]| words[hash as usize & (words.len() - 1)] & mask == mask;
+        self.is_saturated || self.generations.iter().any(|words| has_hash(words))
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> u64 {
+        let lengths = self.generations.iter().map(|words| size_of_val(&**words));
+        lengths.sum::<usize>() as u64
+    }
+
+    #[inline]
+    fn add_hash(&mut self, hash: u64, budget_bytes: u64) {
+        if self.free_count == 0 && !self.is_saturated {
+            self.add_generation(budget_bytes);
+        }
+        if let Some(words) = self.generations.last_mut() {
+            words[hash as usize & (words.len() - 1)] |= get_mask(hash);
+            self.free_count -= 1;
+        }
+    }
+
+    fn add_generation(&mut self, budget_bytes: u64) {
+        let word_count = FIRST_WORD_COUNT * GROWTH_FACTOR.pow(self.generations.len() as u32);
+        let added_bytes = (word_count * size_of::<u64>()) as u64;
+        if self.get_memory_bytes() + added_bytes > budget_bytes {
+            (self.generations, self.is_saturated) = (Vec::new(), true);
+        } else {
+            self.generations.push(vec![0; word_count].into());
+            self.free_count = word_count * HASHES_PER_WORD;
+        }
+    }
+}
+
+#[inline]
+fn get_mask(hash: u64) -> u64 {
+    let bits = [40, 46, 52, 58].map(|shift| 1 << (hash >> shift & 63));
+    bits.into_iter().fold(0, |mask, bit| mask | bit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hash_number(number: u32) -> u64 {
+        EntryKey::new(1, EntryKind::Row, &number.to_be_bytes()).hash
+    }
+
+    #[test]
+    fn keeps_all_hashes_and_rejects_most_others_until_it_exceeds_its_budget() {
+        for (budget_bytes, expected_counts) in [(1 << 20, 0..300), (100_000, 10_000..10_001)] {
+            let mut filter = KeyFilter::default();
+            (0..100_000).for_each(|number| filter.add_hash(hash_number(number), budget_bytes));
+            let count_passed = |numbers: std::ops::Range<u32>| {
+                numbers
+                    .filter(|&number| filter.may_contain(hash_number(number)))
+                    .count()
+            };
+            assert_eq!(count_passed(0..100_000), 100_000);
+            assert!(expected_counts.contains(&count_passed(100_000..110_000)));
+            assert!(filter.get_memory_bytes() <= budget_bytes);
+        }
+    }
+}

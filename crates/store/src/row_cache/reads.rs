@@ -1,0 +1,152 @@
+//! How readers search and fill the cache.
+//!
+//! A full cache admits an entry only at its second miss within a short time, so that rows that are
+//! read once displace nothing and cost no copy.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use waybill_prefetch::interleave::yield_after_prefetch;
+
+use super::TableCache;
+use super::entry::{CacheEntry, CachedRow, EntryBuilder, EntryKey, EntryKind};
+use crate::{ScanOptions, SequenceNumber};
+
+pub(crate) enum Probe<'a> {
+    Hit(CacheEntry),
+    Miss(Fill<'a>),
+    /// No entry can answer the query.
+    Uncacheable,
+}
+
+/// Collects the rows of a query that has missed. Dropping it abandons the entry.
+pub(crate) struct Fill<'a> {
+    cache: &'a TableCache,
+    key: EntryKey<'a>,
+    view_sequence: SequenceNumber,
+    limit: usize,
+    /// Whether the set has had or has refused this entry a short time ago.
+    is_repeated: bool,
+    /// Created by [`Fill::begin`] if the entry is admitted.
+    builder: Option<EntryBuilder>,
+}
+
+impl TableCache {
+    /// Searches the row of `key` in the view with `sequence`, as an interleaved lookup.
+    #[inline]
+    pub fn find_row<'a>(
+        &'a self,
+        key: &'a [u8],
+        sequence: SequenceNumber,
+    ) -> impl Future<Output = Probe<'a>> {
+        self.find_entry(EntryKind::Row, Some(key), 1, sequence)
+    }
+
+    /// As [`Self::find_row`] for a scan. Only the scans of a whole prefix are cached.
+    #[inline]
+    pub fn find_scan<'a>(
+        &'a self,
+        scan: ScanOptions<'a>,
+        sequence: SequenceNumber,
+    ) -> impl Future<Output = Probe<'a>> {
+        let prefix = self
+            .key_prefix
+            .get_scan_prefix(scan.lower, scan.upper)
+            .filter(|&prefix| {
+                let ends_after_prefix = |upper: &[u8]| upper > prefix && !upper.starts_with(prefix);
+                prefix.len() == scan.lower.len() && scan.upper.is_none_or(ends_after_prefix)
+            });
+        let kind = match scan.is_reverse {
+            true => EntryKind::ReversePrefix,
+            false => EntryKind::ForwardPrefix,
+        };
+        self.find_entry(kind, prefix, scan.limit, sequence)
+    }
+
+    async fn find_entry<'a>(
+        &'a self,
+        kind: EntryKind,
+        name: Option<&'a [u8]>,
+        limit: usize,
+        view_sequence: SequenceNumber,
+    ) -> Probe<'a> {
+        let Some(name) = name.filter(|_| self.is_enabled) else {
+            return Probe::Uncacheable;
+        };
+        let (sets, key) = (&self.shared.sets, EntryKey::new(self.id, kind, name));
+        let create_miss = |is_repeated| {
+            Probe::Miss(Fill {
+                cache: self,
+                key,
+                view_sequence,
+                limit,
+                is_repeated,
+                builder: None,
+            })
+        };
+        if !self.get_change_log(kind).is_tracked() {
+            return create_miss(true);
+        }
+        sets.prefetch_set(key.hash);
+        yield_after_prefetch().await;
+        {
+            let guard = sets.lock_set(key.hash);
+            if !guard.set.prefetch_entries(key.hash) {
+                return create_miss(guard.set.was_refused(key.hash));
+            }
+        }
+        yield_after_prefetch().await;
+        let mut guard = sets.lock_set(key.hash);
+        let Some(way) = self.find_valid_way(&mut guard, &key) else {
+            return create_miss(true);
+        };
+        guard.set.record_hit(way);
+        let entry = guard.set.get_entry(way);
+        if entry.get_header().min_sequence > view_sequence || !entry.covers_limit(limit) {
+            return create_miss(true);
+        }
+        self.shared.get_counters().hit_count.fetch_add(1, Relaxed);
+        Probe::Hit(entry.clone())
+    }
+}
+
+impl Fill<'_> {
+    /// Decides whether the entry is admitted. Must precede its rows.
+    pub fn begin(&mut self) {
+        if self.is_repeated || !self.cache.shared.sets.is_full() {
+            (self.builder.insert(EntryBuilder::default())).reset(self.key.name, self.limit);
+        }
+    }
+
+    #[inline]
+    pub fn add_row(&mut self, key: &[u8], version: u64, value: &[u8]) {
+        if let Some(builder) = &mut self.builder {
+            let suffix = &key[self.key.name.len()..];
+            builder.add_row(CachedRow {
+                suffix,
+                version,
+                value,
+            });
+        }
+    }
+
+    /// Adds the entry if possible. The query must have reached its limit or its end.
+    pub fn finish(self) {
+        let Self { cache, key, .. } = self;
+        let sets = &cache.shared.sets;
+        cache.shared.get_counters().miss_count.fetch_add(1, Relaxed);
+        let Some(builder) = self.builder else {
+            return sets.lock_set(key.hash).set.record_refusal(key.hash);
+        };
+        if builder.is_too_long() || !sets.evict_excess() {
+            return;
+        }
+        let (change_count, change_sequence) = cache.get_change_log(key.kind).start_tracking();
+        let mut guard = sets.lock_set(key.hash);
+        let min_sequence = change_sequence.max(guard.set.write_sequence);
+        if min_sequence <= self.view_sequence {
+            guard.insert_entry(&key, builder.create_entry(&key, min_sequence, change_count));
+        }
+        drop(guard);
+        sets.grow_if_needed();
+    }
+}

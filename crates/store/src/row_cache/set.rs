@@ -1,0 +1,155 @@
+//! The entries whose hashes select one lock, with what admission and eviction know about them.
+
+use std::mem;
+
+use waybill_prefetch::defer_prefetch_lines;
+
+use super::entry::{CacheEntry, EntryKey};
+use crate::SequenceNumber;
+
+pub const WAY_COUNT: usize = 16;
+/// An entry outlasts this many passes of the clock hand without a hit, at most.
+const MAX_USE_COUNT: u8 = 7;
+/// Updating an entry this often costs about as much CPU time as filling it again from the disk.
+const MAX_UNREAD_WRITE_COUNT: u8 = 64;
+/// The hardware prefetches the rest of a longer entry.
+const MAX_PREFETCHED_LINE_COUNT: usize = 32;
+
+/// A miss reads only the first cache line.
+#[derive(Default)]
+#[repr(C)]
+pub struct Set {
+    /// At least the sequence number of every write whose key or prefix hashes to this set.
+    pub write_sequence: SequenceNumber,
+    /// 0 marks an empty way.
+    tags: [u16; WAY_COUNT],
+    use_counts: [u8; WAY_COUNT],
+    unread_write_counts: [u8; WAY_COUNT],
+    prefetched_line_counts: [u8; WAY_COUNT],
+    /// The tags of the last misses that a full cache has not admitted, newest first.
+    refused_tags: [u16; WAY_COUNT],
+    entries: [Option<CacheEntry>; WAY_COUNT],
+}
+
+/// The low bits of a hash select the set.
+#[inline]
+fn get_tag(hash: u64) -> u16 {
+    ((hash >> 48) as u16).max(1)
+}
+
+impl Set {
+    /// Defers the prefetch of the entries that may have `hash`. Returns whether there are any.
+    #[inline]
+    pub fn prefetch_entries(&self, hash: u64) -> bool {
+        let mut has_entry = false;
+        for (way, entry) in self.iter_candidates(hash) {
+            defer_prefetch_lines(entry.get_address(), self.prefetched_line_counts[way].into());
+            has_entry = true;
+        }
+        has_entry
+    }
+
+    #[inline]
+    pub fn find_entry(&self, key: &EntryKey<'_>) -> Option<(usize, &CacheEntry)> {
+        (self.iter_candidates(key.hash)).find(|(_, entry)| entry.has_key(key))
+    }
+
+    #[inline]
+    fn iter_candidates(&self, hash: u64) -> impl Iterator<Item = (usize, &CacheEntry)> {
+        let tag = get_tag(hash);
+        let ways = (0..WAY_COUNT).filter(move |&way| self.tags[way] == tag);
+        ways.filter_map(|way| Some((way, self.entries[way].as_ref()?)))
+    }
+
+    #[inline]
+    pub fn get_entry(&self, way: usize) -> &CacheEntry {
+        self.entries[way].as_ref().expect("the way has an entry")
+    }
+
+    #[inline]
+    pub fn record_write(&mut self, sequence: SequenceNumber) {
+        self.write_sequence = self.write_sequence.max(sequence);
+    }
+
+    #[inline]
+    pub fn record_hit(&mut self, way: usize) {
+        self.use_counts[way] = MAX_USE_COUNT.min(self.use_counts[way] + 1);
+        self.unread_write_counts[way] = 0;
+    }
+
+    /// Calls `update` with the entry in `way`. Returns `false` if that does, or if the entry is written
+    /// too much more often than it is read. It must then be removed.
+    #[inline]
+    pub fn update_entry(
+        &mut self,
+        way: usize,
+        update: impl FnOnce(&mut CacheEntry) -> bool,
+    ) -> bool {
+        let entry = self.entries[way].as_mut().expect("the way has an entry");
+        self.unread_write_counts[way] += 1;
+        let is_kept = self.unread_write_counts[way] <= MAX_UNREAD_WRITE_COUNT && update(entry);
+        self.prefetched_line_counts[way] = count_prefetched_lines(entry);
+        is_kept
+    }
+
+    pub fn was_refused(&self, hash: u64) -> bool {
+        self.refused_tags.contains(&get_tag(hash))
+    }
+
+    pub fn record_refusal(&mut self, hash: u64) {
+        self.refused_tags.copy_within(..WAY_COUNT - 1, 1);
+        self.refused_tags[0] = get_tag(hash);
+    }
+
+    /// Returns the entry that `entry` replaces: that of `key`, or the least used one of a full set.
+    pub fn insert_entry(&mut self, key: &EntryKey<'_>, entry: CacheEntry) -> Option<CacheEntry> {
+        let way = self.find_entry(key).map(|(way, _)| way).unwrap_or_else(|| {
+            let get_priority = |&way: &usize| (self.tags[way] != 0, self.use_counts[way]);
+            let way = (0..WAY_COUNT)
+                .min_by_key(get_priority)
+                .expect("a set has ways");
+            (self.tags[way], self.use_counts[way]) = (get_tag(key.hash), 1);
+            way
+        });
+        self.unread_write_counts[way] = 0;
+        self.prefetched_line_counts[way] = count_prefetched_lines(&entry);
+        self.entries[way].replace(entry)
+    }
+
+    pub fn remove_entry(&mut self, way: usize) -> Option<CacheEntry> {
+        (self.tags[way], self.use_counts[way]) = (0, 0);
+        self.entries[way].take()
+    }
+
+    /// One pass of the clock hand: lowers the use counts, and passes the unused entries to `evict`.
+    pub fn age_entries(&mut self, mut evict: impl FnMut(CacheEntry)) {
+        for way in 0..WAY_COUNT {
+            match self.use_counts[way] {
+                0 => self.remove_entry(way).into_iter().for_each(&mut evict),
+                _ => self.use_counts[way] -= 1,
+            }
+        }
+    }
+
+    /// Returns a new set with the entries whose hash has `bit`.
+    pub fn split_off(&mut self, bit: u64) -> Self {
+        let mut other = Self {
+            entries: Default::default(),
+            ..*self
+        };
+        for way in 0..WAY_COUNT {
+            let entry = self.entries[way].as_ref();
+            if entry.is_some_and(|entry| entry.get_key().hash & bit != 0) {
+                mem::swap(&mut self.entries[way], &mut other.entries[way]);
+                self.remove_entry(way);
+            } else {
+                other.remove_entry(way);
+            }
+        }
+        other
+    }
+}
+
+fn count_prefetched_lines(entry: &CacheEntry) -> u8 {
+    entry.get_line_count().min(MAX_PREFETCHED_LINE_COUNT) as u8
+}
