@@ -1,5 +1,6 @@
 //! Recovery of damaged segments and witnesses halts and changes no file, or returns a prefix of the
 //! written frames. Unless the witness itself is damaged, that prefix includes all witnessed frames.
+//! The salvager returns a prefix too, which is never shorter than that of recovery.
 
 #![no_main]
 
@@ -8,7 +9,7 @@ use std::path::Path;
 use libfuzzer_sys::fuzz_target;
 use waybill_faultfs::FaultFileSystem;
 use waybill_fuzz::{DATABASE_ID, Damage, FrameInput, damage_file, get_database_options};
-use waybill_wal::{BatchBuilder, LogPosition, create_log, open_log};
+use waybill_wal::{BatchBuilder, LogPosition, LogSalvager, create_log, open_log};
 
 fuzz_target!(|input: (Vec<(u8, Damage)>, u8, Vec<Vec<FrameInput>>)| {
     let (damages, witnessed_group_count, groups) = input;
@@ -42,6 +43,15 @@ fuzz_target!(|input: (Vec<(u8, Damage)>, u8, Vec<Vec<FrameInput>>)| {
         }
     }
     let damaged_files = disk.snapshot_files();
+    let mut salvager = LogSalvager::open(&disk.to_shared(), directory).unwrap();
+    let (mut salvaged, mut salvaged_bytes) = (origin, Vec::new());
+    while let batch = salvager.read_after(salvaged).unwrap()
+        && !batch.is_empty()
+    {
+        salvaged = batch.get_last();
+        salvaged_bytes.extend_from_slice(batch.as_bytes());
+    }
+    assert!(written_bytes.starts_with(&salvaged_bytes));
     let log = match open() {
         Ok(opened) => opened.log,
         Err(error) => {
@@ -54,5 +64,5 @@ fuzz_target!(|input: (Vec<(u8, Damage)>, u8, Vec<Vec<FrameInput>>)| {
     while cursor.get_position() != log.get_durable_position() {
         read_bytes.extend_from_slice(cursor.read_batch(1000).unwrap().as_bytes());
     }
-    assert!(written_bytes.starts_with(&read_bytes));
+    assert!(salvaged_bytes.starts_with(&read_bytes));
 });

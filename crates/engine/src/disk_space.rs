@@ -148,7 +148,9 @@ impl Database {
         let pipeline = &self.pipeline;
         let written_bytes = pipeline.get_appended_bytes();
         let written_bytes = written_bytes.saturating_sub(pipeline.get_unapplied_bytes());
-        let unflushed_bytes = self.log.get_bytes_after(self.get_checkpoint_position_lsn());
+        let unflushed_bytes = self
+            .log
+            .get_frame_bytes_after(self.get_checkpoint_position_lsn());
         let available_bytes = self.file_system.get_available_bytes(&self.directory);
         let available_bytes = available_bytes.context("access", &self.directory)?;
 

@@ -22,7 +22,8 @@ const HEADER_BODY_BYTES: usize = FRAME_HEADER_BYTES - size_of::<u32>();
 
 const _: () = assert!(MAX_PAYLOAD_BYTES < 1 << 24);
 
-/// The meaning of a frame's payload. No kind has the code 0, which marks padding in a segment.
+/// The meaning of a frame's payload. In a segment, the code 0 marks padding, and the codes from 0xe0
+/// mark a packed frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[repr(u8)]
 pub enum FrameKind {
@@ -97,6 +98,12 @@ pub enum FrameError {
         /// The LSN in the header.
         lsn: Lsn,
     },
+    /// The header of a packed frame is damaged, or belongs to another part of the log.
+    #[error("LSN stamp mismatch in the frame after LSN {previous_lsn}")]
+    UnexpectedStamp {
+        /// The LSN of the last valid frame.
+        previous_lsn: Lsn,
+    },
     /// The payload is damaged, or the frame belongs to another history.
     #[error("checksum mismatch in the frame with LSN {lsn}")]
     ChecksumMismatch {
@@ -155,11 +162,11 @@ impl<'a> Frame<'a> {
         output.extend_from_slice(self.payload);
     }
 
-    /// A quick test for a search: returns `false` if `bytes` cannot start the frame after `previous`.
+    /// A quick test for a search: returns `false` if `bytes` cannot start the frame after `previous_lsn`.
     #[inline]
-    pub(crate) fn may_follow(previous: LogPosition, bytes: &[u8]) -> bool {
+    pub(crate) fn may_follow(previous_lsn: Lsn, bytes: &[u8]) -> bool {
         (bytes.first_chunk().map(Header::decode)).is_some_and(|header| {
-            header.lsn == previous.lsn + 1 || header.code == FrameKind::Epoch as u8
+            header.lsn == previous_lsn + 1 || header.code == FrameKind::Epoch as u8
         })
     }
 

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
 
+use crate::frame_volume::FrameVolume;
 use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
@@ -44,6 +45,7 @@ pub(crate) struct LogState {
     pub durable: LogPosition,
     /// The end of the durable frames, on the scale of [`Segment::base_offset`].
     durable_offset: u64,
+    volume: FrameVolume,
     pub cache: TailCache,
     /// The LSN at which each [`Log::cut`] since the opening ended the log.
     pub cut_lsns: Vec<Lsn>,
@@ -74,6 +76,7 @@ impl LogState {
         self.segments.push_back(Arc::new(segment));
         (self.durable, self.durable_offset) = (header.previous, base_offset + BLOCK_BYTES);
         self.cache.evict_through(Lsn::MAX);
+        self.volume.cut(lsn);
         self.cut_lsns.push(lsn);
     }
 
@@ -97,6 +100,7 @@ impl Log {
         options: &LogOptions,
         segments: Vec<Arc<Segment>>,
         end: Location,
+        verified_bytes: u64,
         spares: SparePool,
     ) -> Self {
         let last_segment = segments.last().expect("a log has a segment");
@@ -109,6 +113,7 @@ impl Log {
                 durable: end.position,
                 durable_offset: last_segment.base_offset + align_up(end.offset),
                 segments: segments.into(),
+                volume: FrameVolume::new(end.position.lsn, verified_bytes),
                 cache: TailCache::new(options.tail_cache_bytes),
                 cut_lsns: Vec::new(),
             }),
@@ -139,6 +144,17 @@ impl Log {
     pub fn get_bytes_after(&self, lsn: Lsn) -> u64 {
         let state = self.state.lock();
         state.durable_offset - state.estimate_offset(lsn)
+    }
+
+    /// Returns the approximate length of the durable frames after `lsn` before packing, which is
+    /// what a replay reads. It errs high as [`Self::get_bytes_after`] does, but omits the frames
+    /// before those that recovery has verified.
+    pub fn get_frame_bytes_after(&self, lsn: Lsn) -> u64 {
+        let state = self.state.lock();
+        match lsn < state.durable.lsn {
+            true => state.volume.get_bytes_after(lsn),
+            false => 0,
+        }
     }
 
     /// Returns the bytes of frames and padding written since the log was opened.
@@ -181,6 +197,7 @@ impl Log {
             }
             let start_lsn = state.get_start_position().lsn;
             state.cache.evict_through(start_lsn);
+            state.volume.truncate(start_lsn);
         }
         while let Some(segment) = truncated_segments.front() {
             self.dispose_segment(&segment.path)?;
@@ -288,6 +305,7 @@ impl Log {
         for group in groups {
             for batch in group.get_batches() {
                 state.durable = batch.get_last();
+                (state.volume).add_frames(batch.get_last().lsn, batch.get_length());
                 state.cache.push(batch.clone());
             }
             state.durable_offset = group.end_offset;

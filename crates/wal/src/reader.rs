@@ -14,8 +14,10 @@ use waybill_vfs::{
     UnreadableBlock, read_or_zero_blocks,
 };
 
+use crate::packing::{Unpacker, is_packed};
 use crate::segment::{
-    BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up, build_header_error,
+    BLOCK_BYTES, INDEX_INTERVAL_BYTES, Location, Segment, SegmentHeader, align_down, align_up,
+    build_header_error,
 };
 use crate::{FRAME_HEADER_BYTES, Frame, FrameError, LogPosition, Lsn, MAX_PAYLOAD_BYTES, Result};
 
@@ -34,6 +36,26 @@ pub(crate) struct InvalidFrame {
     pub error: FrameError,
 }
 
+/// Holds `length` bytes from the file offset `offset`, which is block-aligned.
+#[derive(Debug, Default)]
+struct ReadBuffer {
+    bytes: AlignedBuffer,
+    offset: u64,
+    length: usize,
+}
+
+impl ReadBuffer {
+    /// Returns the buffered bytes from the file offset `offset`, if any.
+    #[inline]
+    fn get_from(&self, offset: u64) -> &[u8] {
+        let buffered = self.bytes.get_contents(self.length);
+        offset
+            .checked_sub(self.offset)
+            .and_then(|start| buffered.get(start as usize..))
+            .unwrap_or_default()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct SegmentReader {
     file_system: SharedFileSystem,
@@ -45,10 +67,10 @@ pub(crate) struct SegmentReader {
     previous_location: Location,
     /// The file offset of the current frame.
     frame_offset: u64,
-    /// Holds `buffer_length` bytes from the file offset `buffer_offset`, which is block-aligned.
-    buffer: AlignedBuffer,
-    buffer_offset: u64,
-    buffer_length: usize,
+    unpacker: Unpacker,
+    /// The segment's index has the plain frames that this reader passed before this file offset.
+    next_index_offset: u64,
+    buffer: ReadBuffer,
     /// The first block that is zeroed in `buffer` because it could not be read.
     unreadable_block: Option<UnreadableBlock>,
     next_read_bytes: u64,
@@ -75,9 +97,9 @@ impl SegmentReader {
             location,
             previous_location: location,
             frame_offset: location.offset,
-            buffer: AlignedBuffer::default(),
-            buffer_offset: 0,
-            buffer_length: 0,
+            unpacker: Unpacker::new(),
+            next_index_offset: location.offset + INDEX_INTERVAL_BYTES,
+            buffer: ReadBuffer::default(),
             unreadable_block: None,
             next_read_bytes: MIN_READ_BYTES,
         })
@@ -98,12 +120,16 @@ impl SegmentReader {
     /// Undoes the last advance.
     pub fn unread_frame(&mut self) {
         self.location = self.previous_location;
+        self.unpacker.unread_frame();
     }
 
     /// Returns the frame to which the reader has just advanced.
     #[inline]
     pub fn get_frame(&self) -> Frame<'_> {
-        Frame::decode_verified(self.get_buffered(self.frame_offset))
+        (self.unpacker).get_frame(
+            self.location.position,
+            self.buffer.get_from(self.frame_offset),
+        )
     }
 
     /// Returns the file offsets of the frame to which the reader has just advanced.
@@ -119,7 +145,6 @@ impl SegmentReader {
         if self.advance_in_buffer().is_ok() {
             return Ok(Ok(()));
         }
-        self.segment.add_location(self.location);
         self.fill_buffer()?;
         Ok(self.advance_in_buffer())
     }
@@ -161,13 +186,13 @@ impl SegmentReader {
     pub fn read_remainder(&mut self) -> Result<&[u8]> {
         self.next_read_bytes = MAX_READ_BYTES;
         self.fill_buffer()?;
-        Ok(self.get_buffered(self.location.offset))
+        Ok(self.buffer.get_from(self.location.offset))
     }
 
     #[inline]
     fn advance_in_buffer(&mut self) -> Result<(), InvalidFrame> {
         let mut offset = self.location.offset;
-        let mut bytes = self.get_buffered(offset);
+        let mut bytes = self.buffer.get_from(offset);
         if bytes.first() == Some(&0) {
             let padding_length = (align_up(offset) - offset) as usize;
             if let Some((padding, rest)) = bytes.split_at_checked(padding_length)
@@ -177,33 +202,27 @@ impl SegmentReader {
                 bytes = rest;
             }
         }
-        let frame = Frame::verify(self.location.position, bytes)
+        let frame = (self.unpacker.verify(self.location.position, bytes))
             .map_err(|error| InvalidFrame { offset, error })?;
+        if offset >= self.next_index_offset && !is_packed(bytes) {
+            self.segment.add_location(self.location);
+            self.next_index_offset = offset + INDEX_INTERVAL_BYTES;
+        }
         let location = Location {
-            position: frame.get_position(),
-            offset: offset + frame.get_length() as u64,
+            position: frame.position,
+            offset: offset + frame.length as u64,
         };
         self.previous_location = mem::replace(&mut self.location, location);
         self.frame_offset = offset;
         Ok(())
     }
 
-    /// Returns the buffered bytes from the file offset `offset`, if any.
-    #[inline]
-    fn get_buffered(&self, offset: u64) -> &[u8] {
-        let buffered = self.buffer.get_contents(self.buffer_length);
-        offset
-            .checked_sub(self.buffer_offset)
-            .and_then(|start| buffered.get(start as usize..))
-            .unwrap_or_default()
-    }
-
     fn fill_buffer(&mut self) -> Result<()> {
         let path = &self.segment.path;
-        self.buffer_offset = align_down(self.location.offset);
-        self.buffer_length = 0;
+        self.buffer.offset = align_down(self.location.offset);
+        self.buffer.length = 0;
         let file_length = self.file.get_length().context("access", path)?;
-        let remaining_bytes = file_length.saturating_sub(self.buffer_offset);
+        let remaining_bytes = file_length.saturating_sub(self.buffer.offset);
         let length = remaining_bytes.min(self.next_read_bytes) as usize;
         let file = if length.is_multiple_of(BLOCK_SIZE_BYTES) {
             &self.file
@@ -213,10 +232,10 @@ impl SegmentReader {
             &file.context("open", path)?
         };
         // An unreadable block matters only if it has a frame, and the witness decides what that means.
-        let buffer = self.buffer.get_slice(length);
+        let buffer = self.buffer.bytes.get_slice(length);
         self.unreadable_block =
-            read_or_zero_blocks(&**file, buffer, self.buffer_offset).context("read", path)?;
-        self.buffer_length = length;
+            read_or_zero_blocks(&**file, buffer, self.buffer.offset).context("read", path)?;
+        self.buffer.length = length;
         self.next_read_bytes = MAX_READ_BYTES.min(self.next_read_bytes * 2);
         Ok(())
     }

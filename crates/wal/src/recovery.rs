@@ -126,6 +126,7 @@ pub fn open_log(
         options,
         scanned.segments,
         end,
+        scanned.report.frame_bytes,
         spares,
     ));
     Ok(OpenedLog {
@@ -173,8 +174,12 @@ fn repair_tail(file_system: &SharedFileSystem, scanned: &mut ScannedLog) -> Resu
         file_system.remove_file(path).context("remove", path)?;
     }
 
-    // The writer syncs a segment before it creates the next, so only the last can be unsynced.
     let segment = &scanned.segments[last_index];
+    if last.position == segment.header.previous {
+        // The writer continues an empty segment, so it gets the current format version.
+        return replace_file(&**file_system, &segment.path, &segment.header.encode());
+    }
+    // The writer syncs a segment before it creates the next, so only the last can be unsynced.
     let start_offset = if witnessed_index == last_index {
         align_up(witnessed.offset)
     } else {

@@ -18,13 +18,14 @@ use crate::{DatabaseId, LogPosition, Lsn, Result};
 pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
 
 /// The least distance between two entries of a segment's index.
-const INDEX_INTERVAL_BYTES: u64 = 256 << 10;
+pub(crate) const INDEX_INTERVAL_BYTES: u64 = 256 << 10;
 
 const NAME_DIGIT_COUNT: usize = 20;
 
+/// A segment of version 1 has only plain frames.
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBSEGMNT",
-    version: 1,
+    version: 2,
 };
 
 pub(crate) fn align_up(offset: u64) -> u64 {
@@ -93,10 +94,13 @@ impl SegmentHeader {
         if let Some(unreadable) = read_or_zero_blocks(file, block, 0).context("read", path)? {
             return Err(build_header_error(path, &unreadable.to_string()));
         }
-        let mut input = FORMAT.unseal(block, path).map_err(|error| match error {
-            StorageError::Corrupt { reason, .. } => build_header_error(path, &reason),
-            error => error,
-        })?;
+        let (_, mut input) =
+            FORMAT
+                .unseal_any_version(block, path)
+                .map_err(|error| match error {
+                    StorageError::Corrupt { reason, .. } => build_header_error(path, &reason),
+                    error => error,
+                })?;
         let header = Self {
             database_id: DatabaseId(input.get_u128_le()),
             previous: LogPosition {
@@ -138,7 +142,7 @@ pub(crate) struct Segment {
     /// The total length of the earlier segments since the log was opened. Byte distances between
     /// frames are differences of `base_offset + offset`.
     pub base_offset: u64,
-    /// Known locations in ascending order. The writer and the readers add those that they pass.
+    /// Locations of plain frames in ascending order. The writer and the readers add those that they pass.
     index: Mutex<Vec<Location>>,
 }
 

@@ -53,10 +53,12 @@ impl Remainder {
         if matches!(error, FrameError::UnknownKind { .. }) {
             return Self::UnknownKind;
         }
-        // Old frames have lower LSNs, so only a header with a higher one shows a newer write.
+        // Old frames have lower LSNs. A newer write shows in the header of the next frame, or in that
+        // of any later plain frame.
         let is_written = if is_recycled {
             let mut headers = bytes.array_windows().filter_map(Header::verify);
-            headers.any(|header| header.lsn > last_lsn)
+            matches!(error, FrameError::ChecksumMismatch { .. })
+                || headers.any(|header| header.lsn > last_lsn)
         } else {
             !is_zeroed(bytes)
         };

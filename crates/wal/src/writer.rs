@@ -6,6 +6,7 @@
 //! - A segment is synced before its successor exists. The successor's header and name are durable
 //!   before it receives a frame.
 
+use std::mem;
 use std::sync::Arc;
 
 use waybill_vfs::{
@@ -13,6 +14,7 @@ use waybill_vfs::{
 };
 
 use crate::linked_file::LinkedFile;
+use crate::packing::Packer;
 use crate::segment::{
     BLOCK_BYTES, Location, Segment, SegmentHeader, align_up, format_segment_name,
 };
@@ -48,6 +50,9 @@ pub struct LogWriter {
     capacity: u64,
     /// The last frame that was copied into `buffer`.
     position: LogPosition,
+    packer: Packer,
+    /// The reused output of `packer`.
+    stored_frames: Vec<u8>,
     /// Holds `buffer_length` bytes for the file offset `buffer_offset`, which is block-aligned.
     buffer: AlignedBuffer,
     buffer_offset: u64,
@@ -79,6 +84,8 @@ impl LogWriter {
             },
             segment,
             position: end.position,
+            packer: Packer::new(),
+            stored_frames: Vec::new(),
             buffer: AlignedBuffer::default(),
             buffer_offset: offset,
             buffer_length: 0,
@@ -142,10 +149,6 @@ impl LogWriter {
         );
         loop {
             let offset = self.buffer_offset + self.buffer_length as u64;
-            self.segment.add_location(Location {
-                position: self.position,
-                offset,
-            });
             let free_bytes = self.capacity.saturating_sub(offset) as usize;
             let (head, rest) = if self.position == self.segment.header.previous {
                 // An empty segment accepts any frame, and grows if necessary.
@@ -153,15 +156,31 @@ impl LogWriter {
             } else {
                 batch.split_at_length(free_bytes)
             };
-            self.append_bytes(head.as_bytes())?;
-            self.position = head.get_last();
+            self.append_frames(&head, offset)?;
             if rest.is_empty() {
                 return Ok(());
             }
-            self.sync_segment()?;
-            self.start_segment()?;
+            // Packing can leave room for more frames.
+            if head.is_empty() {
+                self.sync_segment()?;
+                self.start_segment()?;
+            }
             batch = rest;
         }
+    }
+
+    /// Appends `frames`, which fit the segment, at the file offset `start_offset`.
+    fn append_frames(&mut self, frames: &FrameBatch, start_offset: u64) -> Result<()> {
+        let mut bytes = mem::take(&mut self.stored_frames);
+        bytes.clear();
+        bytes.shrink_to(BUFFER_BYTES);
+        (self.packer).append_batch(frames, &mut bytes, |position, offset| {
+            let offset = start_offset + offset as u64;
+            self.segment.add_location(Location { position, offset });
+        });
+        self.append_bytes(&bytes)?;
+        (self.stored_frames, self.position) = (bytes, frames.get_last());
+        Ok(())
     }
 
     fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -232,6 +251,7 @@ impl LogWriter {
         let base_offset = self.segment.base_offset + self.synced_offset;
         self.segment = Arc::new(Segment::new(path, header, base_offset));
         self.log.add_segment(self.segment.clone());
+        self.packer.begin_segment();
         self.capacity = spare.length;
         self.buffer_offset = BLOCK_BYTES;
         self.synced_offset = BLOCK_BYTES;

@@ -165,7 +165,9 @@ fn run_disk_check_step(database: &Database, stage: Stage) -> Result<Duration, St
 fn run_pacing_step(database: &Database, _: Stage) -> Result<Duration, StorageError> {
     while prepare_spare_page(database.options.get_memory_plan().get_page_reserve_bytes()) {}
     let is_active = observe_log_activity(database);
-    let replay_bytes = database.log.get_bytes_after(database.get_checkpoint_lsn()) as f64;
+    let replay_bytes = database
+        .log
+        .get_frame_bytes_after(database.get_checkpoint_lsn()) as f64;
     let replay_fraction = replay_bytes / database.get_checkpoint_interval_bytes() as f64;
     let idle_ratio = get_bulk_idle_ratio(replay_fraction, database.store.get_pressure());
     // An idle follower is paced too: its log also stops while a primary on the same disk recovers.

@@ -9,7 +9,7 @@ use waybill_wal::{
     BatchBuilder, DatabaseId, FrameBatch, FrameKind, Log, LogOptions, LogPosition, LogScanner, Lsn,
     OpenedLog, SyncedGroup, create_log, open_log,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub type Result<T = ()> = std::result::Result<T, StorageError>;
 
@@ -27,12 +27,12 @@ pub fn get_origin() -> LogPosition {
     LogPosition::origin(DATABASE_ID)
 }
 
-/// Returns a payload without zero bytes that depends on `seed`.
+/// Returns a payload without zero bytes that depends on `seed`. Its first 16 bytes do not, so that
+/// packed frames refer to their predecessors. The rest is incompressible.
 pub fn build_payload(seed: u64, length: usize) -> Vec<u8> {
-    let pattern = xxh3_64(&seed.to_le_bytes())
-        .to_le_bytes()
-        .map(|byte| byte | 1);
-    pattern.into_iter().cycle().take(length).collect()
+    let words = (0u64..).map(|index| xxh3_64_with_seed(&index.to_le_bytes(), seed).to_le_bytes());
+    let bytes = b"a shared prefix:".iter().copied().chain(words.flatten());
+    bytes.map(|byte| byte.max(1)).take(length).collect()
 }
 
 /// Returns one commit frame per length. Equal arguments give equal frames.
