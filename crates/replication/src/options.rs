@@ -58,6 +58,14 @@ pub struct ReplicationTimings {
     pub election_timeout: Duration,
 }
 
+impl ReplicationTimings {
+    /// Returns how long voters wait for a primary that answers nothing. That is a clearer sign than
+    /// a lack of commits, which overload can cause too, so it takes less than `election_timeout`.
+    pub(crate) fn get_silence_timeout(&self) -> Duration {
+        (self.election_timeout * 2 / 5).max(4 * self.heartbeat_interval)
+    }
+}
+
 impl Default for ReplicationTimings {
     fn default() -> Self {
         Self {

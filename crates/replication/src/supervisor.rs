@@ -11,8 +11,8 @@ use tokio::sync::oneshot;
 use waybill_wal::Lsn;
 
 use crate::failover::{
-    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, Survey, Takeover,
-    get_log_rank,
+    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, LeaderStep, Survey,
+    Takeover, get_log_rank,
 };
 use crate::follower::Follower;
 use crate::protocol::{Action, Channel, CloseReason, MemberState, Message, ReportedRole};
@@ -180,7 +180,17 @@ impl Supervisor {
     fn poll_role(&mut self, now: Duration) -> Duration {
         let (follower, survey) = (&mut self.follower, &mut self.survey);
         match &mut self.role_state {
-            RoleState::Lead(leader) => return leader.poll(now, survey),
+            RoleState::Lead(leader) => match leader.poll(now, survey) {
+                LeaderStep::Wait(deadline) => return deadline,
+                LeaderStep::Resign(cause) => {
+                    let term = self.node.get_record().term;
+                    tracing::warn!(term, ?cause, "resigning as the primary");
+                    self.node.resign(now);
+                    let addresses = self.node.list_member_addresses();
+                    survey.ask_nodes(now, Action::ReplacePrimary { term }, addresses);
+                    self.resume_following(now);
+                }
+            },
             RoleState::Follow(detector) => match detector.poll(now, follower, survey) {
                 None => return detector.get_deadline(),
                 Some(Takeover::Election(supporters)) => {
@@ -344,7 +354,15 @@ impl Supervisor {
                     self.resume_following(now);
                 }
             }
-            (Action::Vote(_) | Action::Describe, _) => {}
+            (Action::ReplacePrimary { term }, RoleState::Follow(_))
+                if term == self.node.get_record().term =>
+            {
+                // The stream may still hold heartbeats from before the resignation.
+                self.follower.suspend();
+                self.node.shared.lock().primary_contact_at = None;
+                self.resume_following(now);
+            }
+            (Action::Vote(_) | Action::ReplacePrimary { .. } | Action::Describe, _) => {}
         }
         let _ = reply.send(self.node.describe_member(now));
     }

@@ -173,7 +173,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             never = govern_memory(&node, memory_plan, release_free_heap) => match never {},
             error = node.wait_for_failure() => Err(error.into()),
             _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = async { terminate.recv().await; node.hand_over().await } => Ok(()),
         }
     });
     tracing::info!("server stopping");

@@ -22,6 +22,10 @@ use crate::{NodeState, Peer};
 pub(crate) struct FailureDetector {
     node: Arc<NodeState>,
     is_surveying: bool,
+    /// When the first of the current series of surveys began.
+    searching_since: Option<Duration>,
+    /// Whether an upstream had accepted this node at the last poll.
+    had_contact: bool,
     next_poll_at: Duration,
     /// No election starts before this time.
     earliest_election_at: Duration,
@@ -47,6 +51,8 @@ impl FailureDetector {
         Self {
             node,
             is_surveying: false,
+            searching_since: None,
+            had_contact: false,
             next_poll_at: Duration::ZERO,
             earliest_election_at,
             primary_missing_since: None,
@@ -75,18 +81,23 @@ impl FailureDetector {
         survey: &mut Survey,
     ) -> Option<Takeover> {
         let timings = self.node.options.timings;
-        if follower.get_contact_time().is_some() {
+        let has_contact = follower.get_contact_time().is_some();
+        if has_contact {
             self.primary_missing_since = None;
+        } else if self.had_contact && self.searching_since.is_none() {
+            self.next_poll_at = now;
         }
+        self.had_contact = has_contact;
         if !self.is_surveying {
             if now >= self.next_poll_at {
                 self.next_poll_at = now + timings.heartbeat_interval;
                 if self.needs_survey(now, follower) {
                     survey.ask_nodes(now, Action::Describe, self.node.list_member_addresses());
                     self.is_surveying = true;
+                    self.searching_since.get_or_insert(now);
                     self.next_poll_at = survey.get_due_time();
                 } else {
-                    self.electable_since = None;
+                    (self.searching_since, self.electable_since) = (None, None);
                     self.node.set_wait_reason(None);
                     self.node.adopt_logged_address();
                 }
@@ -125,8 +136,12 @@ impl FailureDetector {
             }
         }
         let is_election_possible = self.node.shared.lock().is_synchronous();
+        // The other voters usually notice the loss of the primary within a few milliseconds.
+        let search_time = now - self.searching_since.unwrap_or(now);
         let interval = match primary {
-            None if is_election_possible => timings.reconnect_interval,
+            None if is_election_possible => {
+                (timings.send_interval + search_time / 8).min(timings.reconnect_interval)
+            }
             _ => timings.fallback_delay,
         };
         self.next_poll_at =
@@ -208,7 +223,10 @@ impl FailureDetector {
                 .filter(|_| follower.is_streaming_from_primary()),
             false => follower.get_contact_time(),
         };
-        contact_at.is_none_or(|time| now >= time + self.node.options.timings.fallback_delay)
+        // The first survey waits for a silent primary, and so ends about when the timeout does.
+        let timings = self.node.options.timings;
+        let delay = (timings.get_silence_timeout() / 2).min(timings.fallback_delay);
+        contact_at.is_none_or(|time| now >= time + delay)
     }
 
     fn follow_primary(
@@ -334,11 +352,14 @@ impl FailureDetector {
         self.electable_since = Some(electable_since);
         // The most advanced voter goes first, which avoids both a split vote and a log transfer.
         // One that gives no pre-vote counts too: it may already be a candidate.
+        let get_priority = |state: &MemberState| {
+            let node_id = state.peer.node_id;
+            (!state.declines_role, state.log, state.is_resuming, node_id)
+        };
         let is_better = |state: &&MemberState| {
             state.role == ReportedRole::Follower
                 && membership.find_voter(state.peer.node_id).is_some()
-                && (state.log, state.is_resuming, state.peer.node_id)
-                    > (own.log, own.is_resuming, node_id)
+                && get_priority(state) > get_priority(own)
         };
         let turn_count =
             answers.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());

@@ -13,6 +13,7 @@ use super::enrollment::{
     LiveFollower, confirm_processes, is_live, plan_command, plan_enrollment, set_voter,
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
+use super::handover::{Handover, ResignationCause};
 use super::proof::describe_restarts;
 use super::quorum::{Standing, Tally};
 use super::survey::Survey;
@@ -26,8 +27,6 @@ use crate::{NodeState, Peer, Role};
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long an operator waits for a frame to commit.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A sync may take this many election timeouts.
-const DISK_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds the memberships that commits and elections must satisfy together.
 const MAX_UNCOMMITTED_MEMBERSHIPS: usize = 8;
 
@@ -41,26 +40,23 @@ pub(crate) struct Leader {
     next_survey_at: Duration,
     /// Followers that start together enroll one by one, so reviews are frequent until this time.
     enrolling_until: Duration,
-    /// The durable LSN, and the last time at which it advanced or had no frame to wait for.
-    last_sync: (Lsn, Duration),
     followers: Vec<LiveFollower>,
     absent_followers: AbsentFollowers,
     /// The frame that an operator is waiting for.
     pending: Option<PendingChange>,
-    pause: Option<Pause>,
+    handover: Handover,
+}
+
+pub(crate) enum LeaderStep {
+    /// Poll again at this time at the latest.
+    Wait(Duration),
+    Resign(ResignationCause),
 }
 
 struct PendingChange {
     change: LoggedChange,
     reply: AdminReply,
     deadline: Duration,
-}
-
-/// Writes are held back for a switchover.
-struct Pause {
-    started_at: Duration,
-    /// Answered once the writes in flight are acknowledged.
-    replies: Vec<oneshot::Sender<MemberState>>,
 }
 
 impl NodeState {
@@ -115,19 +111,19 @@ impl NodeState {
 impl Leader {
     /// Creates the state machine of a primary that has recovered or was elected.
     pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
+        let database = node.get_database().expect("a primary has a database");
         Self {
-            database: node.get_database().expect("a primary has a database"),
+            handover: Handover::new(node.clone(), database.clone(), now),
+            database,
             node,
             tracker: None,
             started_at: now,
             next_review_at: now,
             next_survey_at: now,
             enrolling_until: now,
-            last_sync: (0, now),
             followers: Vec::new(),
             absent_followers: AbsentFollowers::default(),
             pending: None,
-            pause: None,
         }
     }
 
@@ -163,8 +159,7 @@ impl Leader {
         }
     }
 
-    /// Returns the latest time of the next poll.
-    pub fn poll(&mut self, now: Duration, survey: &mut Survey) -> Duration {
+    pub fn poll(&mut self, now: Duration, survey: &mut Survey) -> LeaderStep {
         let timings = self.node.options.timings;
         if self.tracker.is_none()
             && let Some(reports) = self.node.finish_startup_check(now)
@@ -192,16 +187,25 @@ impl Leader {
                 };
             self.start_survey(now, survey);
         }
-        self.watch_disk(now);
         let is_serving = self.start_serving();
         self.finish_change(now, is_serving);
-        self.advance_pause(now);
+        if let Some(cause) = self.handover.poll(now, is_serving) {
+            return LeaderStep::Resign(cause);
+        }
+        let sync_monitor = &self.handover.sync_monitor;
+        if let Some(tracker) = &self.tracker {
+            tracker.set_stalled(sync_monitor.is_hanging());
+        }
         let is_starting = !is_serving && now < self.started_at + timings.election_timeout;
-        match is_starting || self.pending.is_some() || self.pause.is_some() {
+        let is_busy = is_starting
+            || self.pending.is_some()
+            || self.handover.is_paused()
+            || sync_monitor.is_measuring();
+        LeaderStep::Wait(match is_busy {
             true => now + POLL_INTERVAL,
             false if is_serving && self.is_idle(now) => self.next_survey_at,
             false => self.next_review_at,
-        }
+        })
     }
 
     /// Asks the absent nodes for their terms, and the followers to store a set with new members.
@@ -293,7 +297,7 @@ impl Leader {
     /// A report that may call for another membership wakes the supervisor.
     fn is_idle(&self, now: Duration) -> bool {
         now >= self.enrolling_until
-            && self.last_sync.0 == self.database.get_appended_position().lsn
+            && !self.handover.sync_monitor.is_syncing()
             && self.database.get_memberships().len() == 1
             && (self.tracker.as_ref()).is_some_and(|tracker| !tracker.has_follower_changed())
     }
@@ -319,17 +323,12 @@ impl Leader {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.pause.is_some()
+        self.handover.is_paused()
     }
 
     /// Holds back new writes, so that a candidate can fetch the whole log.
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
-        self.database.set_writes_paused(true);
-        let pause = self.pause.get_or_insert(Pause {
-            started_at: now,
-            replies: Vec::new(),
-        });
-        pause.replies.push(reply);
+        self.handover.pause_for_candidate(now, reply);
     }
 
     /// Logs the membership that `command` asks for, and replies once it is committed.
@@ -370,7 +369,7 @@ impl Leader {
     }
 
     fn can_log_membership(&self) -> bool {
-        self.pause.is_none()
+        !self.handover.is_paused()
             && self.node.shared.lock().halt.is_none()
             && self.database.get_memberships().len() <= MAX_UNCOMMITTED_MEMBERSHIPS
     }
@@ -404,22 +403,6 @@ impl Leader {
         }
     }
 
-    /// Lets the followers replace a primary whose disk hangs although its network works.
-    fn watch_disk(&mut self, now: Duration) {
-        let durable_lsn = self.database.get_log().get_durable_position().lsn;
-        if durable_lsn != self.last_sync.0
-            || durable_lsn == self.database.get_appended_position().lsn
-        {
-            self.last_sync = (durable_lsn, now);
-        }
-        if let Some(tracker) = &self.tracker {
-            tracker.set_stalled(
-                now >= self.last_sync.1
-                    + DISK_TIMEOUT_FACTOR * self.node.options.timings.election_timeout,
-            );
-        }
-    }
-
     /// Accepts writes once the epoch frame is applied. Returns whether the node is serving.
     fn start_serving(&self) -> bool {
         let Some(tracker) = &self.tracker else {
@@ -428,7 +411,7 @@ impl Leader {
         if matches!(self.node.shared.lock().phase, Phase::Serving) {
             return true;
         }
-        if self.database.get_applied_lsn() < tracker.first_lsn || self.pause.is_some() {
+        if self.database.get_applied_lsn() < tracker.first_lsn || self.handover.is_paused() {
             return false;
         }
         self.node.set_resumption(None);
@@ -471,25 +454,6 @@ impl Leader {
                 ))
             });
             let _ = pending.reply.send(result);
-        }
-    }
-
-    fn advance_pause(&mut self, now: Duration) {
-        let Some(pause) = &mut self.pause else {
-            return;
-        };
-        let timeout = self.node.options.timings.election_timeout;
-        let is_drained =
-            self.database.get_applied_lsn() == self.database.get_appended_position().lsn;
-        if is_drained || now >= pause.started_at + timeout / 4 {
-            for reply in pause.replies.drain(..) {
-                let _ = reply.send(self.node.describe_member(now));
-            }
-        }
-        if now >= pause.started_at + 2 * timeout {
-            tracing::warn!("the switchover did not finish; resuming writes");
-            self.database.set_writes_paused(false);
-            self.pause = None;
         }
     }
 }

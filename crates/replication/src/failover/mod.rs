@@ -19,12 +19,14 @@ mod command;
 mod detector;
 mod enrollment;
 mod follower_set;
+mod handover;
 mod leader;
 mod lease;
 mod proof;
 mod quorum;
 mod rejoin;
 mod survey;
+mod sync_monitor;
 mod tracker;
 mod voter;
 
@@ -34,7 +36,7 @@ pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOp
 pub(crate) use command::{AdminReply, Event};
 pub(crate) use detector::{FailureDetector, Takeover};
 pub(crate) use enrollment::has_free_voter_slot;
-pub(crate) use leader::Leader;
+pub(crate) use leader::{Leader, LeaderStep};
 pub(crate) use lease::LEASE_DURATION;
 pub(crate) use quorum::{Standing, find_standing};
 pub(crate) use rejoin::Rejoin;

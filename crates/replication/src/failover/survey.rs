@@ -73,11 +73,12 @@ pub(crate) struct StartedCall {
 }
 
 /// The time that a node took for its last answers.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Latency {
     description: Duration,
     /// Of a vote or a pause, which also wait for the disk.
     action: Duration,
+    answered_at: Duration,
 }
 
 impl Survey {
@@ -166,6 +167,7 @@ impl Survey {
         state: &MemberState,
     ) {
         let latency = self.latencies.entry(call.address.clone()).or_default();
+        latency.answered_at = now;
         if call.is_description {
             latency.description = now.saturating_sub(call.started_at);
         } else {
@@ -208,15 +210,21 @@ impl Survey {
 
     /// Returns the time after which no missing answer is likely to arrive. It changes as calls finish.
     pub fn get_due_time(&self) -> Duration {
-        let wait_times = self.list_unfinished_calls().filter_map(|call| {
-            let latency = self.latencies.get(&call.address)?;
-            Some(match call.is_description {
+        let min_wait_time = self.node.options.timings.election_timeout / 5;
+        let due_times = self.list_unfinished_calls().map(|call| {
+            let latency = self.latencies.get(&call.address).copied();
+            let latency = latency.unwrap_or_default();
+            let wait_time = match call.is_description {
                 true => 2 * latency.description,
                 false => 2 * latency.description.max(latency.action),
-            })
+            };
+            // A silent node is waited for once, and not again in each round.
+            let first_unanswered = (self.unfinished.values()).find(|first| {
+                first.address == call.address && first.started_at >= latency.answered_at
+            });
+            first_unanswered.unwrap_or(call).started_at + wait_time.max(min_wait_time)
         });
-        let min_wait_time = self.node.options.timings.election_timeout / 5;
-        self.started_at + wait_times.fold(min_wait_time, Duration::max)
+        due_times.fold(self.started_at, Duration::max)
     }
 
     fn list_unfinished_calls(&self) -> impl Iterator<Item = &StartedCall> {

@@ -179,15 +179,20 @@ impl QuorumTracker {
         (self.progress.lock().as_ref()).is_some_and(|progress| progress.has_follower_changed)
     }
 
-    /// Returns the connected followers that have reported within `timeout`.
+    /// Recomputes the quorum LSN, and returns [`Self::list_live_followers`].
     pub fn refresh_followers(&self, now: Duration, timeout: Duration) -> Vec<FollowerProgress> {
-        let Some(progress) = &mut *self.progress.lock() else {
-            return Vec::new();
-        };
-        // The membership, or the primary's own log, may have changed since the last report.
-        self.advance_quorum(now, progress);
-        progress.has_follower_changed = false;
-        let followers = progress.followers.values();
+        if let Some(progress) = &mut *self.progress.lock() {
+            // The membership, or the primary's own log, may have changed since the last report.
+            self.advance_quorum(now, progress);
+            progress.has_follower_changed = false;
+        }
+        self.list_live_followers(now, timeout)
+    }
+
+    /// Returns the connected followers that have reported within `timeout`.
+    pub fn list_live_followers(&self, now: Duration, timeout: Duration) -> Vec<FollowerProgress> {
+        let progress = self.progress.lock();
+        let followers = (progress.iter()).flat_map(|progress| progress.followers.values());
         let live = followers.filter(|follower| now < follower.received_at + timeout);
         live.cloned().collect()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::{Database, LoggedMembership, NodeId, Peer};
+use waybill_engine::{Database, DiskLevel, LoggedMembership, NodeId, Peer};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
@@ -78,7 +78,8 @@ impl NodeState {
     }
 
     pub(crate) fn describe_member(&self, now: Duration) -> MemberState {
-        let (record, timeout) = (self.get_record(), self.options.timings.election_timeout);
+        let (record, timings) = (self.get_record(), self.options.timings);
+        let timeout = timings.election_timeout;
         let shared = self.shared.lock();
         let may_have_original =
             matches!(&shared.phase, Phase::WaitingForFollowers(check) if check.may_have_original());
@@ -106,6 +107,9 @@ impl NodeState {
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
             is_serving: shared.is_serving(),
+            declines_role: shared.is_stopping
+                || now < shared.declines_role_until
+                || database.is_some_and(|database| database.get_disk_level() > DiskLevel::Normal),
             moved_peers: shared.moved_peers.list_announced(),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),
@@ -113,7 +117,9 @@ impl NodeState {
                 None => {
                     shared.is_campaigning
                         || shared.voted_at.is_some_and(|time| now < time + timeout / 5)
-                        || (shared.primary_contact_at).is_some_and(|time| now < time + timeout)
+                        || now < shared.abstains_until
+                        || (shared.primary_contact_at)
+                            .is_some_and(|time| now < time + timings.get_silence_timeout())
                 }
             },
         }

@@ -123,6 +123,20 @@ impl Node {
         result.unwrap_or_else(|_| Err(AdminError::Unknown(reason.to_owned())))
     }
 
+    /// Lets a synchronous primary resign before it stops. Peers must be served meanwhile. Returns
+    /// once a successor can commit, or after an election timeout.
+    pub async fn hand_over(&self) {
+        let (state, timings) = (&self.driver.state, self.driver.state.options.timings);
+        if state.start_handover(self.driver.get_time()) {
+            let successor = async {
+                while state.shared.lock().primary_contact_at.is_none() {
+                    tokio::time::sleep(timings.send_interval).await;
+                }
+            };
+            let _ = tokio::time::timeout(timings.election_timeout, successor).await;
+        }
+    }
+
     /// Serves a connection whose `REPLICATE` command has been answered with `+OK`. The task ends
     /// when the connection is closed.
     pub fn serve_peer(&self, stream: Box<dyn PeerStream>) -> tokio::task::JoinHandle<()> {

@@ -37,6 +37,12 @@ pub(crate) struct Shared {
     pub wait_reason: Option<String>,
     /// Whether this node is collecting votes. Its voters are already connecting to it.
     pub is_campaigning: bool,
+    /// Whether the process is about to stop.
+    pub is_stopping: bool,
+    /// Until when a primary that has resigned lets the other voters stand for election first.
+    pub declines_role_until: Duration,
+    /// Until when a primary that has resigned grants no pre-vote.
+    pub abstains_until: Duration,
     /// Where this process last saved diverged frames.
     pub diverged_directory: Option<PathBuf>,
     /// Why a primary refuses service, or why a follower has stopped streaming.
@@ -110,6 +116,9 @@ impl Shared {
             is_resuming: record.resumption.is_some(),
             wait_reason: None,
             is_campaigning: false,
+            is_stopping: false,
+            declines_role_until: Duration::ZERO,
+            abstains_until: Duration::ZERO,
             diverged_directory: None,
             halt: None,
             ancestors: match &record.primary {

@@ -29,6 +29,11 @@ pub enum Action {
     StoreFollowers(FollowerSet),
     /// Enter the term of the ballot, and vote for its candidate if that is safe.
     Vote(Ballot),
+    /// A follower starts looking for a new primary, because that of `term` has resigned.
+    ReplacePrimary {
+        /// The term that the sender has led.
+        term: u64,
+    },
 }
 
 /// A candidate's request for votes.
@@ -103,6 +108,8 @@ pub struct MemberState {
     /// Whether it is, or has recently heard from, a primary that can commit, or expects one from
     /// an election in progress.
     pub has_live_primary: bool,
+    /// Whether it would be a poor primary: it is stopping, its disk is low, or it has just resigned.
+    pub declines_role: bool,
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,
     /// Whether it was the primary when it last stopped, and is about to lead again.

@@ -146,6 +146,10 @@ impl Receiver {
         let received_bytes = self.channel.input.get_received_bytes();
         let is_paused = !self.can_receive(seed.as_ref());
         self.has_paused |= is_paused;
+        // A follower that does not read cannot tell whether the primary is silent.
+        if is_paused && (self.last_heartbeat).is_some_and(|heartbeat| heartbeat.has_quorum) {
+            self.node.shared.lock().primary_contact_at = Some(now);
+        }
         if received_bytes != self.received_bytes || is_paused {
             self.received_bytes = received_bytes;
             self.last_received_at = now;

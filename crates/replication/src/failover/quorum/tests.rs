@@ -63,6 +63,7 @@ fn create_state(index: u64) -> MemberState {
         applied_lsn: 0,
         is_serving: true,
         has_live_primary: false,
+        declines_role: false,
         moved_peers: Vec::new(),
         process: create_process(index),
         is_resuming: false,

@@ -1,0 +1,179 @@
+//! Ends a primary's writes in order: for a switchover, or because the primary resigns.
+//!
+//! A primary that resigns steps down and tells the voters, which then hold an ordinary election.
+//! A wrong decision therefore costs only time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use waybill_engine::{Database, DiskLevel};
+use waybill_wal::Lsn;
+
+use super::quorum::{Standing, find_standing};
+use super::sync_monitor::SyncMonitor;
+use super::tracker::FollowerProgress;
+use crate::NodeState;
+use crate::protocol::MemberState;
+
+/// A primary does not resign for a slow disk during its first this many election timeouts, which
+/// bounds how often disks of varying speed can pass the role around.
+const MIN_TENURE_FACTOR: u32 = 10;
+
+/// Why a synchronous primary gives up its role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ResignationCause {
+    Shutdown,
+    LowDisk,
+    SlowDisk,
+}
+
+pub(super) struct Handover {
+    node: Arc<NodeState>,
+    database: Arc<Database>,
+    started_at: Duration,
+    pub sync_monitor: SyncMonitor,
+    /// Since when the disk has been low while other voters could take over.
+    disk_low_since: Option<Duration>,
+    pause: Option<Pause>,
+}
+
+/// New writes are held back until those in flight are acknowledged.
+struct Pause {
+    started_at: Duration,
+    /// Of the candidates in a switchover.
+    replies: Vec<oneshot::Sender<MemberState>>,
+    resignation: Option<ResignationCause>,
+}
+
+impl Handover {
+    pub fn new(node: Arc<NodeState>, database: Arc<Database>, now: Duration) -> Self {
+        Self {
+            sync_monitor: SyncMonitor::new(node.options.timings),
+            node,
+            database,
+            started_at: now,
+            disk_low_since: None,
+            pause: None,
+        }
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.pause.is_some()
+    }
+
+    /// Holds back new writes, so that a candidate can fetch the whole log.
+    pub fn pause_for_candidate(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
+        self.pause_writes(now).replies.push(reply);
+    }
+
+    /// Returns a cause if the node must step down now.
+    pub fn poll(&mut self, now: Duration, is_serving: bool) -> Option<ResignationCause> {
+        let successor_lsn = self.node.find_successor_lsn(now);
+        self.sync_monitor.record_positions(
+            now,
+            self.database.get_appended_position().lsn,
+            self.database.get_log().get_durable_position().lsn,
+            successor_lsn,
+        );
+        let can_resign = is_serving && successor_lsn.is_some() && self.pause.is_none();
+        let is_disk_low = can_resign && self.database.get_disk_level() > DiskLevel::Normal;
+        self.disk_low_since = is_disk_low.then(|| self.disk_low_since.unwrap_or(now));
+        if can_resign && let Some(cause) = self.find_resignation_cause(now) {
+            self.pause_writes(now).resignation = Some(cause);
+        }
+        self.advance_pause(now)
+    }
+
+    fn find_resignation_cause(&self, now: Duration) -> Option<ResignationCause> {
+        let timeout = self.node.options.timings.election_timeout;
+        if self.node.shared.lock().is_stopping {
+            Some(ResignationCause::Shutdown)
+        // If the voters' disks fill at the same rate, their reports of that arrive meanwhile.
+        } else if (self.disk_low_since).is_some_and(|time| now >= time + 2 * timeout) {
+            Some(ResignationCause::LowDisk)
+        } else if self.sync_monitor.is_slower_than_followers()
+            && now >= self.started_at + MIN_TENURE_FACTOR * timeout
+        {
+            Some(ResignationCause::SlowDisk)
+        } else {
+            None
+        }
+    }
+
+    fn pause_writes(&mut self, now: Duration) -> &mut Pause {
+        self.database.set_writes_paused(true);
+        self.pause.get_or_insert(Pause {
+            started_at: now,
+            replies: Vec::new(),
+            resignation: None,
+        })
+    }
+
+    fn advance_pause(&mut self, now: Duration) -> Option<ResignationCause> {
+        let pause = self.pause.as_mut()?;
+        let timeout = self.node.options.timings.election_timeout;
+        if is_drained(&self.database) || now >= pause.started_at + timeout / 4 {
+            for reply in pause.replies.drain(..) {
+                let _ = reply.send(self.node.describe_member(now));
+            }
+            if pause.resignation.is_some() {
+                return pause.resignation;
+            }
+        }
+        if now >= pause.started_at + 2 * timeout {
+            tracing::warn!("the switchover did not finish; resuming writes");
+            self.database.set_writes_paused(false);
+            self.pause = None;
+        }
+        None
+    }
+}
+
+impl NodeState {
+    /// Announces that the process is about to stop. Returns whether this node will resign as the
+    /// primary, for which it must keep serving its peers.
+    pub fn start_handover(&self, now: Duration) -> bool {
+        self.shared.lock().is_stopping = true;
+        self.event_signal.notify_one();
+        self.find_successor_lsn(now).is_some()
+    }
+
+    /// Turns a primary into a follower that leaves the next election to the others.
+    pub(crate) fn resign(&self, now: Duration) {
+        let has_uncommitted_frames = (self.get_database()).is_some_and(|log| !is_drained(&log));
+        self.step_down(now);
+        let mut shared = self.shared.lock();
+        let timeout = self.options.timings.election_timeout;
+        shared.declines_role_until = now + MIN_TENURE_FACTOR * timeout;
+        // As a supporter, it would make the candidate wait for those frames, and so for its disk.
+        if has_uncommitted_frames {
+            shared.abstains_until = now + timeout;
+        }
+    }
+
+    /// Returns the LSN that enough healthy voters have synced to elect a successor and to commit
+    /// without this node. Returns `None` if they are too few, or this is no synchronous primary.
+    fn find_successor_lsn(&self, now: Duration) -> Option<Lsn> {
+        let tracker = self.shared.lock().tracker.clone()?;
+        let memberships = self.get_memberships();
+        let membership = &memberships.last()?.membership;
+        if !membership.is_synchronous() {
+            return None;
+        }
+        let is_healthy_voter = |follower: &FollowerProgress| {
+            let standing = find_standing(membership, &follower.peer, follower.process);
+            matches!(standing, Some((_, Standing::Confirmed))) && !follower.report.is_disk_low
+        };
+        let followers = tracker.list_live_followers(now, self.options.timings.election_timeout);
+        let voters = followers.into_iter().filter(is_healthy_voter);
+        let mut lsns: Vec<Lsn> = voters.map(|voter| voter.report.durable_lsn).collect();
+        lsns.sort_unstable();
+        let required_count = (membership.sync_follower_count + 1).max(membership.voters.len() / 2);
+        lsns.into_iter().nth_back(required_count - 1)
+    }
+}
+
+fn is_drained(database: &Database) -> bool {
+    database.get_applied_lsn() == database.get_appended_position().lsn
+}
