@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use waybill_replication::protocol::Channel;
 
-use crate::world::{World, choose_log_uniform};
+use crate::world::{Slowdown, World, choose_log_uniform};
 use crate::{NodeIndex, Settings};
 
 /// One direction of a connection.
@@ -53,6 +53,8 @@ pub struct Network {
     listeners: BTreeMap<NodeIndex, VecDeque<Socket>>,
     /// The end of the partition of each route.
     blocked_until: BTreeMap<(NodeIndex, NodeIndex), Duration>,
+    /// Of the link of each node. With the windows, its latency also limits the bandwidth.
+    slowdowns: BTreeMap<NodeIndex, Slowdown>,
     pipes: Vec<Weak<RefCell<Pipe>>>,
     max_delay: Duration,
 }
@@ -62,6 +64,7 @@ impl Network {
         Self {
             listeners: BTreeMap::new(),
             blocked_until: BTreeMap::new(),
+            slowdowns: BTreeMap::new(),
             pipes: Vec::new(),
             max_delay: settings.max_network_delay,
         }
@@ -127,6 +130,20 @@ impl Network {
         self.blocked_until.insert((from, to), deadline);
     }
 
+    /// Delays all bytes from and to `node`.
+    pub fn slow_down_link(&mut self, node: NodeIndex, slowdown: Slowdown) {
+        self.slowdowns.insert(node, slowdown);
+    }
+
+    fn get_max_delay(&self, (from, to): (NodeIndex, NodeIndex), now: Duration) -> Duration {
+        let slowdowns = [from, to].map(|node| self.slowdowns.get(&node));
+        let latencies = slowdowns.into_iter().flatten();
+        self.max_delay
+            + latencies
+                .map(|link| link.get_latency(now))
+                .sum::<Duration>()
+    }
+
     /// Injects `fault` into a random stream of `node` after `offset` further bytes.
     pub fn inject_fault(
         &mut self,
@@ -152,6 +169,7 @@ impl Network {
     /// Ends all partitions and cancels the faults that have not occurred yet.
     pub fn heal(&mut self) {
         self.blocked_until.clear();
+        self.slowdowns.clear();
         for pipe in self.pipes.iter().filter_map(Weak::upgrade) {
             pipe.borrow_mut().fault = None;
         }
@@ -205,8 +223,9 @@ impl Socket {
             return;
         }
         let mut bytes = Vec::from(channel.output.copy_to_bytes(length));
-        let mut arrival_time =
-            world.get_time() + world.network.max_delay.mul_f64(world.random.random());
+        let now = world.get_time();
+        let max_delay = world.network.get_max_delay(pipe.route, now);
+        let mut arrival_time = now + max_delay.mul_f64(world.random.random());
         match &mut pipe.fault {
             Some((offset, _)) if *offset >= length => *offset -= length,
             Some((offset, fault)) => {

@@ -55,6 +55,22 @@ pub struct Report {
     pub counters: Counters,
 }
 
+/// A period in which each operation of a disk or a link takes longer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Slowdown {
+    pub latency: Duration,
+    pub end_time: Duration,
+}
+
+impl Slowdown {
+    pub fn get_latency(&self, now: Duration) -> Duration {
+        match now < self.end_time {
+            true => self.latency,
+            false => Duration::ZERO,
+        }
+    }
+}
+
 /// The state outside the machines and clients.
 pub(crate) struct World {
     pub settings: Settings,

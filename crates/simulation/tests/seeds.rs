@@ -40,6 +40,8 @@ fn random_faults_violate_no_check() {
         "replies: conflict",
         "replies: deduplicated",
         "replies: fenced",
+        "slow disks",
+        "slow links",
         "steps failed by a full disk",
         "steps failed by an I/O error",
         "steps failed by stored damage",
@@ -55,11 +57,13 @@ fn failovers_violate_no_check() {
         "address changes",
         "barrier frames",
         "diverged suffixes saved",
+        "hand-overs at a shutdown",
         "membership frames",
         "old disks on a follower",
         "old disks on the primary",
         "partitions of the primary",
         "primaries destroyed",
+        "slow primaries replaced",
     ];
     check_seeds(0..200, Settings::from_seed_with_failover, &expected_events);
 }

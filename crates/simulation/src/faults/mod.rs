@@ -11,7 +11,7 @@ use waybill_faultfs::{FaultFileSystem, Operation};
 
 use crate::bit_flips::choose_bit;
 use crate::network::StreamFault;
-use crate::world::World;
+use crate::world::{Slowdown, World};
 use crate::{Cluster, CrashKind, DiskFault, NodeIndex, Result};
 use disks::Backup;
 
@@ -32,12 +32,14 @@ pub const FAILING_OPERATIONS: [Operation; 10] = [
 type InjectFault = fn(&mut FaultInjector, &mut Cluster, NodeIndex) -> Result;
 
 /// Each kind of fault with the limit on its weight.
-const FAULTS: [(InjectFault, u64); 12] = [
+const FAULTS: [(InjectFault, u64); 14] = [
     (FaultInjector::inject_crash, 128),
     (FaultInjector::inject_cluster_power_loss, 8),
     (FaultInjector::inject_io_error, 32),
     (FaultInjector::inject_full_disk, 8),
     (FaultInjector::inject_pause, 8),
+    (FaultInjector::inject_slow_disk, 8),
+    (FaultInjector::inject_slow_link, 8),
     (FaultInjector::inject_partition, 16),
     (FaultInjector::inject_stream_fault, 64),
     (FaultInjector::inject_time_jump, 4),
@@ -48,10 +50,12 @@ const FAULTS: [(InjectFault, u64); 12] = [
 ];
 
 /// The further faults of a run with failover.
-const FAILOVER_FAULTS: [(InjectFault, u64); 5] = [
+const FAILOVER_FAULTS: [(InjectFault, u64); 7] = [
     (FaultInjector::inject_promotion, 64),
     (FaultInjector::inject_membership_change, 64),
     (FaultInjector::inject_primary_loss, 128),
+    (FaultInjector::inject_primary_shutdown, 32),
+    (FaultInjector::inject_slow_primary_disk, 8),
     (FaultInjector::inject_address_change, 64),
     (FaultInjector::inject_disk_rollback, 16),
 ];
@@ -206,6 +210,43 @@ impl FaultInjector {
         }
     }
 
+    fn inject_primary_shutdown(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let index = cluster.find_primary().unwrap_or(index);
+        let deadline = cluster.world.choose_deadline(300);
+        cluster.machines[index].request_shutdown(&mut cluster.world, deadline)
+    }
+
+    /// Injects no other fault until the primary has been replaced or its disk has recovered.
+    fn inject_slow_primary_disk(&mut self, cluster: &mut Cluster, _: NodeIndex) -> Result {
+        let Some(index) = cluster.find_primary() else {
+            return Ok(());
+        };
+        self.inject_slow_disk(cluster, index)?;
+        while cluster.world.get_time() < cluster.machines[index].disk_slowdown.end_time {
+            cluster.run_for(Duration::from_millis(1))?;
+            if cluster.find_primary() != Some(index) {
+                (cluster.world)
+                    .record_event("slow primaries replaced", format_args!("node {index}"));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn inject_slow_disk(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let slowdown = choose_slowdown(&mut cluster.world);
+        cluster.machines[index].disk_slowdown = slowdown;
+        (cluster.world).record_event("slow disks", format_args!("node {index}, {slowdown:?}"));
+        Ok(())
+    }
+
+    fn inject_slow_link(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
+        let slowdown = choose_slowdown(&mut cluster.world);
+        cluster.world.network.slow_down_link(index, slowdown);
+        (cluster.world).record_event("slow links", format_args!("node {index}, {slowdown:?}"));
+        Ok(())
+    }
+
     fn inject_crash(&mut self, cluster: &mut Cluster, index: NodeIndex) -> Result {
         let (world, machine) = (&mut cluster.world, &mut cluster.machines[index]);
         // Further crashes interrupt the recovery from this one, or the work that follows it.
@@ -319,6 +360,13 @@ impl Cluster {
             "network splits",
             format_args!("nodes {side:?} until {deadline:?}"),
         );
+    }
+}
+
+fn choose_slowdown(world: &mut World) -> Slowdown {
+    Slowdown {
+        latency: Duration::from_millis(world.choose_size(4..250)),
+        end_time: world.get_time() + Duration::from_millis(world.choose_size(250..3000)),
     }
 }
 

@@ -24,7 +24,7 @@ use crate::model::Model;
 use crate::reads::ReadFailure;
 use crate::settings::DATA_DIRECTORY;
 use crate::violation::{ensure, violation};
-use crate::world::World;
+use crate::world::{Slowdown, World};
 use crate::{NodeIndex, Result};
 pub(crate) use observer::Progress;
 use observer::{Observer, check_witness};
@@ -74,6 +74,9 @@ pub(crate) struct Machine {
     pub suspended_until: Duration,
     /// The disk has a limited capacity until this time.
     pub disk_full_until: Option<Duration>,
+    pub disk_slowdown: Slowdown,
+    /// The process has got SIGTERM, and exits at this time.
+    exit_time: Option<Duration>,
     /// Whether the disk was full during this process. A job can report its error much later.
     has_seen_full_disk: bool,
     running: Option<(Process, Observer)>,
@@ -101,6 +104,8 @@ impl Machine {
             planned_faults: VecDeque::new(),
             suspended_until: Duration::ZERO,
             disk_full_until: None,
+            disk_slowdown: Slowdown::default(),
+            exit_time: None,
             has_seen_full_disk: false,
             running: None,
             crash_point: None,
@@ -139,6 +144,22 @@ impl Machine {
         }
     }
 
+    /// Sends SIGTERM. The process exits at once or, if it hands over first, at `deadline`.
+    pub fn request_shutdown(&mut self, world: &mut World, deadline: Duration) -> Result {
+        let Some((process, _)) = &self.running else {
+            return Ok(());
+        };
+        if !process.node.start_handover(process.get_time()) {
+            return self.crash(world, CrashKind::Kill);
+        }
+        world.record_event(
+            "hand-overs at a shutdown",
+            format_args!("node {}", self.index),
+        );
+        self.exit_time = Some(deadline);
+        Ok(())
+    }
+
     /// Cancels all faults that have not occurred yet.
     pub fn clear_faults(&mut self) {
         if !self.has_reached_crash_point() {
@@ -146,6 +167,7 @@ impl Machine {
             self.disk.clear_faults();
         }
         self.planned_faults.clear();
+        self.disk_slowdown = Slowdown::default();
         self.suspended_until = Duration::ZERO;
         self.disk_full_until = self.disk_full_until.map(|_| Duration::ZERO);
     }
@@ -188,6 +210,7 @@ impl Machine {
             .counters
             .add("re-seeds completed before a crash", reseed_count);
         world.network.stop_listening(index);
+        self.exit_time = None;
         (self.running, self.crash_point, self.has_seen_full_disk) = (None, None, false);
         if has_own_log
             && self.progress.durable_lsn > 0
@@ -209,6 +232,9 @@ impl Machine {
         if now < self.suspended_until {
             return Ok(());
         }
+        if self.exit_time.is_some_and(|time| now >= time) {
+            return self.crash(world, CrashKind::Kill);
+        }
         self.has_seen_full_disk |= self.disk_full_until.is_some();
         if self
             .disk_full_until
@@ -217,11 +243,14 @@ impl Machine {
         {
             self.disk.set_capacity(None);
         }
+        let disk_latency = self.disk_slowdown.get_latency(now);
         let results = match &mut self.running {
             None => vec![self.start_process(world).map_err(StepError::Fatal)],
-            Some((process, observer)) => process.run_step(world, |world, database| {
-                observer.run_reader(world, database)
-            }),
+            Some((process, observer)) => {
+                process.run_step(world, disk_latency, |world, database| {
+                    observer.run_reader(world, database)
+                })
+            }
         };
         let must_exit = results
             .iter()

@@ -30,6 +30,16 @@ pub enum Task {
     Reader,
 }
 
+impl Task {
+    fn writes_to_disk(self) -> bool {
+        use Stage::{Compact, Flush, Witness, Write};
+        matches!(
+            self,
+            Self::Stage(Write | Witness | Flush | Compact) | Self::SeedJob
+        )
+    }
+}
+
 /// Each task with the limit on its scheduling weight.
 const TASKS: [(Task, u64); 15] = [
     (Task::Stage(Stage::Sequence), 32),
@@ -83,6 +93,8 @@ pub struct Process {
     senders: Vec<(Sender, Socket)>,
     /// Differs for each process, so that each queue between two tasks grows long in some of them.
     task_weights: WeightedIndex<u64>,
+    /// When a slow disk has finished the last step that wrote to it.
+    disk_busy_until: Duration,
 }
 
 impl Process {
@@ -110,6 +122,7 @@ impl Process {
             phase: Phase::Recovery,
             senders: Vec::new(),
             task_weights: WeightedIndex::new(weights).expect("all weights are positive"),
+            disk_busy_until: Duration::ZERO,
         })
     }
 
@@ -119,18 +132,28 @@ impl Process {
     }
 
     /// Runs one step of a random task, during which other stages may run. `run_reader` is the step
-    /// of [`Task::Reader`]. Returns one result for each step that did work or failed.
+    /// of [`Task::Reader`]. Returns one result for each step that did work or failed. A step that
+    /// writes keeps the disk busy for `disk_latency`.
     pub fn run_step(
         &mut self,
         world: &mut World,
+        disk_latency: Duration,
         run_reader: impl FnOnce(&mut World, &Database) -> Result<(), ReadFailure>,
     ) -> Vec<Result<(), StepError>> {
         let task = TASKS[self.task_weights.sample(&mut world.random)].0;
+        let now = world.get_time();
+        if task.writes_to_disk() && now < self.disk_busy_until {
+            return Vec::new();
+        }
         // Recovery can keep frames that the model has not read, which a nested step could truncate.
         // Likewise, a nested step could acknowledge a frame that this one commits, and then crash.
         let may_commit =
             world.settings.failover.is_some() && matches!(task, Task::Supervisor | Task::Senders);
-        if world.choose_one_in(4) && !matches!(self.phase, Phase::Recovery) && !may_commit {
+        if world.choose_one_in(4)
+            && !matches!(self.phase, Phase::Recovery)
+            && !may_commit
+            && disk_latency.is_zero()
+        {
             self.preemptor.enable(&self.node, task, &mut world.random);
         }
         let result = match (task, &mut self.phase) {
@@ -149,6 +172,9 @@ impl Process {
                 Err(_) => Ok(false),
             },
         };
+        if task.writes_to_disk() && matches!(result, Ok(true)) {
+            self.disk_busy_until = now + disk_latency;
+        }
         let mut results = self.preemptor.disable();
         if !results.is_empty() {
             world.record_event(

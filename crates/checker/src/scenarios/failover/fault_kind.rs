@@ -46,6 +46,15 @@ pub enum FaultKind {
     Pause,
     /// Holds the primary's syncs until it has a successor. Needs FUSE.
     HungDisk,
+    /// Delays the primary's syncs until it has a successor. Needs FUSE.
+    SlowPrimaryDisk,
+    /// Delays the syncs of all nodes, which should not change the term. Needs FUSE, and is not run
+    /// by default.
+    SlowDisks,
+    /// Fills the primary's disk into its reserve until it has a successor. Needs FUSE.
+    LowPrimaryDisk,
+    /// Sends SIGTERM to the primary, and starts it again once it has a successor.
+    ShutDownPrimary,
     /// Cuts off the primary until it has a successor.
     IsolatePrimary,
     /// Cuts off a follower, which should not change the term.
@@ -69,7 +78,7 @@ impl FaultKind {
     /// Returns whether a run with these settings injects this kind unless `--faults` is given.
     pub fn is_default(self, is_synchronous: bool) -> bool {
         match self {
-            QuorumOutage => false,
+            QuorumOutage | SlowDisks => false,
             RollBackAsynchronousPrimary | DeposeAsynchronousPrimary => !is_synchronous,
             IsolateFollower | Switchover | RollingRestart => true,
             _ => is_synchronous,
@@ -80,6 +89,9 @@ impl FaultKind {
         matches!(
             self,
             HungDisk
+                | SlowPrimaryDisk
+                | SlowDisks
+                | LowPrimaryDisk
                 | DestroyWithRolledBackFollower
                 | ClusterRestartWithOldDisk
                 | CloneBesideVoter

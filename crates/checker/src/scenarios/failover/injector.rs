@@ -11,6 +11,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
+use waybill_faultfs::FaultFileSystem;
 use waybill_testkit::Image;
 
 use super::fault_kind::FaultKind::{self, *};
@@ -30,6 +31,9 @@ pub const ELECTION_DURATION: Duration = Duration::from_secs(3);
 pub const LAG_DURATION: Duration = Duration::from_millis(400);
 /// The `--commit-id-retention` of a run with [`QuorumOutage`]. It exceeds the clients' timeout.
 pub const SHORT_COMMIT_ID_RETENTION: Duration = Duration::from_secs(15);
+const SLOW_SYNC_DELAY: Duration = Duration::from_millis(400);
+/// Three quarters of the default `--disk-reserve`.
+const LOW_DISK_BYTES: u64 = 384 << 20;
 /// The time under load before each fault, in which the commit rate is measured.
 const LOAD_DURATION: Duration = Duration::from_millis(700);
 
@@ -188,14 +192,32 @@ impl Injector<'_> {
                 Ok(())
             })?,
             HungDisk => {
-                let file_system = cluster.nodes[primary]
-                    .lock()
-                    .disk
-                    .get_file_system()
-                    .cloned();
-                if let Some(_hold) = file_system.map(|file_system| file_system.hold_syncs("")) {
-                    self.wait_for_successor(primary)?;
-                }
+                let _hold = self.get_file_system(primary)?.hold_syncs("");
+                self.wait_for_successor(primary)?;
+            }
+            SlowPrimaryDisk => {
+                let file_system = self.get_file_system(primary)?;
+                file_system.delay_syncs("", SLOW_SYNC_DELAY);
+                self.wait_for_successor(primary)?;
+                file_system.clear_faults();
+            }
+            SlowDisks => {
+                let file_systems = (0..cluster.nodes.len()).map(|node| self.get_file_system(node));
+                let file_systems: Vec<_> = file_systems.collect::<Result<_>>()?;
+                (file_systems.iter()).for_each(|disk| disk.delay_syncs("", SLOW_SYNC_DELAY));
+                thread::sleep(4 * ELECTION_DURATION);
+                file_systems.iter().for_each(FaultFileSystem::clear_faults);
+            }
+            LowPrimaryDisk => {
+                let file_system = self.get_file_system(primary)?;
+                file_system.set_capacity(Some(file_system.get_used_bytes() + LOW_DISK_BYTES));
+                self.wait_for_successor(primary)?;
+                file_system.set_capacity(None);
+            }
+            ShutDownPrimary => {
+                cluster.nodes[primary].lock().shut_down()?;
+                self.wait_for_successor(primary)?;
+                cluster.nodes[primary].lock().start()?;
             }
             IsolatePrimary => {
                 cluster.partition_nodes(&[primary]);
@@ -236,6 +258,14 @@ impl Injector<'_> {
             }
         }
         Ok(Vec::new())
+    }
+
+    fn get_file_system(&self, index: usize) -> Result<FaultFileSystem> {
+        let node = self.cluster.nodes[index].lock();
+        node.disk
+            .get_file_system()
+            .cloned()
+            .context("FUSE is required")
     }
 
     /// Cuts a node's power. Its peers get neither the bytes in transit nor a closed connection.
