@@ -86,6 +86,8 @@ pub struct NodeStatus {
     pub term: u64,
     /// See [`NodeState::get_lag`](crate::NodeState::get_lag).
     pub lag: Duration,
+    /// How long most voters have had no primary that can commit, as far as this follower knows.
+    pub primary_downtime: Duration,
     /// The address of the primary.
     pub primary_address: String,
     /// The upstream from which a follower is streaming, if it is connected.

@@ -98,6 +98,7 @@ impl FailureDetector {
                     self.next_poll_at = survey.get_due_time();
                 } else {
                     (self.searching_since, self.electable_since) = (None, None);
+                    self.record_primary_outage(now, false);
                     self.node.set_wait_reason(None);
                     self.node.adopt_logged_address();
                 }
@@ -300,6 +301,11 @@ impl FailureDetector {
         }
     }
 
+    fn record_primary_outage(&self, now: Duration, is_down: bool) {
+        let since = &mut self.node.shared.lock().primary_down_since;
+        *since = is_down.then(|| since.unwrap_or(now));
+    }
+
     fn decide_election(
         &mut self,
         now: Duration,
@@ -336,6 +342,7 @@ impl FailureDetector {
         self.node.set_wait_reason(
             (is_synchronous && !has_quorum).then(|| describe_wait(own, survey, &memberships)),
         );
+        self.record_primary_outage(now, !has_quorum && support.is_majority_of(membership));
         // A membership too small to commit precedes the first enrollment, and one that is
         // asynchronous is not committed yet. Only their primary can go on from there.
         let is_incumbent =

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::{DISK_ERROR_RETRY_DELAY, Follower, Link};
+use super::{DISK_ERROR_RETRY_DELAY, Follower, Link, MAX_SEED_RETRY_DELAY};
 use crate::protocol::CloseReason;
 use crate::receiver::Interruption;
 use crate::seed::{Seed, SeedFailure};
@@ -80,8 +80,14 @@ impl Follower {
                 (message, Some(Unavailable::Corrupt))
             }
             Interruption::Seed(SeedFailure::Local(error)) => {
-                self.selector
-                    .set_next_attempt_time(now + DISK_ERROR_RETRY_DELAY);
+                let mut delay = DISK_ERROR_RETRY_DELAY;
+                if let Some(seed) = &self.seed {
+                    delay = self.seed_retry_delay;
+                    if !seed.has_failed() {
+                        self.seed_retry_delay = (2 * delay).min(MAX_SEED_RETRY_DELAY);
+                    }
+                }
+                self.selector.set_next_attempt_time(now + delay);
                 self.fail_seed();
                 (error.to_string(), None)
             }

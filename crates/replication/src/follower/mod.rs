@@ -21,6 +21,8 @@ use crate::{
 
 /// The pause after a failure of the follower's own disk, such as a lack of space for a seed.
 const DISK_ERROR_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Each copy that fails doubles that pause up to this one, because it loads the upstream's disk.
+const MAX_SEED_RETRY_DELAY: Duration = Duration::from_secs(40);
 /// The interval of polls while the database finishes appends, before a connection attempt.
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,6 +33,8 @@ pub(crate) struct Follower {
     selector: UpstreamSelector,
     link: Link,
     seed: Option<Seed>,
+    /// The pause after the next copy that fails on the follower's disk.
+    seed_retry_delay: Duration,
     /// `None` while a probe is running.
     next_probe_at: Option<Duration>,
     /// The epochs of an upstream whose history has replaced this node's last frames.
@@ -56,6 +60,7 @@ impl Follower {
             node,
             link: Link::Disconnected,
             seed: None,
+            seed_retry_delay: DISK_ERROR_RETRY_DELAY,
             next_probe_at: Some(Duration::ZERO),
             diverged_from: None,
             adopted_epoch_id: None,
@@ -322,6 +327,7 @@ impl Follower {
                 || seed.get_offer().is_log_truncated
                 || seed.replaces_frames;
             self.node.shared.lock().reseed_count += u64::from(is_reseed);
+            self.seed_retry_delay = DISK_ERROR_RETRY_DELAY;
             tracing::info!("switched to the seed");
         } else {
             let phase = Phase::Reseeding(seed.get_progress());

@@ -98,6 +98,7 @@ impl NodeState {
             database_id: record.get_database_id(),
             term: record.term,
             lag,
+            primary_downtime: now.saturating_sub(shared.primary_down_since.unwrap_or(now)),
             primary_address: shared.get_primary_address(&self.options),
             upstream_address: shared.upstream_address.clone(),
             reseed_count: shared.reseed_count,

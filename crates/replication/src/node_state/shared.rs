@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub wait_reason: Option<String>,
     /// Whether this node is collecting votes. Its voters are already connecting to it.
     pub is_campaigning: bool,
+    /// Since when each survey has shown that most voters have no primary that can commit.
+    pub primary_down_since: Option<Duration>,
     /// Whether the process is about to stop.
     pub is_stopping: bool,
     /// Until when a primary that has resigned lets the other voters stand for election first.
@@ -116,6 +118,7 @@ impl Shared {
             is_resuming: record.resumption.is_some(),
             wait_reason: None,
             is_campaigning: false,
+            primary_down_since: None,
             is_stopping: false,
             declines_role_until: Duration::ZERO,
             abstains_until: Duration::ZERO,
@@ -161,7 +164,7 @@ impl Shared {
         self.stream_generation += 1;
         self.ancestors.clear();
         self.is_campaigning = false;
-        self.wait_reason = None;
+        (self.wait_reason, self.primary_down_since) = (None, None);
         (self.halt, self.connection_error, self.primary_contact_at) = (None, None, None);
     }
 

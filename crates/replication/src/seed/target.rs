@@ -6,6 +6,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -142,6 +143,17 @@ impl Seed {
             copied_bytes: files.iter().map(|file| file.received_bytes).sum(),
             total_bytes: files.iter().map(|file| file.listing.length).sum(),
         };
+        let required_bytes = progress.total_bytes - progress.copied_bytes;
+        let available_bytes =
+            (file_system.get_available_bytes(directory)).context("access", directory)?;
+        if available_bytes < required_bytes {
+            remove_seed_directories(&**file_system, directory)?;
+            let message = format!(
+                "the checkpoint needs {required_bytes} more bytes, but only {available_bytes} are free"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message))
+                .context("seed", directory);
+        }
         let database = node.get_database();
         Ok(Self {
             replaces_frames: database.is_some_and(|database| database.get_applied_lsn() > 0),

@@ -233,6 +233,42 @@ fn damaged_checkpoint_file_is_reported_on_both_sides_and_never_installed() {
 }
 
 #[test]
+fn seed_without_room_copies_nothing() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 60_000);
+    cluster.start_node(follower).unwrap();
+    let disk = cluster.machines[follower].disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes() + 300_000));
+    cluster.machines[follower].link.delivered_bytes = 0;
+    cluster.run_for(Duration::from_secs(30));
+    assert!(
+        cluster
+            .get_last_error(follower)
+            .contains("the checkpoint needs")
+    );
+    assert!(cluster.machines[follower].link.delivered_bytes < 60_000);
+
+    disk.set_capacity(None);
+    cluster.wait_for_convergence(follower);
+}
+
+#[test]
+fn failing_copies_back_off() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 60_000);
+    cluster.start_node(follower).unwrap();
+    let disk = cluster.machines[follower].disk.clone();
+    let delays: Vec<u64> = (0..6)
+        .map(|_| {
+            let delay = cluster.wait_for_state(follower, State::Reseeding);
+            disk.set_capacity(Some(disk.get_used_bytes()));
+            cluster.wait_until(|cluster| cluster.get_status(follower).state != State::Reseeding);
+            disk.set_capacity(None);
+            delay.as_secs_f64().round() as u64
+        })
+        .collect();
+    assert_eq!(delays, [0, 5, 10, 20, 40, 40]);
+}
+
+#[test]
 fn full_disk_ends_seed_with_reason_and_later_attempt_succeeds() {
     let (mut cluster, follower) = create_cluster_with_follower_behind_retention(20, 60_000);
     cluster.start_node(follower).unwrap();

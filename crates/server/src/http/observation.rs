@@ -72,7 +72,8 @@ impl<'a> Observation<'a> {
         if lag >= UNKNOWN_LAG {
             return Err("the lag is unknown".to_owned());
         }
-        if lag > limit {
+        // While no primary commits, the other nodes are no fresher.
+        if lag.saturating_sub(self.status.primary_downtime) > limit {
             return Err(format!("the lag is {lag:.1?}, above {limit:?}"));
         }
         Ok(())

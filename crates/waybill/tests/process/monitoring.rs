@@ -130,6 +130,31 @@ fn readiness_follows_seeding_and_lag_while_health_stays() {
 }
 
 #[test]
+fn followers_stay_ready_without_a_primary_while_they_are_a_majority() {
+    let primary = Node::create_primary(HTTP_OPTION);
+    let arguments = format!(
+        "--follow {} {HTTP_OPTION} --ready-max-lag 1s",
+        primary.address
+    );
+    let followers = [(); 2].map(|()| {
+        let mut follower = Node::new(Disk::create_plain(), &arguments);
+        follower.spawn();
+        follower
+    });
+    for follower in &followers {
+        wait_for_page(follower, "/status.json", 200, r#""voter_count":"3""#);
+    }
+
+    primary.send_signal(rustix::process::Signal::STOP);
+    for follower in &followers {
+        wait_for_page(follower, "/status.json", 200, "above 1s");
+        wait_for_page(follower, "/ready", 200, "ok");
+    }
+    followers[1].send_signal(rustix::process::Signal::STOP);
+    wait_for_page(&followers[0], "/ready", 503, "above 1s");
+}
+
+#[test]
 fn primary_with_low_disk_is_ready_only_for_reads() {
     let mut primary = Node::create_primary(HTTP_OPTION);
     primary.kill();

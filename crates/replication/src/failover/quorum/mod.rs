@@ -224,7 +224,7 @@ impl Support<'_> {
         )
     }
 
-    fn is_majority_of(&self, membership: &Membership) -> bool {
+    pub fn is_majority_of(&self, membership: &Membership) -> bool {
         2 * self.count_voters(membership) > membership.voters.len()
     }
 
