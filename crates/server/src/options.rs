@@ -38,7 +38,7 @@ pub struct ServeOptions {
     /// Keep this follower from becoming a voter
     #[arg(long, requires = "follow")]
     pub no_vote: bool,
-    /// Elect a new primary after this long without one that can commit
+    /// Elect a new primary after this long without one that can commit, or 2/5 of it if it is silent
     #[arg(long, value_name = "DURATION", default_value = "750ms", value_parser = parse_election_timeout)]
     pub election_timeout: Duration,
     /// Let a restarted follower serve reads before it has caught up

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use waybill_engine::DiskLevel;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_replication::protocol::{Action, Ballot};
 use waybill_replication::{AdminCommand, Peer, PromoteOptions, Role, State};
@@ -456,46 +455,5 @@ fn follower_of_a_relay_stays_with_it_and_can_be_promoted() {
         assert!((0..4).all(|index| has_same_data(&cluster, index, new_primary)));
         let expected = (new_primary != leaf).then(|| "1".to_owned());
         assert_eq!(cluster.get_status(leaf).upstream_address, expected);
-    }
-}
-
-#[test]
-fn stopping_primary_hands_over_only_if_the_others_can_commit_without_it() {
-    for (follower_count, sync_follower_count, expects_handover) in
-        [(2, 1, true), (4, 2, true), (2, 2, false), (2, 0, false)]
-    {
-        let mut cluster = create_cluster(follower_count, sync_follower_count);
-        let now = cluster.machines[PRIMARY].get_time();
-        assert_eq!(
-            cluster.get_node(PRIMARY).start_handover(now),
-            expects_handover
-        );
-        cluster.run_for(Duration::from_millis(200));
-        assert_eq!(cluster.wait_for_primary() != PRIMARY, expects_handover);
-    }
-}
-
-#[test]
-fn primary_with_a_low_disk_hands_over_unless_all_disks_are_low() {
-    for (low_disk_count, expected_term) in [(1, 2), (3, 1)] {
-        let mut cluster = create_cluster(2, 1);
-        let reserve_bytes = 64 << 20;
-        for index in 0..3 {
-            cluster.machines[index].options.database.disk_reserve_bytes = reserve_bytes;
-            cluster.restart_trusted_node(index);
-            cluster.run_for(Duration::from_secs(1));
-        }
-        for machine in &cluster.machines[..low_disk_count] {
-            machine
-                .disk
-                .set_capacity(Some(machine.disk.get_used_bytes() + reserve_bytes * 9 / 10));
-        }
-        cluster.run_for(Duration::from_secs(40));
-        assert_eq!(
-            cluster.get_database(PRIMARY).get_disk_level(),
-            DiskLevel::Low
-        );
-        let primary = cluster.wait_for_primary();
-        assert_eq!(cluster.get_status(primary).term, expected_term);
     }
 }

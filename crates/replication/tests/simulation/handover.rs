@@ -1,0 +1,87 @@
+//! When a synchronous primary resigns, and who succeeds it.
+
+use std::time::Duration;
+
+use waybill_engine::DiskLevel;
+
+use crate::cluster::PRIMARY;
+use crate::failover::create_cluster;
+use crate::support::format_put;
+
+#[test]
+fn stopping_primary_hands_over_only_if_the_others_can_commit_without_it() {
+    for (follower_count, sync_follower_count, expects_handover) in
+        [(2, 1, true), (4, 2, true), (2, 2, false), (2, 0, false)]
+    {
+        let mut cluster = create_cluster(follower_count, sync_follower_count);
+        let now = cluster.machines[PRIMARY].get_time();
+        assert_eq!(
+            cluster.get_node(PRIMARY).start_handover(now),
+            expects_handover
+        );
+        cluster.run_for(Duration::from_millis(200));
+        assert_eq!(cluster.wait_for_primary() != PRIMARY, expects_handover);
+    }
+}
+
+#[test]
+fn stopping_primary_commits_its_last_frames_and_votes_for_its_successor() {
+    // With a follower down, the other three are too few for an election without the primary.
+    let mut cluster = create_cluster(4, 1);
+    cluster.crash_node(4);
+    cluster.log_command(&format!("COMMIT - {}", format_put("last", 10)));
+    let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    let now = cluster.machines[PRIMARY].get_time();
+    assert!(cluster.get_node(PRIMARY).start_handover(now));
+    cluster.wait_until(|cluster| cluster.get_node(PRIMARY).get_writable().is_err());
+    assert_eq!(cluster.get_database(PRIMARY).get_applied_lsn(), lsn);
+    let successor = cluster.wait_for_primary();
+    assert_ne!(successor, PRIMARY);
+    assert_eq!(cluster.get_status(successor).term, 2);
+}
+
+#[test]
+fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
+    let cases: [(&[usize], u64); 4] = [
+        (&[0], 2),
+        (&[0, 1, 2], 2),
+        (&[0, 3, 4], 2),
+        (&[0, 1, 2, 3], 1),
+    ];
+    for (low_indexes, expected_term) in cases {
+        let mut cluster = create_cluster(4, 1);
+        let reserve_bytes = 64 << 20;
+        for index in 0..5 {
+            cluster.machines[index].options.database.disk_reserve_bytes = reserve_bytes;
+            cluster.restart_trusted_node(index);
+            cluster.run_for(Duration::from_secs(1));
+        }
+        for &index in low_indexes {
+            let disk = &cluster.machines[index].disk;
+            disk.set_capacity(Some(disk.get_used_bytes() + reserve_bytes * 9 / 10));
+        }
+        cluster.run_for(Duration::from_secs(20));
+        let primary = cluster.wait_for_primary();
+        assert_eq!(
+            cluster.get_status(primary).term,
+            expected_term,
+            "{low_indexes:?}"
+        );
+        let has_room = cluster.get_database(primary).get_disk_level() == DiskLevel::Normal;
+        assert_eq!(has_room, expected_term == 2, "{low_indexes:?}");
+    }
+}
+
+#[test]
+fn silent_primary_is_replaced_sooner_than_one_that_cannot_commit() {
+    for (frozen_ms, expected_term) in [(200, 1), (450, 2)] {
+        let mut cluster = create_cluster(4, 2);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.machines[PRIMARY].is_frozen = true;
+        cluster.run_for(Duration::from_millis(frozen_ms));
+        cluster.machines[PRIMARY].is_frozen = false;
+        cluster.run_for(Duration::from_secs(2));
+        let primary = cluster.wait_for_primary();
+        assert_eq!(cluster.get_status(primary).term, expected_term);
+    }
+}
