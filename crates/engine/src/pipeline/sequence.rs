@@ -80,7 +80,8 @@ impl Database {
         pipeline.restore_submissions(submissions);
         if let Some(request) = sequencer.take_load_request(input.applied_lsn) {
             *pipeline.load_request.lock() = Some(request);
-            result = StepResult::from_input(true).with_wake_up(Stage::Load);
+            result = result.with_wake_up(Stage::Load);
+            result.has_taken_input |= !has_timed_out;
         }
         if self.is_synchronous() {
             sequencer.require_new_frame(self.get_appended_position().lsn, &mut completions);
