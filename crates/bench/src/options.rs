@@ -163,6 +163,9 @@ pub struct BenchOptions {
     /// Seconds of load before the measurement.
     #[arg(long, default_value_t = 3, value_name = "SECONDS")]
     pub warm_up: u32,
+    /// The period of each report, to which the limits apply.
+    #[arg(long, default_value_t = 10_000, value_name = "MS", value_parser = value_parser!(u32).range(100..))]
+    pub window_ms: u32,
     /// Print one JSON object per window, per import and for the summary.
     #[arg(long)]
     pub json: bool,

@@ -15,7 +15,6 @@ use crate::{
     prepare_ledger, run_checked_import, sum_counters,
 };
 
-const WINDOW_DURATION: Duration = Duration::from_secs(10);
 const FIRST_IMPORT_DELAY: Duration = Duration::from_secs(3);
 
 /// Runs the ledger load on `topology` and prints its report on standard output. No other client
@@ -120,7 +119,8 @@ impl<'a> Measurement<'a> {
         let planned_duration = Duration::from_secs(self.options.duration.into());
         let mut running_import: Option<BackgroundThread<ImportReport>> = None;
         loop {
-            let mut window_end = self.duration + WINDOW_DURATION;
+            let mut window_end =
+                self.duration + Duration::from_millis(self.options.window_ms.into());
             if self.duration < planned_duration {
                 window_end = window_end.min(planned_duration);
             }
