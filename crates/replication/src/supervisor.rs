@@ -64,7 +64,7 @@ pub struct Supervisor {
 enum RoleState {
     Follow(FailureDetector),
     Campaign(Campaign),
-    Lead(Leader),
+    Lead(Box<Leader>),
 }
 
 impl Supervisor {
@@ -72,7 +72,7 @@ impl Supervisor {
     pub fn new(node: Arc<NodeState>, now: Duration) -> Self {
         let mut follower = Follower::new(node.clone());
         let role_state = match node.get_role() {
-            Role::Primary => RoleState::Lead(Leader::new(node.clone(), now)),
+            Role::Primary => RoleState::Lead(Box::new(Leader::new(node.clone(), now))),
             Role::Follower => {
                 follower.follow_preferred_upstream(now);
                 RoleState::Follow(FailureDetector::new(
@@ -204,7 +204,8 @@ impl Supervisor {
                     follower.suspend();
                     match self.node.resume_as_primary(now) {
                         Ok(()) => {
-                            self.role_state = RoleState::Lead(Leader::new(self.node.clone(), now))
+                            self.role_state =
+                                RoleState::Lead(Box::new(Leader::new(self.node.clone(), now)))
                         }
                         Err(error) => tracing::warn!(%error, "cannot store the primary's role"),
                     }
@@ -221,7 +222,7 @@ impl Supervisor {
                     );
                     let mut leader = Leader::new(self.node.clone(), now);
                     leader.start_epoch(now, &epoch, reply);
-                    self.role_state = RoleState::Lead(leader);
+                    self.role_state = RoleState::Lead(Box::new(leader));
                 }
             },
         }
