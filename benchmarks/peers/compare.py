@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures Waybill, PostgreSQL, Valkey and Tarantool in turn, with the same followers and CPU lists.
+"""Measures Waybill, PostgreSQL, Valkey and Tarantool in turn, on the same CPU lists.
 
 Prints CSV. Needs cargo, and micromamba for the peers.
 """
