@@ -61,10 +61,7 @@ pub(super) fn bind_action(
     arena: &mut Vec<u8>,
 ) -> Result<BoundAction, Error> {
     let start = arena.len();
-    let get_span = |arena: &[u8]| Span {
-        start,
-        end: arena.len(),
-    };
+    let get_span = |arena: &[u8]| Span::new(start, arena.len());
     Ok(match action {
         RowAction::Put(pairs) => {
             encode_row(table, pairs, arena)?;
@@ -127,8 +124,5 @@ fn encode_operand(
     let (index, column) = table.find_column(condition.column, 0)?;
     let start = arena.len();
     append_column(arena, index, parse_value(column, condition.value)?);
-    Ok(Span {
-        start,
-        end: arena.len(),
-    })
+    Ok(Span::new(start, arena.len()))
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
+use waybill_prefetch::prefetch;
 use waybill_protocol::{
     Arguments, Column, Error, ExpiryBound, LogMode, Operation, TableDefinition,
 };
@@ -13,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::action::{BoundAction, bind_action};
 use super::budget::Reservation;
+use super::recent_writes::RowImage;
+use super::speculation::{Reuse, RowEffect};
 use super::{ClientId, Span};
 use crate::catalog::Catalog;
 use crate::commit_ids::{ID_TABLE, IdKey, get_id_key};
@@ -49,6 +52,8 @@ pub(super) struct ReadSet {
     /// Retains all writes after `lsn`.
     pub _pin: Arc<()>,
     pub _reservation: Reservation,
+    /// Whether the effects of a speculative execution follow the rows in the arena.
+    pub has_effects: bool,
 }
 
 #[derive(Debug)]
@@ -93,6 +98,7 @@ pub(super) struct Transaction {
     pub import: Option<(u64, u32)>,
     pub operations: Range<usize>,
     pub rows: Range<usize>,
+    pub reuse: Reuse,
 }
 
 /// What a commit needs to know about the current state of a row.
@@ -109,23 +115,39 @@ pub(super) struct RowSlot {
     pub table: TableId,
     pub key: Span,
     /// A hash of the table and key, computed here to spare the sequencer.
-    pub hash: u64,
+    pub hash: u32,
     pub demand: RowDemand,
     /// The prefetched version and, if demanded, value. `None` if the row is absent.
     pub prefetched: Option<(Lsn, Span)>,
+    /// What the speculative execution has written to the row, if anything.
+    pub effect: Option<RowEffect>,
 }
 
 impl RowSlot {
     fn new(arena: &mut Vec<u8>, table: TableId, key: &[u8], demand: RowDemand) -> Self {
-        let hash = xxh3_64_with_seed(key, table.into());
+        let hash = xxh3_64_with_seed(key, table.into()) as u32;
         Self {
             table,
             key: Span::append(arena, key),
             hash,
             demand,
             prefetched: None,
+            effect: None,
         }
     }
+
+    #[inline]
+    pub fn get_prefetched_image<'a>(&self, arena: &'a [u8]) -> RowImage<'a> {
+        let (version, value) = self.prefetched?;
+        Some((version, value.get_bytes(arena).into()))
+    }
+}
+
+/// Returns `hash` for a [`HashTable`], which takes the bucket from the low bits and a tag from the
+/// high ones.
+#[inline]
+pub(super) fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 #[derive(Debug)]
@@ -161,7 +183,7 @@ impl CommitBatch {
     /// batches can overtake it.
     pub fn add_commit(&mut self, catalog: &Catalog, id: Option<&[u8]>, operations: Arguments<'_>) {
         if self.commits.is_empty() {
-            self.arena.reserve(1024);
+            self.arena.reserve(2048);
             self.operations.reserve(8);
             self.rows.reserve(8);
         }
@@ -223,32 +245,16 @@ impl CommitBatch {
         self.push_commit(id, fingerprint, Ok(body));
     }
 
-    /// Reads a byte of each cache line at the start of the batch; the processor prefetches the rest.
-    pub(super) fn load_into_cache(&self) {
-        let arena_bytes = self
-            .arena
-            .iter()
-            .step_by(64)
-            .take(16)
-            .map(|&byte| usize::from(byte));
-        let rows = self.rows.iter().take(8).map(|row| row.key.start);
-        let operations = self
-            .operations
-            .iter()
-            .take(8)
-            .map(|operation| operation.row_index);
-        let commits = self
-            .commits
-            .iter()
-            .take(2)
-            .map(|commit| usize::from(commit.id.is_some()) + usize::from(commit.body.is_ok()));
-        std::hint::black_box(
-            arena_bytes
-                .chain(rows)
-                .chain(operations)
-                .chain(commits)
-                .sum::<usize>(),
-        );
+    /// Starts loading the batch into the CPU cache. The processor follows a long list by itself.
+    #[inline]
+    pub(super) fn prefetch_lines(&self) {
+        fn prefetch_start<T>(list: &[T]) {
+            prefetch(&list[..list.len().min((16 << 10) / size_of::<T>())]);
+        }
+        prefetch_start(&self.commits);
+        prefetch_start(&self.rows);
+        prefetch_start(&self.operations);
+        prefetch_start(&self.arena);
     }
 
     /// Returns the ids of the imports that the batch publishes.
@@ -334,6 +340,7 @@ impl CommitBatch {
             import,
             operations: first_operation..self.operations.len(),
             rows: first_row..self.rows.len(),
+            reuse: Reuse::Never,
         })
     }
 
@@ -354,11 +361,12 @@ impl CommitBatch {
         let existing_index = if rows.len() <= LINEAR_SEARCH_ROW_COUNT {
             rows.iter().position(is_same)
         } else {
+            let get_hash = |&index: &usize| widen_hash(rows[index].hash);
             for index in row_indexes.len()..rows.len() {
-                row_indexes.insert_unique(rows[index].hash, index, |&index| rows[index].hash);
+                row_indexes.insert_unique(get_hash(&index), index, get_hash);
             }
             row_indexes
-                .find(slot.hash, |&index| is_same(&rows[index]))
+                .find(widen_hash(slot.hash), |&index| is_same(&rows[index]))
                 .copied()
         };
         let Some(index) = existing_index else {

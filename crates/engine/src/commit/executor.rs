@@ -1,4 +1,4 @@
-//! Runs the operations of one transaction against reconciled rows and encodes their effects.
+//! Runs the operations of one transaction and encodes their effects.
 
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion, LogMode};
@@ -7,9 +7,10 @@ use waybill_wal::Lsn;
 
 use super::Span;
 use super::action::BoundAction;
-use super::batch::{CommitBatch, RowSlot, Transaction};
+use super::batch::{CommitBatch, RowDemand, RowSlot, Transaction};
 use super::columns::check_row_size;
 use super::recent_writes::RecentWrites;
+use super::speculation::{Reuse, RowEffect};
 use crate::catalog::Catalog;
 use crate::format::operand::encode_update;
 use crate::format::patch::{Assignment, decode_patch, patch_row};
@@ -19,7 +20,7 @@ use crate::format::row::{Value, decode_row, get_column};
 use crate::format::trailer::split_trailer;
 
 /// Bounds the time for which one commit occupies the sequencer, in bytes copied or compared.
-const MAX_WORK_BYTES: usize = 192 << 20;
+pub const MAX_WORK_BYTES: usize = 192 << 20;
 /// The work of resetting one row of the commit that a deleted range covers.
 const COVERED_ROW_WORK_BYTES: usize = 8;
 /// The work of recording and applying one deleted range.
@@ -35,13 +36,23 @@ enum RowState {
     Written(Option<Span>),
     /// The after-image of a row that only updates have changed, and what they started from.
     Updated { row: Span, original: (Lsn, Span) },
+    /// The effect of the speculative execution holds, so the row's operations are not repeated.
+    Reused,
 }
 
 /// The state that a transaction runs against.
 pub struct ExecutionContext<'a> {
     pub batch: &'a CommitBatch,
-    pub prefetch_lsn: Lsn,
     pub catalog: &'a Catalog,
+    /// `None` in a speculative execution, which sees only the prefetched rows.
+    pub later_writes: Option<LaterWrites<'a>>,
+    pub max_work_bytes: usize,
+}
+
+/// What takes effect between the prefetch of a transaction and its operations.
+#[derive(Clone, Copy)]
+pub struct LaterWrites<'a> {
+    pub prefetch_lsn: Lsn,
     pub recent_writes: &'a RecentWrites,
     /// The import that the transaction publishes before its other operations.
     pub import: Option<&'a StagedView>,
@@ -60,10 +71,11 @@ pub struct Executor {
     /// The row indexes by table and key. The first range delete fills it.
     sorted_row_indexes: Vec<usize>,
     work_bytes: usize,
+    max_work_bytes: usize,
     earlier_work_bytes: usize,
     records: Vec<u8>,
-    /// The end of each written row's record in `records`.
-    record_ends: Vec<usize>,
+    /// The index of each written row, and its record in `records`.
+    written_rows: Vec<(usize, Span)>,
 }
 
 impl Executor {
@@ -75,12 +87,16 @@ impl Executor {
     ) -> Result<&[u8], Error> {
         let batch = context.batch;
         let slots = &batch.rows[transaction.rows.clone()];
-        self.reset(slots.len());
+        self.reset(slots.len(), context.max_work_bytes);
+        self.mark_reused_rows(context, slots, transaction.reuse);
         let mut skip_count = 0;
         let indexes = usize::from(transaction.import.is_some())..;
         for (index, operation) in indexes.zip(&batch.operations[transaction.operations.clone()]) {
             if skip_count > 0 {
                 skip_count -= 1;
+                continue;
+            }
+            if matches!(self.rows[operation.row_index], RowState::Reused) {
                 continue;
             }
             let slot = &slots[operation.row_index];
@@ -126,12 +142,48 @@ impl Executor {
                 commit_lsn,
             );
         }
-        for ((slot, value), &end) in
-            list_written_rows(slots, &self.rows, &self.values).zip(&self.record_ends)
-        {
-            let image = value.map(|value| (get_row_version(first_lsn, end), value));
+        for &(index, record) in &self.written_rows {
+            let slot = &slots[index];
+            let value = match slot.effect {
+                Some(effect) if matches!(self.rows[index], RowState::Reused) => {
+                    effect.image.map(|image| image.get_bytes(arena))
+                }
+                _ => self.get_written_image(index),
+            };
+            let version = get_row_version(first_lsn, record.end as usize);
+            let image = value.map(|value| (version, value));
             recent_writes.record_row(slot, slot.key.get_bytes(arena), image, commit_lsn);
         }
+    }
+
+    /// Returns the memory of the largest buffers.
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.records.capacity() + self.values.capacity()
+    }
+
+    /// Copies the effects of the last transaction, a speculative one, to its `slots` and `arena`.
+    pub fn store_effects(&self, slots: &mut [RowSlot], arena: &mut Vec<u8>) {
+        slots.iter_mut().for_each(|slot| slot.effect = None);
+        for &(index, record) in &self.written_rows {
+            let record = Span::append(arena, record.get_bytes(&self.records));
+            // A record of a whole row ends with that row.
+            let image = self.get_written_image(index).map(|image| {
+                if arena.ends_with(image) {
+                    Span::new(arena.len() - image.len(), arena.len())
+                } else {
+                    Span::append(arena, image)
+                }
+            });
+            slots[index].effect = Some(RowEffect { record, image });
+        }
+    }
+
+    #[inline]
+    fn get_written_image(&self, row_index: usize) -> Option<&[u8]> {
+        let RowState::Written(image) = self.rows[row_index] else {
+            unreachable!("only a written row has a record");
+        };
+        image.map(|image| image.get_bytes(&self.values))
     }
 
     /// Returns the bytes that all transactions so far have copied or compared.
@@ -139,7 +191,8 @@ impl Executor {
         self.earlier_work_bytes + self.work_bytes
     }
 
-    fn reset(&mut self, row_count: usize) {
+    fn reset(&mut self, row_count: usize, max_work_bytes: usize) {
+        self.max_work_bytes = max_work_bytes;
         self.rows.clear();
         self.rows.resize(row_count, RowState::Untouched);
         self.values.clear();
@@ -149,7 +202,43 @@ impl Executor {
         self.earlier_work_bytes += std::mem::take(&mut self.work_bytes);
         self.records.clear();
         self.records.shrink_to(4 << 20);
-        self.record_ends.clear();
+        self.written_rows.clear();
+    }
+
+    #[inline]
+    fn mark_reused_rows(
+        &mut self,
+        context: &ExecutionContext<'_>,
+        slots: &[RowSlot],
+        reuse: Reuse,
+    ) {
+        let batch = context.batch;
+        let Some(LaterWrites {
+            prefetch_lsn,
+            recent_writes,
+            ..
+        }) = context.later_writes
+        else {
+            return;
+        };
+        if reuse == Reuse::Never
+            || !batch
+                .read_set
+                .as_ref()
+                .is_some_and(|read_set| read_set.has_effects)
+            || !recent_writes.has_only_row_writes(prefetch_lsn)
+        {
+            return;
+        }
+        for (index, slot) in slots.iter().enumerate() {
+            if slot.demand == RowDemand::Nothing
+                || !recent_writes.has_row_write(slot, &batch.arena, prefetch_lsn)
+            {
+                self.rows[index] = RowState::Reused;
+            } else if reuse == Reuse::Whole {
+                return self.rows.fill(RowState::Untouched);
+            }
+        }
     }
 
     /// Returns the number of following operations to skip.
@@ -260,11 +349,16 @@ impl Executor {
             RowState::Read(image) => return Ok(image),
             RowState::Written(value) => return Ok(value.map(|value| (Lsn::MAX, value))),
             RowState::Updated { row, .. } => return Ok(Some((Lsn::MAX, row))),
+            RowState::Reused => unreachable!("no operation runs on a reused row"),
             RowState::Untouched => {}
         }
         let arena = &context.batch.arena;
-        let image =
-            (context.recent_writes).reconcile(slot, arena, context.prefetch_lsn, context.import)?;
+        let image = match context.later_writes {
+            Some(later) => {
+                (later.recent_writes).reconcile(slot, arena, later.prefetch_lsn, later.import)?
+            }
+            None => slot.get_prefetched_image(arena),
+        };
         self.add_work(image.as_ref().map_or(0, |image| image.1.len()))?;
         let image = image.map(|(version, row)| (version, Span::append(&mut self.values, &row)));
         self.rows[row_index] = RowState::Read(image);
@@ -350,7 +444,7 @@ impl Executor {
     #[inline]
     fn add_work(&mut self, work_bytes: usize) -> Result<(), Error> {
         self.work_bytes += work_bytes;
-        if self.work_bytes > MAX_WORK_BYTES {
+        if self.work_bytes > self.max_work_bytes {
             return Err(Error::invalid(
                 "the commit has too many range deletes or rewrites of large rows; split it",
             ));
@@ -368,16 +462,24 @@ impl Executor {
             }
             .encode(&mut self.records);
         }
-        for (slot, state) in slots.iter().zip(&mut self.rows) {
+        for (index, (slot, state)) in slots.iter().zip(&mut self.rows).enumerate() {
             let value = match *state {
                 RowState::Untouched | RowState::Read(_) => continue,
+                RowState::Reused => {
+                    if let Some(effect) = slot.effect {
+                        let record =
+                            Span::append(&mut self.records, effect.record.get_bytes(arena));
+                        self.written_rows.push((index, record));
+                    }
+                    continue;
+                }
                 RowState::Written(row) => row.map(|row| row.get_bytes(&self.values)).into(),
                 RowState::Updated {
                     mut row,
                     original: (version, original),
                 } => {
                     let (columns, _) = split_trailer(row.get_bytes(&self.values));
-                    row.end = row.start + columns.len();
+                    row.end = row.start + columns.len() as u32;
                     let (operand, trailer) = (&mut self.operand, &mut self.merged_row);
                     operand.clear();
                     trailer.clear();
@@ -386,12 +488,9 @@ impl Executor {
                         && encode_update(original, columns, operand, trailer)
                     {
                         let start = self.values.len();
-                        self.values.extend_from_within(row.start..row.end);
+                        self.values.extend_from_within(row.get_range());
                         self.values.extend_from_slice(trailer);
-                        row = Span {
-                            start,
-                            end: self.values.len(),
-                        };
+                        row = Span::new(start, self.values.len());
                         EntryValue::Merge(&operand[..])
                     } else {
                         EntryValue::Put(row.get_bytes(&self.values))
@@ -401,28 +500,15 @@ impl Executor {
                     value
                 }
             };
+            let start = self.records.len();
             Record::Row {
                 table: slot.table,
                 key: slot.key.get_bytes(arena),
                 value,
             }
             .encode(&mut self.records);
-            self.record_ends.push(self.records.len());
+            self.written_rows
+                .push((index, Span::new(start, self.records.len())));
         }
     }
-}
-
-#[inline]
-fn list_written_rows<'a>(
-    slots: &'a [RowSlot],
-    rows: &'a [RowState],
-    values: &'a [u8],
-) -> impl Iterator<Item = (&'a RowSlot, Option<&'a [u8]>)> {
-    slots
-        .iter()
-        .zip(rows)
-        .filter_map(|(slot, state)| match state {
-            RowState::Written(value) => Some((slot, value.map(|value| value.get_bytes(values)))),
-            _ => None,
-        })
 }

@@ -1,8 +1,8 @@
 //! The commit path of a primary.
 //!
-//! Connections parse commits and prefetch their rows in parallel ([`CommitBatch`]). The serial
-//! sequencer reconciles those rows with newer writes, computes after-images and assigns LSNs, so a
-//! hot row costs no lock and no retry.
+//! Connections parse commits, prefetch their rows and execute them speculatively, in parallel
+//! ([`CommitBatch`]). The serial sequencer repeats the operations on each row that has changed since
+//! and assigns LSNs, so a hot row costs no lock and no retry.
 
 mod action;
 mod backlog;
@@ -15,6 +15,7 @@ mod imports;
 mod prefetch;
 mod recent_writes;
 mod sequencer;
+mod speculation;
 mod submission;
 mod uptime;
 
@@ -30,26 +31,36 @@ pub(crate) use sequencer::{Sequencer, SequencerInput};
 pub(crate) use submission::Submission;
 pub use submission::{Outcome, WriteRequest};
 
-/// A range of bytes in an arena.
+/// A range of bytes in an arena, which the limits of a commit keep far below 4 GiB.
 #[derive(Clone, Copy, Debug, Default)]
 struct Span {
-    start: usize,
-    end: usize,
+    start: u32,
+    end: u32,
 }
 
 impl Span {
     #[inline]
-    fn append(arena: &mut Vec<u8>, bytes: &[u8]) -> Self {
-        let start = arena.len();
-        arena.extend_from_slice(bytes);
+    fn new(start: usize, end: usize) -> Self {
         Self {
-            start,
-            end: arena.len(),
+            start: start as u32,
+            end: u32::try_from(end).expect("an arena is smaller than 4 GiB"),
         }
     }
 
     #[inline]
+    fn append(arena: &mut Vec<u8>, bytes: &[u8]) -> Self {
+        let start = arena.len();
+        arena.extend_from_slice(bytes);
+        Self::new(start, arena.len())
+    }
+
+    #[inline]
+    fn get_range(self) -> std::ops::Range<usize> {
+        self.start as usize..self.end as usize
+    }
+
+    #[inline]
     fn get_bytes(self, arena: &[u8]) -> &[u8] {
-        &arena[self.start..self.end]
+        &arena[self.get_range()]
     }
 }

@@ -68,7 +68,9 @@ impl CommitBatch {
                     arena_offset,
                     _pin: pin,
                     _reservation: reservation,
+                    has_effects: false,
                 });
+                self.execute_speculatively(view.get_schema());
             }
             Err(LoadError::OverBudget) => self.arena.shrink_to_fit(),
             Err(LoadError::WouldBlock) => return Err(WouldBlock),
@@ -99,6 +101,7 @@ impl CommitBatch {
             arena_offset,
             _pin: pin,
             _reservation: Reservation::default(),
+            has_effects: false,
         });
     }
 

@@ -5,17 +5,18 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use rangemap::RangeMap;
 use waybill_protocol::Error;
 use waybill_store::{EntryValue, FoldedEntry, IoMode, StagedView, TableId};
 use waybill_wal::Lsn;
 
-use super::Span;
-use super::batch::RowSlot;
+use super::batch::{RowSlot, widen_hash};
 use crate::convert_storage_error;
 use crate::format::operand::RowMerger;
 
@@ -39,11 +40,17 @@ impl ExpiryLsns {
     }
 }
 
+/// An element of a generation's index. It holds the hash, so that a probe rarely reads another row.
+#[derive(Clone, Copy)]
+struct IndexEntry {
+    hash: u32,
+    row_index: u32,
+}
+
 struct RecentRow {
-    hash: u64,
     table: TableId,
-    key: Span,
-    image: Option<(Lsn, Span)>,
+    key: Range<usize>,
+    image: Option<(Lsn, Range<usize>)>,
     commit_lsn: Lsn,
 }
 
@@ -52,7 +59,7 @@ struct RecentRow {
 struct Generation {
     rows: Vec<RecentRow>,
     /// Finds a row in `rows` by its hash.
-    row_indexes: HashTable<u32>,
+    row_indexes: HashTable<IndexEntry>,
     arena: Vec<u8>,
     /// The LSN of the last range delete that covers each key.
     deleted_ranges: RangeMap<(TableId, Vec<u8>), Lsn>,
@@ -78,14 +85,9 @@ impl Generation {
         }
         // Within one commit, the import is below the range deletes, which are below the rows.
         let (mut newest_lsn, mut newest) = (prefetch_lsn, None);
-        if let Some(row) = self
-            .find_row_index(slot, key)
-            .map(|index| &self.rows[index])
-            .filter(|row| row.commit_lsn > newest_lsn)
-        {
-            let image = row
-                .image
-                .map(|(version, value)| (version, value.get_bytes(&self.arena).into()));
+        if let Some(row) = self.find_row_write(slot, key, prefetch_lsn) {
+            let image = row.image.clone();
+            let image = image.map(|(version, value)| (version, self.arena[value].into()));
             (newest_lsn, newest) = (row.commit_lsn, Some(image));
         }
         if !self.deleted_ranges.is_empty()
@@ -105,12 +107,15 @@ impl Generation {
         Ok(newest)
     }
 
+    /// Returns the last write of a row, if that is after `prefetch_lsn`.
     #[inline]
-    fn find_row_index(&self, slot: &RowSlot, key: &[u8]) -> Option<usize> {
-        let is_same = |&index: &u32| self.rows[index as usize].is_same(slot, key, &self.arena);
-        self.row_indexes
-            .find(slot.hash, is_same)
-            .map(|&index| index as usize)
+    fn find_row_write(&self, slot: &RowSlot, key: &[u8], prefetch_lsn: Lsn) -> Option<&RecentRow> {
+        if self.last_lsn <= prefetch_lsn {
+            return None;
+        }
+        let is_same = |entry: &IndexEntry| entry.refers_to(slot, key, &self.rows, &self.arena);
+        let entry = self.row_indexes.find(widen_hash(slot.hash), is_same)?;
+        Some(&self.rows[entry.row_index as usize]).filter(|row| row.commit_lsn > prefetch_lsn)
     }
 
     fn get_size_bytes(&self) -> usize {
@@ -134,10 +139,11 @@ impl Generation {
     }
 }
 
-impl RecentRow {
+impl IndexEntry {
     #[inline]
-    fn is_same(&self, slot: &RowSlot, key: &[u8], arena: &[u8]) -> bool {
-        self.hash == slot.hash && self.table == slot.table && self.key.get_bytes(arena) == key
+    fn refers_to(self, slot: &RowSlot, key: &[u8], rows: &[RecentRow], arena: &[u8]) -> bool {
+        let row = &rows[self.row_index as usize];
+        self.hash == slot.hash && row.table == slot.table && arena[row.key.clone()] == *key
     }
 }
 
@@ -172,6 +178,9 @@ pub struct RecentWrites {
     current: Generation,
     previous: Generation,
     floor_lsn: Lsn,
+    /// The last commit that can affect rows without naming them: a range delete, an import, or a
+    /// change of the catalog.
+    bulk_change_lsn: Lsn,
     expiry_lsns: ExpiryLsns,
     /// The pin of the prefetches that began before all of `previous` was applied.
     retired_pin: Option<Arc<()>>,
@@ -190,6 +199,7 @@ impl RecentWrites {
             previous: create_generation(),
             expiry_lsns: ExpiryLsns::default(),
             floor_lsn,
+            bulk_change_lsn: floor_lsn,
             retired_pin: None,
             budget_bytes,
         }
@@ -198,6 +208,21 @@ impl RecentWrites {
     /// Returns whether all writes after `prefetch_lsn` are retained.
     pub fn can_reconcile(&self, prefetch_lsn: Lsn) -> bool {
         prefetch_lsn >= self.floor_lsn
+    }
+
+    /// Returns whether the commits after `prefetch_lsn` have done nothing but write single rows.
+    #[inline]
+    pub fn has_only_row_writes(&self, prefetch_lsn: Lsn) -> bool {
+        self.bulk_change_lsn <= prefetch_lsn
+    }
+
+    /// Returns whether a commit after `prefetch_lsn` has written the row by its key.
+    #[inline]
+    pub fn has_row_write(&self, slot: &RowSlot, arena: &[u8], prefetch_lsn: Lsn) -> bool {
+        let key = slot.key.get_bytes(arena);
+        [&self.current, &self.previous]
+            .into_iter()
+            .any(|generation| generation.find_row_write(slot, key, prefetch_lsn).is_some())
     }
 
     /// Returns the current state of a row that was prefetched into `arena` at `prefetch_lsn`, with
@@ -215,8 +240,7 @@ impl RecentWrites {
         if let Some(import) = import {
             fold_imported_row(import, &self.expiry_lsns, slot.table, key, &mut imported)?;
         }
-        let mut image =
-            (slot.prefetched).map(|(version, value)| (version, value.get_bytes(arena).into()));
+        let mut image = slot.get_prefetched_image(arena);
         for generation in [&self.current, &self.previous] {
             if let Some(newer) = generation.find_row(slot, key, prefetch_lsn, &mut imported)? {
                 image = newer;
@@ -244,7 +268,6 @@ impl RecentWrites {
         image: Option<(Lsn, &[u8])>,
         commit_lsn: Lsn,
     ) {
-        let existing_index = self.current.find_row_index(slot, key);
         let Generation {
             rows,
             row_indexes,
@@ -253,22 +276,34 @@ impl RecentWrites {
             ..
         } = &mut self.current;
         *last_lsn = commit_lsn;
-        let image = image.map(|(version, value)| (version, Span::append(arena, value)));
-        match existing_index {
-            Some(index) => (rows[index].image, rows[index].commit_lsn) = (image, commit_lsn),
-            None => {
-                let key = Span::append(arena, key);
-                let row = RecentRow {
+        let entry = row_indexes.entry(
+            widen_hash(slot.hash),
+            |entry| entry.refers_to(slot, key, rows, arena),
+            |entry| widen_hash(entry.hash),
+        );
+        let mut append_bytes = |bytes: &[u8]| {
+            arena.extend_from_slice(bytes);
+            arena.len() - bytes.len()..arena.len()
+        };
+        let image = image.map(|(version, value)| (version, append_bytes(value)));
+        match entry {
+            Entry::Occupied(entry) => {
+                let row = &mut rows[entry.get().row_index as usize];
+                (row.image, row.commit_lsn) = (image, commit_lsn);
+            }
+            Entry::Vacant(entry) => {
+                let row_index =
+                    u32::try_from(rows.len()).expect("the pipeline's budget bounds the rows");
+                entry.insert(IndexEntry {
                     hash: slot.hash,
+                    row_index,
+                });
+                rows.push(RecentRow {
                     table: slot.table,
-                    key,
+                    key: append_bytes(key),
                     image,
                     commit_lsn,
-                };
-                let index =
-                    u32::try_from(rows.len()).expect("the pipeline's budget bounds the rows");
-                rows.push(row);
-                row_indexes.insert_unique(slot.hash, index, |&index| rows[index as usize].hash);
+                });
             }
         }
     }
@@ -281,6 +316,7 @@ impl RecentWrites {
         commit_lsn: Lsn,
     ) {
         const ENTRY_OVERHEAD_BYTES: usize = 128;
+        self.bulk_change_lsn = commit_lsn;
         self.current.last_lsn = commit_lsn;
         self.current
             .deleted_ranges
@@ -289,10 +325,15 @@ impl RecentWrites {
     }
 
     pub fn record_import(&mut self, import: StagedView, commit_lsn: Lsn) {
+        self.bulk_change_lsn = commit_lsn;
         self.current.last_lsn = commit_lsn;
         self.current
             .imports
             .push((commit_lsn, import, self.expiry_lsns.clone()));
+    }
+
+    pub fn record_schema_change(&mut self, commit_lsn: Lsn) {
+        self.bulk_change_lsn = commit_lsn;
     }
 
     pub fn record_expiry(&mut self, table: TableId, expiry_lsn: Lsn) {

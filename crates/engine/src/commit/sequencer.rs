@@ -10,7 +10,7 @@ use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Lsn};
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
 use super::completion::Outcomes;
-use super::executor::{ExecutionContext, Executor};
+use super::executor::{ExecutionContext, Executor, LaterWrites, MAX_WORK_BYTES};
 use super::imports::OpenImports;
 use super::recent_writes::{PrefetchPins, RecentWrites};
 use super::uptime::UptimeClock;
@@ -21,6 +21,9 @@ use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_c
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
 use crate::replay::{CommitTimes, ReplayState, StagedImports};
+
+/// A submission is loaded into the CPU cache while this many before it are sequenced.
+const PREFETCH_DISTANCE: usize = 2;
 
 /// What the sequencer knows about the rest of the node during one step.
 pub struct SequencerInput<'a> {
@@ -153,7 +156,10 @@ impl Sequencer {
         self.uptime_ms = self
             .uptime_clock
             .advance_uptime(input.now, input.applied_lsn, next_lsn);
-        submissions.iter().for_each(Submission::load_into_cache);
+        submissions
+            .iter()
+            .take(PREFETCH_DISTANCE)
+            .for_each(Submission::prefetch_lines);
         let mut completions = Vec::with_capacity(submissions.len());
         for submission in std::mem::take(&mut self.deferred) {
             match self.is_awaiting_import(input, &submission) {
@@ -165,6 +171,9 @@ impl Sequencer {
         while self.get_work_bytes() < work_limit
             && let Some(submission) = submissions.pop_front()
         {
+            if let Some(later) = submissions.get(PREFETCH_DISTANCE - 1) {
+                later.prefetch_lines();
+            }
             self.admit_submission(input, submission, &mut completions);
         }
         if let Some(submission) = self.backlog.take_loaded_submission() {
@@ -425,10 +434,13 @@ impl Sequencer {
         }
         let context = ExecutionContext {
             batch,
-            prefetch_lsn,
             catalog: &self.catalog,
-            recent_writes: &self.recent_writes,
-            import,
+            later_writes: Some(LaterWrites {
+                prefetch_lsn,
+                recent_writes: &self.recent_writes,
+                import,
+            }),
+            max_work_bytes: MAX_WORK_BYTES,
         };
         let records = self.executor.execute(&context, transaction)?;
         let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
@@ -484,6 +496,7 @@ impl Sequencer {
         let mut records = Vec::new();
         Record::Schema(Box::new(change.clone())).encode(&mut records);
         let (_, lsn) = append_commit(&mut self.builder, header, &records);
+        self.recent_writes.record_schema_change(lsn);
         Arc::make_mut(&mut self.catalog)
             .apply_change(&change, lsn)
             .expect("the change was planned on this catalog");

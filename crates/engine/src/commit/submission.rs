@@ -1,5 +1,6 @@
 //! A write on its way from a connection to the sequencer.
 
+use waybill_prefetch::prefetch_lines;
 use waybill_protocol::Error;
 use waybill_wal::Lsn;
 
@@ -52,12 +53,12 @@ impl Submission {
         (submission, pending)
     }
 
-    /// Starts moving the request from the cache of the core that built it. Done for many requests
-    /// in a row, the cache misses overlap.
-    pub(super) fn load_into_cache(&self) {
+    /// Starts moving the request from the cache of the core that built it.
+    pub(super) fn prefetch_lines(&self) {
         if let WriteRequest::Commits(batch) = &self.request {
-            batch.load_into_cache();
+            batch.prefetch_lines();
         }
+        prefetch_lines(self.outcomes.as_ptr(), self.outcomes.capacity().min(8));
     }
 
     pub(super) fn release_rows(&mut self) {
