@@ -24,6 +24,7 @@ current ones.
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
 | | [Memory plan](memory-plan.md) | How do the caches get most of the limit? |
+| | [Table compression](table-compression.md) | Which codec shrinks text without slowing lookups? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
 | | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |

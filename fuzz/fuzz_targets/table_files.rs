@@ -16,13 +16,20 @@ use waybill_sstable::{
     BlockCache, HashedKey, IoMode, KeyPrefix, MAX_KEY_BYTES, ReadError, Sstable, SstableBuilder,
 };
 
-/// The version and the value length of each key.
-type Entries<'a> = BTreeMap<&'a [u8], (u64, Option<u16>)>;
+/// The version of each key, and the bytes that its value repeats with the length of the value.
+type Input<'a> = BTreeMap<&'a [u8], (u64, Option<(&'a [u8], u16)>)>;
+type Entries<'a> = BTreeMap<&'a [u8], (u64, Option<Vec<u8>>)>;
 
-static VALUE: [u8; 1 << 16] = [7; 1 << 16];
-
-fn get_value(length: Option<u16>) -> Option<&'static [u8]> {
-    length.map(|length| &VALUE[..length.into()])
+/// A short input can thus fill many blocks, with values that compress more or less.
+fn expand_input(input: Input<'_>) -> Entries<'_> {
+    let expand_value = |(pattern, length): (&[u8], u16)| {
+        (pattern.iter().copied().cycle().take(length.into())).collect()
+    };
+    let entries = input
+        .into_iter()
+        .filter(|(key, _)| key.len() <= MAX_KEY_BYTES);
+    let entries = entries.map(|(key, (version, value))| (key, (version, value.map(expand_value))));
+    entries.collect()
 }
 
 fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(), ReadError> {
@@ -30,7 +37,7 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
         let row = table.get(&HashedKey::new(key), IoMode::Blocking)?;
         let expected = entries
             .get(key)
-            .map(|&(version, length)| (version, get_value(length).into()));
+            .map(|(version, value)| (*version, value.as_deref().into()));
         assert_eq!(
             row.as_ref().map(|row| (row.get_version(), row.get_value())),
             expected
@@ -40,10 +47,10 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
     let backward: Vec<_> = entries.range(..=start).rev().collect();
     for (is_reverse, expected) in [(false, forward), (true, backward)] {
         let mut cursor = table.scan(Bound::Included(start), is_reverse, IoMode::Blocking)?;
-        for (key, &(version, length)) in expected {
+        for (key, (version, value)) in expected {
             assert_eq!(
                 cursor.get_entry(),
-                Some((*key, version, get_value(length).into()))
+                Some((*key, *version, value.as_deref().into()))
             );
             cursor.advance()?;
         }
@@ -52,14 +59,14 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
     Ok(())
 }
 
-fuzz_target!(|input: (Vec<Damage>, &[u8], Entries)| {
-    let (damages, start, mut entries) = input;
-    entries.retain(|key, _| key.len() <= MAX_KEY_BYTES);
+fuzz_target!(|input: (Vec<Damage>, &[u8], Input)| {
+    let (damages, start, input) = input;
+    let entries = expand_input(input);
     let (disk, path) = (FaultFileSystem::with_seed(0), Path::new("/table"));
     let mut builder =
         SstableBuilder::create(&disk.to_shared(), path, KeyPrefix::Delimiter).unwrap();
-    for (key, &(version, length)) in &entries {
-        builder.add(key, version, get_value(length).into()).unwrap();
+    for (key, (version, value)) in &entries {
+        builder.add(key, *version, value.as_deref().into()).unwrap();
     }
     let info = builder.finish().unwrap();
     let original_bytes = disk.read_file(path).unwrap();

@@ -1,6 +1,6 @@
 //! Measures building and reading files with the row shapes of the shipment ledger.
 //!
-//! Usage: `cargo run --release --example sstable_benchmark -- DIRECTORY [build|probe|read] [text]`
+//! Usage: `cargo run --release --example sstable_benchmark -- DIRECTORY [build|probe|hot|read] [text]`
 //!
 //! Values are random bytes, or words with `text`. Times are thread CPU time per operation, including
 //! the kernel and the generation of the key.
@@ -261,6 +261,19 @@ impl TestFile {
         println!("false positives: {:.3} %", matches.count() as f64 / 1e4);
     }
 
+    /// Reads so few rows that they stay in the CPU cache.
+    fn measure_hot_reads(&self) {
+        let table = self.open(&BlockCache::new(LARGE_CACHE_BYTES));
+        report_time(
+            &format!("{:?} read, 100 rows", self.shape),
+            1,
+            2_000_000,
+            |random| {
+                self.read_row(&table, random.random_range(0..100) * 9973);
+            },
+        );
+    }
+
     fn measure_reads(&self) {
         let shape = self.shape;
         let row_count = shape.get_row_count();
@@ -277,9 +290,6 @@ impl TestFile {
             );
             table = self.open(&cache);
             (0..row_count).for_each(|index| self.read_row(&table, index));
-            report_time(&format!("{label}, 100 rows"), 1, 500_000, |random| {
-                self.read_row(&table, random.random_range(0..100) * 9973);
-            });
             for thread_count in [1, 8] {
                 report_time(
                     &format!("{label}, uniform"),
@@ -306,7 +316,7 @@ fn main() {
     let mut arguments = std::env::args().skip(1);
     let parent = arguments
         .next()
-        .expect("usage: DIRECTORY [build|probe|read] [text]");
+        .expect("usage: DIRECTORY [build|probe|hot|read] [text]");
     let directory = tempfile::tempdir_in(parent).unwrap();
     let selection = arguments.next();
     let is_text = arguments.next().is_some_and(|argument| argument == "text");
@@ -323,6 +333,10 @@ fn main() {
     }
     if is_selected("probe") {
         build_file(Shape::Counters).measure_probes();
+    }
+    if is_selected("hot") {
+        build_file(Shape::Shipments).measure_hot_reads();
+        build_file(Shape::Events).measure_hot_reads();
     }
     if is_selected("read") {
         build_file(Shape::Shipments).measure_reads();

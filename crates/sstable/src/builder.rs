@@ -5,8 +5,10 @@ use std::path::Path;
 use waybill_entry::EntryValue;
 use waybill_vfs::{OpenMode, SharedFileSystem, StorageError};
 
-use crate::block::{BlockBuilder, get_common_length};
+use crate::block::{BlockBuilder, PackedValue, get_common_length};
+use crate::compression::ValueCompressor;
 use crate::filter::FilterBuilder;
+use crate::footer::Properties;
 use crate::index::IndexBuilder;
 use crate::writer::ExtentWriter;
 use crate::{KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, SstableInfo};
@@ -16,12 +18,10 @@ use crate::{KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, SstableInfo};
 /// After an error, or a drop without `finish`, the caller removes the incomplete file.
 #[derive(Debug)]
 pub struct SstableBuilder {
-    writer: ExtentWriter,
     key_prefix: KeyPrefix,
-    /// Holds the last added entry: a block is written only when the next entry does not fit.
-    block: BlockBuilder,
+    compressor: ValueCompressor,
+    data: DataWriter,
     filter: FilterBuilder,
-    index: IndexBuilder,
     info: SstableInfo,
 }
 
@@ -43,11 +43,14 @@ impl SstableBuilder {
         mode: OpenMode,
     ) -> Result<Self, StorageError> {
         Ok(Self {
-            writer: ExtentWriter::open(file_system.as_ref(), path, mode)?,
             key_prefix,
-            block: BlockBuilder::default(),
+            compressor: ValueCompressor::default(),
+            data: DataWriter {
+                writer: ExtentWriter::open(file_system.as_ref(), path, mode)?,
+                block: BlockBuilder::default(),
+                index: IndexBuilder::default(),
+            },
             filter: FilterBuilder::default(),
-            index: IndexBuilder::default(),
             info: SstableInfo::default(),
         })
     }
@@ -68,29 +71,18 @@ impl SstableBuilder {
             "entry is too large: key length {}, value length {value_length}",
             key.len()
         );
-        let common_length = self.block.get_last_key().map(|last_key| {
-            let length = get_common_length(last_key, key);
-            assert!(
-                last_key.get(length) < key.get(length),
+        let last_key = &mut self.info.last_key;
+        let common_length = get_common_length(last_key, key);
+        match self.info.entry_count {
+            0 => self.info.first_key = key.to_vec(),
+            _ => assert!(
+                last_key.get(common_length) < key.get(common_length),
                 "key \"{}\" is not above the previous key \"{}\"",
                 key.escape_ascii(),
                 last_key.escape_ascii()
-            );
-            length
-        });
-        match common_length {
-            None => {
-                self.info.first_key = key.to_vec();
-                self.index.begin_block(key);
-            }
-            Some(length) if self.block.is_full(key.len() + value_length) => {
-                self.write_data_block()?;
-                // The shortest string that is above the previous key and at most `key`.
-                self.index.begin_block(&key[..=length]);
-            }
-            Some(_) => {}
+            ),
         }
-        self.block.add(key, version, value);
+        key.clone_into(last_key);
         self.info.entry_count += 1;
         self.info.tombstone_count += u64::from(value.is_tombstone());
 
@@ -98,41 +90,76 @@ impl SstableBuilder {
         // A prefix is already in the filter if it is the whole key or the previous key had it.
         if let Some(prefix) = self.key_prefix.get_complete_prefix(key)
             && prefix.len() < key.len()
-            && common_length.is_none_or(|length| length < prefix.len())
+            && (common_length < prefix.len() || self.info.entry_count == 1)
         {
             self.filter.add(prefix);
         }
-        Ok(())
+        (self.compressor).add_entry(key, version, value, |key, version, value| {
+            self.data.add_entry(key, version, value)
+        })
     }
 
     /// Returns the length of the data blocks so far. The index and the filter come on top.
     pub fn get_length(&self) -> u64 {
-        self.writer.get_length() + self.block.get_length() as u64
+        let pending_length = self.data.block.get_length() + self.compressor.get_pending_length();
+        self.data.writer.get_length() + pending_length as u64
     }
 
     /// Completes and syncs the file. The caller syncs its directory.
     pub fn finish(mut self) -> Result<SstableInfo, StorageError> {
-        if let Some(last_key) = self.block.get_last_key() {
-            self.info.last_key = last_key.to_vec();
-            self.write_data_block()?;
+        let symbols = (self.compressor)
+            .finish(|key, version, value| self.data.add_entry(key, version, value))?;
+        if self.info.entry_count > 0 {
+            self.data.write_block()?;
         }
-        let data_page_count = self.writer.get_last_extent().get_end_page();
-        self.index.finish(&mut self.writer)?;
-        let root = self.writer.get_last_extent();
+        let DataWriter {
+            mut writer, index, ..
+        } = self.data;
+        let data_page_count = writer.get_last_extent().get_end_page();
+        index.finish(&mut writer)?;
+        let root = writer.get_last_extent();
         self.filter.finish(|payload| {
-            self.writer
-                .write_extent(|output| output.extend_from_slice(payload))
-                .map(drop)
+            (writer.write_extent(|output| output.extend_from_slice(payload))).map(drop)
         })?;
-        let (footer, length) = self.writer.finish(data_page_count, root)?;
+        let (checksum, length) = writer.finish(data_page_count, root, &Properties { symbols })?;
         Ok(SstableInfo {
             length,
-            checksum: footer.compute_file_checksum(),
+            checksum,
             ..self.info
         })
     }
+}
 
-    fn write_data_block(&mut self) -> Result<(), StorageError> {
+/// Divides entries into data blocks.
+#[derive(Debug)]
+struct DataWriter {
+    writer: ExtentWriter,
+    /// Holds the last added entry: a block is written only when the next entry does not fit.
+    block: BlockBuilder,
+    index: IndexBuilder,
+}
+
+impl DataWriter {
+    #[inline]
+    fn add_entry(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        value: PackedValue<'_>,
+    ) -> Result<(), StorageError> {
+        if self.block.get_entry_count() == 0 {
+            self.index.begin_block(key);
+        }
+        while !self.block.try_add(key, version, value, 1) {
+            self.write_block()?;
+            // The shortest string that is above the previous key and at most `key`.
+            let common_length = get_common_length(self.block.get_last_key(), key);
+            self.index.begin_block(&key[..=common_length]);
+        }
+        Ok(())
+    }
+
+    fn write_block(&mut self) -> Result<(), StorageError> {
         let extent = (self.writer).write_extent(|output| self.block.drain_into(output))?;
         self.index.end_block(extent);
         Ok(())

@@ -1,14 +1,22 @@
 //! Iteration over the entries of a file in either direction.
 
 use bytes::Bytes;
+use waybill_entry::EntryValue;
+use waybill_prefetch::interleave::yield_after_prefetch;
 use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
-use crate::block::{Block, Entry, EntryHeader};
+use crate::block::{Block, Group, Record, copy_key};
 use crate::extent::{self, Extent};
 use crate::reader::ExtentReader;
 use crate::window::ReadWindow;
 use crate::{IoMode, ReadError};
-use waybill_prefetch::interleave::yield_after_prefetch;
+
+/// The values of this many entries are prefetched: the length of a typical scan.
+const PREFETCHED_VALUE_COUNT: usize = 10;
+const MAX_PREFETCHED_VALUE_BYTES: usize = 1280;
+
+/// A key, its version, and its value.
+pub type Entry<'a> = (&'a [u8], u64, EntryValue<&'a [u8]>);
 
 /// A position in a file. After an error, the cursor must be discarded.
 #[derive(Debug)]
@@ -20,9 +28,20 @@ pub struct Cursor<'a> {
     window: Option<Box<ReadWindow>>,
     block: Bytes,
     block_page: u32,
-    entry_index: usize,
-    /// `None` after the last entry.
-    header: Option<EntryHeader>,
+    group_index: usize,
+    /// The index of the current entry in the group. It is out of range at the end.
+    record_index: usize,
+    /// Boxed, because lookups move their cursors.
+    decoded: Box<DecodedParts>,
+}
+
+/// What a block does not store in the form that a cursor returns.
+#[derive(Debug, Default)]
+struct DecodedParts {
+    group: Group,
+    key: Vec<u8>,
+    /// The current value, if that is compressed.
+    value: Vec<u8>,
 }
 
 impl<'a> Cursor<'a> {
@@ -40,24 +59,37 @@ impl<'a> Cursor<'a> {
             window,
             block: Bytes::new(),
             block_page: 0,
-            entry_index: 0,
-            header: None,
+            group_index: 0,
+            record_index: 0,
+            decoded: Box::default(),
         }
     }
 
     /// Returns the current key, version and value, or `None` at the end.
     #[inline]
     pub fn get_entry(&self) -> Option<Entry<'_>> {
-        Some(self.header.as_ref()?.get_entry(&self.block))
+        let record = self.decoded.group.get(self.record_index)?;
+        let value = record.get_kind().map(|()| match record.is_compressed() {
+            true => &self.decoded.value[..],
+            false => &self.block[record.get_value_range()],
+        });
+        Some((&self.decoded.key, record.version, value))
     }
 
     /// Moves to the next entry in the direction of the scan. Does nothing at the end.
     #[inline]
     pub fn advance(&mut self) -> Result<(), ReadError> {
-        if self.header.is_none() {
+        let group = &self.decoded.group;
+        if self.record_index >= group.len() {
             return Ok(());
         }
-        self.move_past(self.entry_index + usize::from(!self.reverse))
+        let later_index = self.record_index + usize::from(!self.reverse);
+        self.record_index = later_index.wrapping_sub(self.reverse.into());
+        if self.record_index >= group.len() {
+            return self.move_to_adjacent_group();
+        }
+        self.decode_entry(group[later_index].get_shared_length());
+        Ok(())
     }
 
     /// Moves to the first entry from `key` on, which is in the block at `extent` or adjacent to it.
@@ -71,22 +103,84 @@ impl<'a> Cursor<'a> {
         yield_after_prefetch().await;
         self.load_block(extent)?;
         let block = Block::new(&self.block);
-        let ties = block.find_ties(key);
-        let boundary = if self.reverse { ties.end } else { ties.start };
-        defer_prefetch(block.get_scan_bytes(boundary, self.reverse));
+        let search = block.begin_search(key, includes_key == self.reverse);
+        let groups = search.as_ref().map_or(0..1, |(_, groups)| groups.clone());
+        defer_prefetch(block.get_record_bytes(match self.reverse {
+            true => groups.start.saturating_sub(1)..groups.end,
+            false => groups.start..groups.end + 1,
+        }));
         yield_after_prefetch().await;
-        self.move_past(block.count_in_ties(ties, key, includes_key == self.reverse))
+        let search = search.map(|(search, _)| search);
+        self.group_index = search.map_or(0, |search| block.find_group(search, groups));
+        let group = &mut self.decoded.group;
+        block.read_group(self.group_index, group);
+        let passed_count = search.map_or(0, |search| block.count_selected_records(search, group));
+        self.prefetch_values(passed_count);
+        yield_after_prefetch().await;
+        self.record_index = passed_count.wrapping_sub(self.reverse.into());
+        if self.record_index >= self.decoded.group.len() {
+            return self.move_to_adjacent_group();
+        }
+        self.decode_entry(0);
+        Ok(())
     }
 
-    /// Moves to the first entry beyond the boundary that follows `entry_count` entries of the block.
+    /// Decodes the current entry, whose key shares `valid_length` bytes with the previous one.
     #[inline]
-    fn move_past(&mut self, entry_count: usize) -> Result<(), ReadError> {
-        let block = Block::new(&self.block);
-        self.entry_index = entry_count.wrapping_sub(self.reverse.into());
-        if self.entry_index >= block.get_entry_count() {
-            return self.move_to_adjacent_block();
+    fn decode_entry(&mut self, valid_length: usize) {
+        let DecodedParts { group, key, value } = &mut *self.decoded;
+        let record = &group[self.record_index];
+        key.resize(record.get_key_length(), 0);
+        copy_key(&self.block, &group[..=self.record_index], key, valid_length);
+        if record.is_compressed() {
+            let codes = &self.block[record.get_value_range()];
+            self.reader.footer.decompress_value(codes, value);
         }
-        self.header = Some(block.get_entry_header(self.entry_index));
+    }
+
+    /// Defers the prefetch of the values that the scan meets from the boundary that follows
+    /// `record_count` records of the group.
+    fn prefetch_values(&self, record_count: usize) {
+        let group = &self.decoded.group;
+        let start = group[0].get_value_range().start;
+        let get_end = |records: &[Record]| {
+            records
+                .last()
+                .map_or(start, |last| last.get_value_range().end)
+        };
+        let mean_length = (get_end(group) - start) / group.len();
+        let length = MAX_PREFETCHED_VALUE_BYTES.min(PREFETCHED_VALUE_COUNT * mean_length);
+        let (before, after) = self.block.split_at(get_end(&group[..record_count]));
+        defer_prefetch(match self.reverse {
+            true => &before[before.len().saturating_sub(length)..],
+            false => &after[..after.len().min(length)],
+        });
+    }
+
+    fn move_to_adjacent_group(&mut self) -> Result<(), ReadError> {
+        self.decoded.group.clear();
+        self.group_index =
+            (self.group_index).wrapping_add_signed(if self.reverse { -1 } else { 1 });
+        let leaves_block = self.group_index >= Block::new(&self.block).get_group_count();
+        if leaves_block {
+            let Some(extent) = self.find_adjacent_block() else {
+                return Ok(());
+            };
+            self.load_block(extent)?;
+            let last_index = Block::new(&self.block).get_group_count() - 1;
+            self.group_index = if self.reverse { last_index } else { 0 };
+        }
+        Block::new(&self.block).read_group(self.group_index, &mut self.decoded.group);
+        let passed_count = usize::from(self.reverse) * self.decoded.group.len();
+        if leaves_block && self.window.is_none() {
+            self.prefetch_values(passed_count);
+            if let Some(extent) = self.find_adjacent_block() {
+                self.reader.prefetch_cache_entry(extent);
+            }
+            issue_deferred_prefetches();
+        }
+        self.record_index = passed_count.saturating_sub(1);
+        self.decode_entry(0);
         Ok(())
     }
 
@@ -101,37 +195,18 @@ impl<'a> Cursor<'a> {
         } else {
             Extent::from_page(self.block_page + extent::get_page_count(&self.block))
         };
-        (extent.page_count > 0 && extent.first_page < self.reader.footer.data_page_count)
+        (extent.page_count > 0 && extent.first_page < self.reader.footer.layout.data_page_count)
             .then_some(extent)
-    }
-
-    fn move_to_adjacent_block(&mut self) -> Result<(), ReadError> {
-        self.header = None;
-        let Some(extent) = self.find_adjacent_block() else {
-            return Ok(());
-        };
-        self.load_block(extent)?;
-        let block = Block::new(&self.block);
-        let entry_count = if self.reverse {
-            block.get_entry_count()
-        } else {
-            0
-        };
-        if self.window.is_none() {
-            defer_prefetch(block.get_scan_bytes(entry_count, self.reverse));
-            if let Some(extent) = self.find_adjacent_block() {
-                self.reader.prefetch_cache_entry(extent);
-            }
-            issue_deferred_prefetches();
-        }
-        self.move_past(entry_count)
     }
 
     fn load_block(&mut self, extent: Extent) -> Result<(), ReadError> {
         // Releases the window's buffer for reuse.
         self.block = Bytes::new();
         self.block = match &mut self.window {
-            Some(window) => window.read_extent(self.reader, extent.first_page)?,
+            Some(window) => {
+                let bytes = window.read_extent(self.reader, extent.first_page)?;
+                self.reader.convert_extent(bytes, extent.first_page)
+            }
             None => self.reader.read_cached_extent(extent, self.mode)?,
         };
         self.block_page = extent.first_page;

@@ -16,7 +16,7 @@ use waybill_vfs::{
 
 use crate::cache::{BlockCache, FileId};
 use crate::extent::{Extent, PAGE_BYTES};
-use crate::footer::{FOOTER_BYTES, Footer};
+use crate::footer::{Footer, compute_file_checksum, get_footer_range};
 use crate::{IoMode, ReadError, SstableInfo};
 
 #[derive(Debug)]
@@ -176,11 +176,11 @@ fn read_footer(file: &dyn File, path: &Path, info: &SstableInfo) -> Result<Foote
         let reason = format!("file length is {length}, expected {}", info.length);
         return Err(StorageError::corrupt(path, length.min(info.length), reason));
     }
-    let offset = length.saturating_sub(FOOTER_BYTES as u64);
-    let mut bytes = [0; FOOTER_BYTES];
+    let offset = get_footer_range(length).start;
+    let mut bytes = vec![0; (length - offset) as usize];
     read_durable_bytes(file, path, &mut bytes, offset)?;
     let footer = Footer::decode(&bytes, path, offset)?;
-    let checksum = footer.compute_file_checksum();
+    let checksum = compute_file_checksum(&bytes);
     if checksum != info.checksum {
         let reason = format!(
             "file checksum is {checksum:#018x}, expected {:#018x}",

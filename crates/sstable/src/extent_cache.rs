@@ -120,7 +120,7 @@ impl ExtentCache {
             .find(|entry| entry.has_key(key))?;
         entry.use_count = MAX_USE_COUNT.min(entry.use_count + 1);
         // Overlaps the CPU cache misses on the header and on the reference count.
-        prefetch(&entry.bytes[..5 * CACHE_LINE_BYTES]);
+        prefetch(&entry.bytes[..entry.bytes.len().min(5 * CACHE_LINE_BYTES)]);
         Some(entry.bytes.clone())
     }
 

@@ -1,31 +1,29 @@
-//! The last bytes of a file: a sealed record that locates its sections.
+//! The last bytes of a file, after its last whole page: a sealed record that locates its sections.
 //!
 //! ```text
 //! salt: u64 | extent_digest: u64 | root extent: u64 | data_page_count: u32 | page_count: u32
+//! | properties, postcard-encoded and absent in version 1
 //! ```
 
 use std::ops::Range;
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
 use waybill_vfs::{SealedFormat, StorageError};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::extent::{Extent, read_array};
+use crate::compression::SymbolTable;
+use crate::extent::{Extent, PAGE_BYTES, read_array};
 
-/// The format version of new files.
-pub const FORMAT_VERSION: u32 = 2;
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBSSTABL",
-    version: FORMAT_VERSION,
+    version: 2,
 };
-const CONTENTS_BYTES: usize = 32;
-/// The contents, with the magic, version and checksum of a sealed file.
-pub const FOOTER_BYTES: usize = CONTENTS_BYTES + 20;
+const LAYOUT_BYTES: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Footer {
-    /// The format version of the file.
-    pub version: u32,
+/// Identifies and locates the extents of a file.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
     /// Binds the checksums of the extents to this file.
     pub salt: u64,
     /// The checksums of all extents, folded in order with [`extend_digest`].
@@ -36,50 +34,89 @@ pub struct Footer {
     pub page_count: u32,
 }
 
+/// What a reader needs to interpret the extents.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Properties {
+    /// The substring of each code in compressed values.
+    pub symbols: Vec<Vec<u8>>,
+}
+
+#[derive(Debug)]
+pub struct Footer {
+    /// The format version of the file.
+    pub version: u32,
+    pub layout: Layout,
+    /// Present if any value is compressed.
+    pub symbol_table: Option<Box<SymbolTable>>,
+}
+
 pub fn extend_digest(digest: u64, extent_checksum: u64) -> u64 {
     xxh3_64_with_seed(&extent_checksum.to_le_bytes(), digest)
 }
 
-impl Footer {
-    pub fn encode(&self) -> Vec<u8> {
-        let fields: [&[u8]; _] = [
-            &self.salt.to_le_bytes(),
-            &self.extent_digest.to_le_bytes(),
-            &self.root.encode().to_le_bytes(),
-            &self.data_page_count.to_le_bytes(),
-            &self.page_count.to_le_bytes(),
-        ];
-        let version = self.version;
-        SealedFormat { version, ..FORMAT }.seal(&fields.concat())
-    }
+/// Returns the offsets of the footer in a file of `file_length`.
+pub fn get_footer_range(file_length: u64) -> Range<u64> {
+    file_length - file_length % PAGE_BYTES as u64..file_length
+}
 
-    pub fn decode(
-        bytes: &[u8; FOOTER_BYTES],
-        path: &Path,
-        offset: u64,
-    ) -> Result<Self, StorageError> {
+/// Returns the value of [`crate::SstableInfo::checksum`].
+pub fn compute_file_checksum(footer_bytes: &[u8]) -> u64 {
+    xxh3_64(footer_bytes)
+}
+
+pub fn encode_footer(layout: Layout, properties: &Properties) -> Vec<u8> {
+    let fields: [&[u8]; _] = [
+        &layout.salt.to_le_bytes(),
+        &layout.extent_digest.to_le_bytes(),
+        &layout.root.encode().to_le_bytes(),
+        &layout.data_page_count.to_le_bytes(),
+        &layout.page_count.to_le_bytes(),
+        &postcard::to_stdvec(properties).expect("properties are serializable"),
+    ];
+    let bytes = FORMAT.seal(&fields.concat());
+    assert!(bytes.len() < PAGE_BYTES, "footer length is {}", bytes.len());
+    bytes
+}
+
+impl Footer {
+    pub fn decode(bytes: &[u8], path: &Path, offset: u64) -> Result<Self, StorageError> {
+        let create_corruption =
+            |reason: &str| StorageError::corrupt(path, offset, format!("footer {reason}"));
         let unsealed = FORMAT.unseal_any_version(bytes, path);
         let (version, contents) = unsealed.map_err(|error| match error {
-            StorageError::Corrupt { reason, .. } => {
-                StorageError::corrupt(path, offset, format!("footer {reason}"))
-            }
+            StorageError::Corrupt { reason, .. } => create_corruption(&reason),
             error => error,
         })?;
+        let (layout, properties) = (contents.split_at_checked(LAYOUT_BYTES))
+            .ok_or_else(|| create_corruption(&format!("has only {} bytes", contents.len())))?;
+        let properties: Properties = match version {
+            1 => Properties::default(),
+            _ => postcard::from_bytes(properties)
+                .map_err(|error| create_corruption(&format!("has invalid properties: {error}")))?,
+        };
         Ok(Self {
             version,
-            salt: u64::from_le_bytes(read_array(contents, 0)),
-            extent_digest: u64::from_le_bytes(read_array(contents, 8)),
-            root: Extent::decode(u64::from_le_bytes(read_array(contents, 16))),
-            data_page_count: u32::from_le_bytes(read_array(contents, 24)),
-            page_count: u32::from_le_bytes(read_array(contents, 28)),
+            layout: Layout {
+                salt: u64::from_le_bytes(read_array(layout, 0)),
+                extent_digest: u64::from_le_bytes(read_array(layout, 8)),
+                root: Extent::decode(u64::from_le_bytes(read_array(layout, 16))),
+                data_page_count: u32::from_le_bytes(read_array(layout, 24)),
+                page_count: u32::from_le_bytes(read_array(layout, 28)),
+            },
+            symbol_table: SymbolTable::from_symbols(&properties.symbols),
         })
     }
 
-    /// Returns the value of [`crate::SstableInfo::checksum`].
-    pub fn compute_file_checksum(&self) -> u64 {
-        xxh3_64(&self.encode())
+    /// Replaces the contents of `output` with the compressed value that `codes` stand for.
+    #[inline]
+    pub fn decompress_value(&self, codes: &[u8], output: &mut Vec<u8>) {
+        let symbol_table = self.symbol_table.as_ref();
+        (symbol_table.expect("a file with compressed values has symbols"))
+            .decompress_value(codes, output);
     }
+}
 
+impl Layout {
     pub fn get_index_pages(&self) -> Range<u32> {
         self.data_page_count..self.root.get_end_page()
     }

@@ -65,12 +65,11 @@ impl IndexBuilder {
         let (mut block, mut parents) = (BlockBuilder::default(), Vec::new());
         let mut first_child = &children[0];
         for child in children {
-            if block.get_entry_count() >= MIN_FANOUT && block.is_full(child.bound.len()) {
+            let (bound, version) = (&self.bounds[child.bound.clone()], child.extent.encode());
+            while !block.try_add(bound, version, EntryValue::Delete.into(), MIN_FANOUT) {
                 parents.push(write_block(&mut block, first_child)?);
                 first_child = child;
             }
-            let bound = &self.bounds[child.bound.clone()];
-            block.add(bound, child.extent.encode(), EntryValue::Delete);
         }
         parents.push(write_block(&mut block, first_child)?);
         Ok(parents)

@@ -12,11 +12,13 @@
 //! - The manifest's [`SstableInfo`] identifies the footer, and the footer every extent.
 //! - The extents and the descriptors that open files retain are charged to their [`BlockCache`].
 //!
-//! `journal/table-format.md` has the alternatives and their measurements.
+//! `journal/table-format.md` and `journal/packed-entries.md` have the alternatives and their
+//! measurements.
 
 mod block;
 mod builder;
 mod cache;
+mod compression;
 mod cursor;
 mod descriptor;
 mod extent;

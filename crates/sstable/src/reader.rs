@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use waybill_vfs::StorageError;
 
+use crate::block::version_1;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
@@ -24,7 +25,7 @@ pub struct ExtentReader {
 
 impl ExtentReader {
     pub fn new(descriptor: Descriptor, footer: Footer) -> Self {
-        let word_count = footer.page_count.div_ceil(64);
+        let word_count = footer.layout.page_count.div_ceil(64);
         Self {
             footer,
             descriptor,
@@ -71,7 +72,16 @@ impl ExtentReader {
             read_pages(&mut bytes, stated)?;
         }
         self.verify_checksum(&bytes, stated)?;
-        Ok(bytes.into())
+        Ok(self.convert_extent(bytes.into(), extent.first_page))
+    }
+
+    /// Returns the verified extent `bytes` in the current format.
+    #[inline]
+    pub fn convert_extent(&self, bytes: Bytes, first_page: u32) -> Bytes {
+        match self.footer.version == 1 && first_page < self.footer.layout.root.get_end_page() {
+            true => version_1::convert_block(&bytes).into(),
+            false => bytes,
+        }
     }
 
     /// Returns the extent that an unverified `header` describes, if it is inside the file.
@@ -84,7 +94,7 @@ impl ExtentReader {
             first_page,
             page_count: extent::get_page_count(header),
         };
-        if extent.page_count == 0 || extent.get_end_page() > self.footer.page_count {
+        if extent.page_count == 0 || extent.get_end_page() > self.footer.layout.page_count {
             let reason = format!("extent has the invalid page count {}", extent.page_count);
             return Err(self.create_corruption(extent, reason));
         }
@@ -93,7 +103,7 @@ impl ExtentReader {
 
     pub fn verify_checksum(&self, bytes: &[u8], extent: Extent) -> Result<(), StorageError> {
         let stored = extent::get_checksum(bytes);
-        let computed = extent::compute_checksum(bytes, self.footer.salt, extent.first_page);
+        let computed = extent::compute_checksum(bytes, self.footer.layout.salt, extent.first_page);
         if stored != computed {
             let reason = format!("extent checksum is {stored:#018x}, computed {computed:#018x}");
             return Err(self.create_corruption(extent, reason));

@@ -4,24 +4,26 @@ use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use waybill_entry::EntryValue;
 use waybill_prefetch::defer_prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
-use crate::block::{Block, EntryHeader};
+use crate::block::{Block, Record};
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
-use crate::extent::{self, Extent};
-use crate::footer::{FOOTER_BYTES, extend_digest};
+use crate::extent::{self, Extent, PAGE_BYTES};
+use crate::footer::{extend_digest, get_footer_range};
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
 use crate::{BlockCache, FilterLine, HashedKey, IoMode, ReadError, SstableInfo};
 use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 
-/// The heads and offsets of an index block with short separators.
-const INDEX_PREFETCH_BYTES: usize = 1152;
+/// The header and the restarts of an index block with short separators.
+const INDEX_PREFETCH_BYTES: usize = 768;
+/// The start of a compressed value. The CPU prefetches the rest by itself.
+const PREFETCHED_CODE_BYTES: usize = 256;
 
 /// An open file. Dropping it releases its share of the [`BlockCache`].
 ///
@@ -33,24 +35,24 @@ pub struct Sstable {
     reader: ExtentReader,
 }
 
-/// The entry of a key. It keeps its block in memory.
+/// The entry of a key. It can keep its block in memory.
 #[derive(Clone, Debug)]
 pub struct StoredValue {
-    block: Bytes,
-    header: EntryHeader,
+    version: u64,
+    value: EntryValue<Bytes>,
 }
 
 impl StoredValue {
     /// Returns the version of the entry.
     #[inline]
     pub fn get_version(&self) -> u64 {
-        self.header.version
+        self.version
     }
 
     /// Returns the row, operand or tombstone.
     #[inline]
     pub fn get_value(&self) -> EntryValue<&[u8]> {
-        self.header.get_entry(&self.block).2
+        self.value.as_ref().map(|bytes| &bytes[..])
     }
 }
 
@@ -65,8 +67,8 @@ impl Sstable {
     ) -> Result<Self, StorageError> {
         let (descriptor, footer) = Descriptor::open(file_system, path, info, cache)?;
         Ok(Self {
-            filter: Section::new(footer.get_filter_pages()),
-            index: Section::new(footer.get_index_pages()),
+            filter: Section::new(footer.layout.get_filter_pages()),
+            index: Section::new(footer.layout.get_index_pages()),
             reader: ExtentReader::new(descriptor, footer),
         })
     }
@@ -74,9 +76,9 @@ impl Sstable {
     /// Starts reading the footer of a file that is about to be opened, so that the reads of many
     /// files overlap. Errors are left to [`Self::open`].
     pub fn read_footer_ahead(file_system: &SharedFileSystem, path: &Path, info: &SstableInfo) {
-        let offset = info.length.saturating_sub(FOOTER_BYTES as u64);
+        let offset = get_footer_range(info.length).start;
         let _ = (file_system.open(path, OpenMode::Read))
-            .and_then(|file| file.advise(Advice::WillNeed, offset, FOOTER_BYTES as u64));
+            .and_then(|file| file.advise(Advice::WillNeed, offset, info.length - offset));
     }
 
     /// Returns the description that the file was opened with.
@@ -167,19 +169,19 @@ impl Sstable {
 
     fn verify_through(&self, mut window: ReadWindow) -> Result<(), StorageError> {
         self.reader.descriptor.reopen_file()?;
-        let footer = &self.reader.footer;
+        let layout = &self.reader.footer.layout;
         let (mut page, mut digest) = (0, 0);
-        while page < footer.page_count {
+        while page < layout.page_count {
             let bytes = window
                 .read_extent(&self.reader, page)
                 .map_err(ReadError::into_storage_error)?;
             digest = extend_digest(digest, extent::get_checksum(&bytes));
             page += extent::get_page_count(&bytes);
         }
-        if digest != footer.extent_digest {
+        if digest != layout.extent_digest {
             let reason = format!(
                 "extent digest is {digest:#018x}, expected {:#018x}",
-                footer.extent_digest
+                layout.extent_digest
             );
             return Err(StorageError::corrupt(
                 &self.reader.descriptor.path,
@@ -198,7 +200,7 @@ impl Sstable {
 
     /// Returns whether the page cache has the data page that `sample` selects, modulo their number.
     pub fn is_sample_cached(&self, sample: u64) -> bool {
-        let page = sample % u64::from(self.reader.footer.data_page_count.max(1));
+        let page = sample % u64::from(self.reader.footer.layout.data_page_count.max(1));
         let (pages, descriptor) = (Extent::from_page(page as u32), &self.reader.descriptor);
         let result = descriptor.read_pages(&mut Vec::new(), pages, IoMode::CacheOnly);
         result.is_ok()
@@ -206,7 +208,7 @@ impl Sstable {
 
     /// Evicts the data blocks from the page cache, but not the index and the filter.
     pub fn evict_data_pages(&self) {
-        let length = Extent::from_page(self.reader.footer.data_page_count).get_offset();
+        let length = Extent::from_page(self.reader.footer.layout.data_page_count).get_offset();
         self.reader.descriptor.evict_pages(length);
     }
 
@@ -229,12 +231,25 @@ impl Sstable {
         };
         self.reader.prefetch_cache_entry(extent);
         yield_after_prefetch().await;
-        let bytes = self.reader.read_cached_extent(extent, mode)?;
-        let header = find_last_entry_below(&bytes, key, true, false).await;
-        let header = header.filter(|header| header.get_entry(&bytes).0 == key);
-        Ok(header.map(|header| StoredValue {
-            block: bytes,
-            header,
+        let mut bytes = self.reader.read_cached_extent(extent, mode)?;
+        let Some((record, true)) = find_last_record(&bytes, key, true, false).await else {
+            return Ok(None);
+        };
+        let range = record.get_value_range();
+        if record.is_compressed() {
+            let (codes, mut value) = (&bytes[range], Vec::new());
+            defer_prefetch(&codes[..codes.len().min(PREFETCHED_CODE_BYTES)]);
+            yield_after_prefetch().await;
+            self.reader.footer.decompress_value(codes, &mut value);
+            value.shrink_to(PAGE_BYTES);
+            bytes = value.into();
+        } else {
+            bytes.truncate(range.end);
+            bytes.advance(range.start);
+        }
+        Ok(Some(StoredValue {
+            version: record.version,
+            value: record.get_kind().map(|()| bytes),
         }))
     }
 
@@ -245,23 +260,23 @@ impl Sstable {
         is_inclusive: bool,
         mode: IoMode,
     ) -> Result<Option<Extent>, ReadError> {
-        let footer = &self.reader.footer;
-        let mut extent = footer.root;
+        let layout = &self.reader.footer.layout;
+        let mut extent = layout.root;
         if extent.page_count == 0 {
             return Ok(None);
         }
-        while extent.first_page >= footer.data_page_count {
+        while extent.first_page >= layout.data_page_count {
             let bytes = self.index.read_extent(&self.reader, extent, mode)?;
-            let is_root = extent == footer.root;
+            let is_root = extent == layout.root;
             if !is_root {
-                defer_prefetch(&bytes[..INDEX_PREFETCH_BYTES]);
+                defer_prefetch(&bytes[..bytes.len().min(INDEX_PREFETCH_BYTES)]);
                 yield_after_prefetch().await;
             }
-            let Some(header) = find_last_entry_below(&bytes, key, is_inclusive, is_root).await
+            let Some((record, _)) = find_last_record(&bytes, key, is_inclusive, is_root).await
             else {
                 return Ok(None);
             };
-            extent = Extent::decode(header.version);
+            extent = Extent::decode(record.version);
         }
         Ok(Some(extent))
     }
@@ -292,23 +307,22 @@ impl Sstable {
     }
 }
 
-/// Returns the last entry of a block whose key is below `key`, or equal if `is_inclusive`. The
-/// entries are prefetched unless the block `is_in_cpu_cache`.
+/// Returns the last record of a block whose key is below `key`, or equal if `is_inclusive`, and
+/// whether it is equal. The records are prefetched unless the block `is_in_cpu_cache`.
 #[inline]
-async fn find_last_entry_below(
+async fn find_last_record(
     bytes: &[u8],
     key: &[u8],
     is_inclusive: bool,
     is_in_cpu_cache: bool,
-) -> Option<EntryHeader> {
+) -> Option<(Record, bool)> {
     let block = Block::new(bytes);
-    let ties = block.find_ties(key);
+    let (mut search, groups) = block.begin_search(key, is_inclusive)?;
     if !is_in_cpu_cache {
-        block.prefetch_entry(ties.end.checked_sub(1)?);
+        defer_prefetch(block.get_record_bytes(groups.clone()));
         yield_after_prefetch().await;
     }
-    let index = block
-        .count_in_ties(ties, key, is_inclusive)
-        .checked_sub(1)?;
-    Some(block.get_entry_header(index))
+    let group_index = block.find_group(search, groups);
+    let record = block.find_last_record(&mut search, group_index);
+    Some((record, search.is_exact))
 }

@@ -49,7 +49,7 @@ impl ReadWindow {
 
     fn get_pages(&mut self, reader: &ExtentReader, pages: Extent) -> Result<Bytes, ReadError> {
         if pages.get_end_page() > self.pages.get_end_page() {
-            let remaining_page_count = reader.footer.page_count - pages.first_page;
+            let remaining_page_count = reader.footer.layout.page_count - pages.first_page;
             let window_page_count = match self.direct_file {
                 Some(_) => (BULK_REQUEST_BYTES / PAGE_BYTES) as u32,
                 None => WINDOW_PAGE_COUNT,
@@ -81,6 +81,7 @@ impl ReadWindow {
         if ahead_page
             < reader
                 .footer
+                .layout
                 .page_count
                 .min(pages.get_end_page() + READ_AHEAD_PAGE_COUNT)
         {

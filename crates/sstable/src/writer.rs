@@ -9,7 +9,7 @@ use waybill_vfs::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::extent::{self, Extent, PAGE_BYTES};
-use crate::footer::{FORMAT_VERSION, Footer, extend_digest};
+use crate::footer::{Layout, Properties, compute_file_checksum, encode_footer, extend_digest};
 
 /// Small enough to stay in the L2 cache until the kernel has copied it.
 const WRITE_BYTES: usize = 256 * 1024;
@@ -75,27 +75,28 @@ impl ExtentWriter {
         Ok(self.last_extent)
     }
 
-    /// Appends the footer and syncs the file. Returns the footer and the length of the file.
+    /// Appends the footer and syncs the file. Returns the checksum and the length of the file.
     pub fn finish(
         mut self,
         data_page_count: u32,
         root: Extent,
-    ) -> Result<(Footer, u64), StorageError> {
-        let footer = Footer {
-            version: FORMAT_VERSION,
+        properties: &Properties,
+    ) -> Result<(u64, u64), StorageError> {
+        let layout = Layout {
             salt: self.salt,
             extent_digest: self.extent_digest,
             root,
             data_page_count,
             page_count: self.last_extent.get_end_page(),
         };
-        self.buffer.extend(footer.encode());
+        let footer = encode_footer(layout, properties);
+        self.buffer.extend(&footer);
         self.flush_buffer()?;
         self.file
             .shrink(self.written_length)
             .context("truncate", &self.path)?;
         self.file.sync_data().context("sync", &self.path)?;
-        Ok((footer, self.written_length))
+        Ok((compute_file_checksum(&footer), self.written_length))
     }
 
     fn flush_buffer(&mut self) -> Result<(), StorageError> {

@@ -4,14 +4,16 @@ mod common;
 
 use std::ops::Bound::Unbounded;
 
-use common::{Fixture, LARGE_CACHE_BYTES, PAGE_BYTES, check_cursor, generate_key, get_row};
+use common::{
+    Fixture, LARGE_CACHE_BYTES, PAGE_BYTES, check_cursor, generate_key, generate_text, get_row,
+};
 use waybill_entry::EntryValue;
 use waybill_faultfs::{Fault, Operation};
 use waybill_sstable::IoMode::Blocking;
 use waybill_sstable::{BlockCache, KeyPrefix, ReadError, SstableBuilder};
 use waybill_vfs::{FileSystem, SealedFormat, StorageError};
 
-const FOOTER_BYTES: usize = 52;
+const FOOTER_BYTES: usize = 53;
 
 #[track_caller]
 fn assert_corrupt<T>(result: Result<T, impl Into<ReadError>>) -> u64 {
@@ -47,6 +49,35 @@ fn every_bit_flip_is_reported_by_reads_and_by_verify() {
             }
             result => assert_eq!(assert_corrupt(result), expected_offset),
         }
+        fixture.file_system.flip_bit(&fixture.path, bit_index);
+    }
+}
+
+#[test]
+fn bit_flip_in_compressed_file_or_its_symbols_is_reported() {
+    let rows = (0..400).map(|index| {
+        (
+            generate_key(index),
+            (index, Some(generate_text(index, 100))),
+        )
+    });
+    let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
+    let footer_length = fixture.info.length % PAGE_BYTES as u64;
+    assert!(footer_length > 4 * FOOTER_BYTES as u64, "footer_length={footer_length}");
+    let footer_start = (fixture.info.length - footer_length) * 8;
+    for bit_index in (0..footer_start)
+        .step_by(509)
+        .chain(footer_start..fixture.info.length * 8)
+    {
+        fixture.file_system.flip_bit(&fixture.path, bit_index);
+        let result = fixture
+            .open(&BlockCache::new(1 << 20))
+            .map_err(ReadError::from);
+        let offset = assert_corrupt(result.and_then(|table| fixture.check_reads(&table, Blocking)));
+        assert_eq!(
+            offset,
+            bit_index / 8 / PAGE_BYTES as u64 * PAGE_BYTES as u64
+        );
         fixture.file_system.flip_bit(&fixture.path, bit_index);
     }
 }
@@ -128,7 +159,7 @@ fn other_format_version_is_unsupported() {
             magic: *b"WBSSTABL",
             version: 3,
         }
-        .seal(&[0; 32]),
+        .seal(&[0; FOOTER_BYTES - SealedFormat::OVERHEAD_BYTES]),
     );
     fixture.overwrite_file(&bytes);
     let error = fixture.open(&BlockCache::new(0)).unwrap_err();

@@ -11,8 +11,9 @@ use common::{
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::select;
+use waybill_entry::EntryValue;
 use waybill_sstable::IoMode::Blocking;
-use waybill_sstable::{BlockCache, HashedKey, KeyPrefix, MAX_KEY_BYTES, Sstable};
+use waybill_sstable::{BlockCache, HashedKey, KeyPrefix, MAX_KEY_BYTES, Sstable, SstableBuilder};
 
 /// Few distinct bytes, so that keys collide and are prefixes of each other. `0` follows `/`.
 fn generate_short_key(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
@@ -211,6 +212,62 @@ fn filter_has_under_half_a_percent_false_positives() {
         false_positive_count < 1000,
         "false_positive_count={false_positive_count}"
     );
+}
+
+#[test]
+fn text_is_compressed_and_other_values_do_not_grow() {
+    let measure_length = |generate_value: fn(u64) -> Vec<u8>| {
+        let rows =
+            (0..4000).map(|index| (generate_key(index), (index, Some(generate_value(index)))));
+        let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
+        let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+        fixture.check_reads(&table, Blocking).unwrap();
+        fixture.info.length
+    };
+    let random_length = measure_length(|index| generate_random_bytes(index, 100));
+    let text_length = measure_length(|index| generate_text(index, 100));
+    let mixed_length = measure_length(|index| match index < 2000 {
+        true => generate_text(index, 100),
+        false => generate_random_bytes(index, 100),
+    });
+    assert!(random_length < 4000 * 122, "random_length={random_length}");
+    assert!(text_length < random_length / 2, "text_length={text_length}");
+    let expected_length = text_length.midpoint(random_length);
+    assert!(
+        mixed_length <= expected_length + 4096,
+        "mixed_length={mixed_length}"
+    );
+}
+
+#[test]
+fn kinds_survive_compression_and_long_records() {
+    let mut fixture = Fixture::with_rows(0, 0);
+    let file_system = fixture.file_system.to_shared();
+    let mut builder = SstableBuilder::create(&file_system, &fixture.path, KeyPrefix::None).unwrap();
+    let generate_entry = |index: u64| {
+        let text = generate_text(index, [0, 100, 1023, 1024, 9000][index as usize % 5]);
+        let value = match index % 3 {
+            0 => EntryValue::Put(text),
+            1 => EntryValue::Merge(text),
+            _ => EntryValue::Delete,
+        };
+        (generate_key(index), u64::MAX >> (index % 64), value)
+    };
+    for (key, version, value) in (0..300).map(generate_entry) {
+        builder
+            .add(&key, version, value.as_ref().map(Vec::as_slice))
+            .unwrap();
+    }
+    fixture.info = builder.finish().unwrap();
+    let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
+    let mut cursor = table.scan_sequentially(Unbounded).unwrap();
+    for (key, version, value) in (0..300).map(generate_entry) {
+        let value = value.as_ref().map(Vec::as_slice);
+        assert_eq!(cursor.get_entry(), Some((&key[..], version, value)));
+        cursor.advance().unwrap();
+        let stored = table.get(&HashedKey::new(&key), Blocking).unwrap().unwrap();
+        assert_eq!((stored.get_version(), stored.get_value()), (version, value));
+    }
 }
 
 #[test]

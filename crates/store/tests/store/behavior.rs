@@ -340,7 +340,7 @@ fn merge_pressure_counts_only_late_merges_and_falls_with_each_step() {
         for index in 0..200 {
             fixture.lsn += 1;
             let key = format_key(index * 100 + run_index);
-            fixture.write_row(TABLE, &key, Some(&[7; 100]));
+            fixture.write_row(TABLE, &key, Some(&generate_value(fixture.lsn)));
         }
         fixture.publish();
         fixture.complete_checkpoint();

@@ -8,6 +8,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use waybill_faultfs::FaultFileSystem;
 use waybill_store::EntryValue;
 use waybill_store::{
@@ -43,6 +45,11 @@ pub const FIRST_ROW: ScanOptions<'static> = ScanOptions {
     limit: 1,
     ..ScanOptions::ALL
 };
+
+/// Returns 100 incompressible bytes, so that the lengths of files follow from their row counts.
+pub fn generate_value(seed: u64) -> [u8; 100] {
+    SmallRng::seed_from_u64(seed).random()
+}
 
 pub fn scan_rows<S>(
     view: &View<S>,
@@ -225,7 +232,7 @@ impl Fixture {
     pub fn put_rows(&mut self, indexes: impl IntoIterator<Item = u64>) {
         self.lsn += 1;
         for index in indexes {
-            self.write_row(TABLE, &format_key(index), Some(&[index as u8; 100]));
+            self.write_row(TABLE, &format_key(index), Some(&generate_value(index)));
         }
         self.publish();
     }

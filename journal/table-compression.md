@@ -1,0 +1,30 @@
+# Compression of table files
+
+## Problem
+
+Flushes and merges write 72% of a cluster's bytes, and real rows are mostly text. But a lookup that misses the block cache and
+hits the page cache takes about 3 µs, and must not get slower.
+
+## Codecs
+
+A separate program compressed 20,000 rows of 100 value bytes (4,300 for prose), each with 18 bytes that stand for its packed key and version. Times are the best of
+seven passes on one core of a loaded EPYC VM. "Fixed" and "varied" are the values of `waybill bench --rows`. "Prose" is this repository's
+documents and four licences, cut into rows and shuffled. "JSON" is a generated object with six fields, two of them coordinates.
+
+| Bytes per row | Fixed | Varied | Prose | JSON | Compress, ns per row | Decompress for one lookup, ns |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 118 | 122 | 118 | 118 | | |
+| LZ4, 8 KiB blocks (`lz4_flex`) | 118 | 66 | 99 | 57 | 120 to 210 | 1,900 to 3,000 |
+| Zstandard 1, 8 KiB blocks | 93 | 45 | 69 | 36 | 250 to 450 | 7,900 to 10,300 |
+| **FSST, each value alone** (`fsst-rs`) | 114 | 47 | 73 | 46 | 100 to 190 | 25 to 75 |
+
+FSST replaces substrings of up to 8 bytes with one-byte codes from a table of 255 symbols, here trained on the first 320 rows in 0.5 to 1.3 ms.
+
+- **Zstandard** is the smallest, and the only one that shrinks random 6-bit text. But it would make a page cache hit four times as slow.
+  It also needs blocks of variable size, or trial compressions to fill a page.
+- **LZ4** finds few matches in 8 KiB of prose, and still doubles the cost of such a hit.
+- **FSST** comes within 4 to 28% of Zstandard on text. Blocks stay compressed in both caches, a page still holds whole entries,
+  and a read decodes only the values that it returns.
+
+FSST compressed one value at a time took 190 to 500 ns per row, because each symbol's position depends on the previous one. The library's bulk interface
+interleaves several values, which gave the figures in the table.
