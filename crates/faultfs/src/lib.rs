@@ -32,6 +32,7 @@ mod disk;
 mod faults;
 mod file_data;
 mod file_system;
+mod filler;
 #[cfg(feature = "fuse")]
 mod fuse;
 mod in_process;
@@ -43,6 +44,7 @@ mod survival;
 
 pub use faults::{Fault, Operation};
 pub use file_system::{FaultFileSystem, SyncHold};
+pub use filler::generate_filler;
 #[cfg(feature = "fuse")]
 pub use mount::{Mount, MountError, mount};
 pub use survival::Survival;

@@ -63,7 +63,10 @@ fn bit_flip_in_compressed_file_or_its_symbols_is_reported() {
     });
     let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
     let footer_length = fixture.info.length % PAGE_BYTES as u64;
-    assert!(footer_length > 4 * FOOTER_BYTES as u64, "footer_length={footer_length}");
+    assert!(
+        footer_length > 4 * FOOTER_BYTES as u64,
+        "footer_length={footer_length}"
+    );
     let footer_start = (fixture.info.length - footer_length) * 8;
     for bit_index in (0..footer_start)
         .step_by(509)

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use waybill_engine::*;
-use waybill_faultfs::FaultFileSystem;
+use waybill_faultfs::{FaultFileSystem, generate_filler};
 use waybill_protocol::{Command, RequestParser, encode_request};
 use waybill_store::{IoMode, ScanOptions};
 use waybill_wal::DatabaseId;
@@ -264,8 +264,8 @@ impl Primary {
 
 /// Returns `row_count` `PUT`s of 1 kB each.
 pub fn generate_puts(prefix: &str, row_count: usize) -> String {
-    let puts =
-        (0..row_count).map(|index| format!("PUT t {prefix}{index:05} 1 s {}", "x".repeat(1000)));
+    let keys = (0..row_count).map(|index| format!("{prefix}{index:05}"));
+    let puts = keys.map(|key| format!("PUT t {key} 1 s {}", generate_filler(&key, 1000)));
     puts.collect::<Vec<_>>().join(" ")
 }
 

@@ -6,6 +6,7 @@ use waybill_engine::{
     CommitBatch, Database, DatabaseOptions, ImportPart, PendingOutcomes, WriteRequest,
     compute_digest,
 };
+use waybill_faultfs::generate_filler;
 use waybill_protocol::{Command, RequestParser, encode_request};
 use waybill_replication::NodeOptions;
 use waybill_store::IoMode;
@@ -37,17 +38,7 @@ pub fn create_options(address: &str, follow: Option<&str>) -> NodeOptions {
 
 /// Returns a `PUT` operation with an incompressible value of `length` bytes.
 pub fn format_put(key: &str, length: usize) -> String {
-    let seed = xxhash_rust::xxh3::xxh3_64(key.as_bytes());
-    let mut note: String = (0..length.div_ceil(16))
-        .map(|index| {
-            format!(
-                "{:016x}",
-                xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), seed)
-            )
-        })
-        .collect();
-    note.truncate(length);
-    format!("PUT parcels {key} 1 note {note}")
+    format!("PUT parcels {key} 1 note {}", generate_filler(key, length))
 }
 
 /// Submits a write command whose arguments are separated by spaces.

@@ -2,13 +2,15 @@
 
 use waybill_faultfs::{Fault, Operation, Survival};
 
+use waybill_faultfs::generate_filler;
+
 use crate::harness::{Connection, Disk, Load, Node, Proxy, TIMEOUT, assert_contains, wait_until};
 
 /// Sends a part of 15 rows, each of which almost fills a frame.
 fn add_large_part(client: &mut Connection, import_id: u64, part_index: usize) {
-    let value = "x".repeat(65_400);
     let puts: String = (0..15)
-        .map(|index| format!(" PUT t import/{part_index}-{index} 1 s {value}"))
+        .map(|index| format!("import/{part_index}-{index}"))
+        .map(|key| format!(" PUT t {key} 1 s {}", generate_filler(&key, 65_400)))
         .collect();
     assert_eq!(
         client.execute(&format!("IMPORT.PART {import_id} {part_index}{puts}")),
@@ -216,7 +218,7 @@ fn import_of_200_mb_takes_bounded_share_of_each_group() {
     let load = Load::start(&primary);
     let import_id = primary.connect().execute_for_number("IMPORT.BEGIN");
     // Parts of 12 MB show that the bound does not come from the size of a part.
-    let value = "x".repeat(60_000);
+    let value = generate_filler("import", 60_000);
     let mut client = primary.connect();
     for part_index in 0..PART_COUNT {
         let puts: String = (0..200)

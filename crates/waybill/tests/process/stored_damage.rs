@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use waybill_faultfs::generate_filler;
+
 use crate::harness::{Disk, Node, Proxy, assert_contains, check_repeatedly, flip_bit};
 
 const ROW_COUNT: usize = 500;
@@ -69,7 +71,7 @@ fn damaged_checkpoint_block_gives_corrupt_and_never_a_wrong_row() {
             damaged_keys.push(key);
         } else {
             assert_contains(&reply, &format!("[[{key} "));
-            assert_contains(&reply, &format!("[s {}]", "x".repeat(1000)));
+            assert_contains(&reply, &format!("[s {}]", generate_filler(&key, 1000)));
         }
     }
     assert!(

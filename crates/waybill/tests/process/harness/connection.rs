@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use waybill_client::encode_command;
+use waybill_faultfs::generate_filler;
 
 use super::{TIMEOUT, wait_until};
 
@@ -144,7 +145,7 @@ pub fn encode_commands(commands: &[&str]) -> Vec<u8> {
 }
 
 pub fn generate_puts(prefix: &str, row_count: usize) -> String {
-    let puts =
-        (0..row_count).map(|index| format!("PUT t {prefix}{index:05} 1 s {}", "x".repeat(1000)));
+    let keys = (0..row_count).map(|index| format!("{prefix}{index:05}"));
+    let puts = keys.map(|key| format!("PUT t {key} 1 s {}", generate_filler(&key, 1000)));
     puts.collect::<Vec<_>>().join(" ")
 }
