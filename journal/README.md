@@ -23,6 +23,7 @@ current ones.
 | | [Row cache](row-cache.md) | How could rows and prefixes be cached? |
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
+| | [Packed entries](packed-entries.md) | How do keys, versions, filters and indexes get smaller? |
 | | [Memory plan](memory-plan.md) | How do the caches get most of the limit? |
 | | [Table compression](table-compression.md) | Which codec shrinks text without slowing lookups? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
