@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use arc_swap::Guard;
-use tokio::sync::{oneshot, watch};
-use waybill_protocol::Error;
+use tokio::sync::watch;
 use waybill_store::{Checkpoint, IoMode, Store, StoreStatistics};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{DatabaseId, FrameBatch, Log, LogPosition, Lsn};
@@ -142,7 +141,7 @@ impl Database {
 
     /// Returns the number of imports that are being staged.
     pub fn get_open_import_count(&self) -> usize {
-        self.pipeline.staged_imports.load().len()
+        self.pipeline.import_stager.get_import_count()
     }
 
     /// Returns how far merges are behind: 0 if they keep up, and 1 or more if replay must wait.
@@ -220,32 +219,6 @@ impl Database {
         self.store.load_view()
     }
 
-    /// Requests the state at the last commit at or below `lsn`, which arrives once `lsn` is
-    /// applied. Fails if a later commit is applied already. Waits for the current apply step.
-    pub fn request_view(&self, lsn: Lsn) -> Result<oneshot::Receiver<Arc<View>>, Error> {
-        let (sender, receiver) = oneshot::channel();
-        let mut applier = self.pipeline.applier.lock();
-        let state = applier.replayer.get_state();
-        if state.commit_lsn > lsn {
-            return Err(Error::invalid(format_args!(
-                "LSN {lsn} is in the past: this node has applied the commit at LSN {}",
-                state.commit_lsn
-            )));
-        }
-        if self.get_applied_lsn() >= lsn {
-            let _ = sender.send(self.get_view());
-        } else {
-            applier
-                .view_requests
-                .retain(|request| !request.1.is_closed());
-            let index = applier
-                .view_requests
-                .partition_point(|request| request.0 <= lsn);
-            applier.view_requests.insert(index, (lsn, sender));
-        }
-        Ok(receiver)
-    }
-
     /// Requests a checkpoint of the current state. The result is its LSN, once it is durable.
     pub fn request_checkpoint(&self) -> impl Future<Output = Result<Lsn, StorageError>> + use<> {
         let lsn = self.load_view().get_lsn();
@@ -309,6 +282,7 @@ impl Database {
         if !batch.is_empty() {
             self.change_role(&[Role::Undecided], Role::AsynchronousFollower);
             self.enqueue_frames(batch);
+            self.request_sync_if_awaited();
         }
     }
 

@@ -1,4 +1,4 @@
-//! Holds synced frames back from replay until they are committed.
+//! Holds frames back from replay until they are committed.
 //!
 //! Only a replayed frame can reach readers, release its reply or be covered by a checkpoint, so
 //! this one gate withholds all three. It is open while replication is asynchronous.
@@ -111,7 +111,7 @@ impl QuorumGate {
         (self.memberships.iter()).any(|logged| unstored_lsns.contains(&logged.lsn))
     }
 
-    /// Takes the next synced frames.
+    /// Takes the next frames that are being written or were recovered.
     pub fn hold(&mut self, batches: impl IntoIterator<Item = FrameBatch>) {
         self.held.extend(batches);
     }

@@ -151,8 +151,11 @@ fn replay_log(
         while let Some(batch) = gate.release() {
             replayer.apply_batches(&[batch])?;
         }
-        replayer.publish();
-        replayer.begin_checkpoint_if_due(options.checkpoint_interval_bytes);
+        if replayer.is_checkpoint_due(options.checkpoint_interval_bytes) {
+            replayer.prepare_checkpoint().publish();
+        } else {
+            replayer.prepare_publication().publish();
+        }
         // Flushing is left to the background threads unless memory runs out first.
         if store.get_pressure() >= 1.0 && !is_disk_full {
             file_removal.clone()?;

@@ -17,8 +17,12 @@ pub enum Stage {
     Write,
     /// Records the synced groups in the witness.
     Witness,
-    /// Replays synced frames; once they are witnessed, publishes them and releases their replies.
+    /// Replays committed frames.
     Apply,
+    /// Exposes the frames that are replayed and witnessed, and releases their replies.
+    Publish,
+    /// Stages the rows of replayed import frames.
+    Import,
     /// Writes checkpoints and spills imports.
     Flush,
     /// Merges checkpoint files.
@@ -35,12 +39,14 @@ pub enum Stage {
 
 impl Stage {
     /// All stages, in the order in which a write passes them.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::Sequence,
         Self::Load,
         Self::Write,
         Self::Witness,
         Self::Apply,
+        Self::Publish,
+        Self::Import,
         Self::Flush,
         Self::Compact,
         Self::CheckDisk,
@@ -111,7 +117,7 @@ impl StepResult {
 impl Database {
     /// Runs one step and returns whether it did any work.
     ///
-    /// An error of `Write`, `Witness` or `Apply` stops the database: see
+    /// An error of `Write`, `Witness`, `Apply` or `Import` stops the database: see
     /// [`Database::subscribe_failure`]. The other stages can be retried.
     pub fn run_stage(&self, stage: Stage) -> Result<bool, StorageError> {
         Ok(self.run_step(stage)?.has_worked)
@@ -155,6 +161,8 @@ impl Database {
             Stage::Write => self.run_write().inspect_err(fail),
             Stage::Witness => self.run_witness().inspect_err(fail),
             Stage::Apply => self.run_apply().inspect_err(fail),
+            Stage::Publish => Ok(self.run_publish()),
+            Stage::Import => self.run_import().inspect_err(fail),
             Stage::Flush => report(
                 self.run_flush(),
                 &[Stage::Compact, Stage::CheckDisk, Stage::Maintain],

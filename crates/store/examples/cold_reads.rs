@@ -79,8 +79,9 @@ fn load_ledger(store: &Store<()>, writer: &mut StoreWriter<()>, arguments: &Argu
             }
         }
         if (time + 1) % arguments.checkpoint_interval == 0 || time + 1 == end_time {
-            writer.publish(lsn, &Arc::new(()));
-            writer.begin_checkpoint(Vec::new());
+            writer
+                .prepare_checkpoint(lsn, &Arc::new(()), Vec::new())
+                .publish();
             while store.run_flush()? || store.run_compaction()? {}
         }
     }

@@ -100,11 +100,16 @@ struct Ledger {
 }
 
 impl Ledger {
+    fn begin_checkpoint(&mut self) -> bool {
+        let checkpoint = self
+            .writer
+            .prepare_checkpoint(self.lsn, &Arc::new(()), Vec::new());
+        checkpoint.publish()
+    }
+
     fn run_background_steps(&mut self) -> Result {
-        if self.writer.is_checkpoint_due() {
-            self.writer.begin_checkpoint(Vec::new());
-        }
-        if self.writer.take_background_work_flag() || self.store.get_pressure() > 0.0 {
+        let has_flush_work = self.writer.is_checkpoint_due() && self.begin_checkpoint();
+        if has_flush_work || self.store.get_pressure() > 0.0 {
             let (store, stopwatch) = (&self.store, &mut self.write_stopwatch);
             while stopwatch.measure("flush", || store.run_flush())? {}
             while stopwatch.measure("compaction", || store.run_compaction())? {}
@@ -129,9 +134,12 @@ impl Ledger {
         self.lsn += 1;
         self.write_stopwatch.measure("commit", || {
             self.writer.commit_staging(staging, self.lsn);
-            self.writer.publish(self.lsn, &Arc::new(()));
+            self.writer
+                .prepare_publication(self.lsn, &Arc::new(()))
+                .publish();
         });
-        self.writer.begin_checkpoint(Vec::new());
+        self.begin_checkpoint();
+        while self.store.run_flush()? {}
         self.run_background_steps()
     }
 
@@ -179,7 +187,9 @@ impl Ledger {
         }
         self.write_stopwatch.measure("write", || {
             self.writer.write_rows(&rows);
-            self.writer.publish(self.lsn, view.get_schema());
+            self.writer
+                .prepare_publication(self.lsn, view.get_schema())
+                .publish();
         });
         Ok(())
     }

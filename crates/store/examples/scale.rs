@@ -54,7 +54,10 @@ fn open_store(directory: &Path) -> Result<(Arc<Store<()>>, StoreWriter<()>)> {
 }
 
 fn complete_checkpoint(store: &Store<()>, writer: &mut StoreWriter<()>) -> Result {
-    writer.begin_checkpoint(Vec::new());
+    let view = store.get_view();
+    writer
+        .prepare_checkpoint(view.get_lsn(), view.get_schema(), Vec::new())
+        .publish();
     while store.run_flush()? {}
     Ok(())
 }
@@ -107,7 +110,7 @@ fn main() -> Result {
         }]);
     }
     let schema = Arc::new(());
-    writer.publish(1, &schema);
+    writer.prepare_publication(1, &schema).publish();
     complete_checkpoint(&store, &mut writer)?;
 
     let checkpoint = store.get_checkpoint();
@@ -118,7 +121,7 @@ fn main() -> Result {
     })?;
     print_mean_time("open and close", 3, |_| open_store(&directory).map(drop))?;
     print_mean_time("publish", 100_000, |_| {
-        writer.publish(1, &schema);
+        writer.prepare_publication(1, &schema).publish();
         Ok(())
     })?;
     measure_reads(&store, "no tombstones")?;
@@ -130,7 +133,7 @@ fn main() -> Result {
             let (lsn, start) = (index + 2, index * 7919 % (ROW_COUNT / 2) * 2);
             let (from, before) = (format_key(start), format_key(start + 1));
             writer.delete_range(TABLE, from.as_bytes(), before.as_bytes(), lsn);
-            writer.publish(lsn, &schema);
+            writer.prepare_publication(lsn, &schema).publish();
             Ok(())
         },
     )?;

@@ -43,6 +43,7 @@ pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };
 pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
+pub use write::publication::Publication;
 pub use write::staging::{StagedView, Staging};
 pub use write::{RowWrite, StoreWriter};
 

@@ -39,7 +39,7 @@ pub struct StoreOptions {
     /// The number of runs in a table at which compaction merges regardless of `merge_ratio`.
     pub max_run_count: usize,
     /// The number of consecutive deleted entries that a scan reports to
-    /// [`StoreWriter::cover_gaps`](crate::StoreWriter::cover_gaps).
+    /// [`StoreWriter::coalesce_tombstones`](crate::StoreWriter::coalesce_tombstones).
     pub min_tombstone_span_length: u64,
 }
 

@@ -16,19 +16,18 @@ use crate::catalog::{Catalog, Table};
 use crate::format::operand::Operand;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
+use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 
 const MAX_OPEN_IMPORT_COUNT: usize = 512;
 /// Limit on the parts of all open imports together, each of which costs 8 bytes of memory.
 const MAX_PART_COUNT: usize = 4 << 20;
-/// Staging a row costs about as much as writing and copying this many bytes.
-const ROW_COST_BYTES: usize = 256;
-/// The cost of the import frames that may be logged but not yet staged. It bounds how long a small
-/// commit waits behind them, to about 1.5 ms.
-const MAX_WINDOW_COST_BYTES: usize = 1536 << 10;
-/// The window shrinks to this as other frames fill the pipeline.
-const MIN_WINDOW_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 4;
-/// The cost of the import frames of one step.
-const STEP_COST_BYTES: usize = MAX_WINDOW_COST_BYTES / 6;
+/// The import frames that may be logged but not yet applied. A small commit is written behind at most these.
+const WINDOW_BYTES: usize = 1 << 20;
+/// The import frames of one step.
+const STEP_BYTES: usize = WINDOW_BYTES / 4;
+/// The import frames that may be logged but not yet staged. It is so far below the limit of the
+/// backlog that the primary's apply stage never stages any.
+const MAX_UNSTAGED_BYTES: usize = MAX_STAGING_BACKLOG_BYTES / 2;
 
 /// An `IMPORT.PART`, encoded as records.
 #[derive(Debug)]
@@ -37,7 +36,6 @@ pub struct ImportPart {
     part_index: u32,
     fingerprint: u64,
     records: Vec<u8>,
-    row_count: usize,
     tables: BTreeSet<TableId>,
 }
 
@@ -84,7 +82,6 @@ impl ImportPart {
             part_index,
             fingerprint,
             records,
-            row_count,
             tables,
         })
     }
@@ -154,7 +151,7 @@ struct QueuedPart {
 pub struct OpenImports {
     imports: BTreeMap<u64, OpenImport>,
     queue: VecDeque<QueuedPart>,
-    /// The LSN and cost of each import frame that is not yet applied.
+    /// The LSN and length of each import frame that is not yet applied.
     window: VecDeque<(Lsn, usize)>,
 }
 
@@ -280,11 +277,14 @@ impl OpenImports {
             .pop_front_if(|frame| frame.0 <= input.applied_lsn)
             .is_some()
         {}
-        let window_cost: usize = self.window.iter().map(|frame| frame.1).sum();
-        let window_size = MAX_WINDOW_COST_BYTES
-            .saturating_sub(input.unapplied_bytes)
-            .max(MIN_WINDOW_COST_BYTES);
-        let mut budget = window_size.saturating_sub(window_cost).min(STEP_COST_BYTES);
+        if self.queue.is_empty() {
+            return;
+        }
+        let unapplied_bytes: usize = self.window.iter().map(|frame| frame.1).sum();
+        let unstaged_bytes = unapplied_bytes + input.import_stager.get_backlog_bytes();
+        let mut budget = STEP_BYTES
+            .min(WINDOW_BYTES.saturating_sub(unapplied_bytes))
+            .min(MAX_UNSTAGED_BYTES.saturating_sub(unstaged_bytes));
         while let Some(QueuedPart {
             part,
             logged_length,
@@ -294,12 +294,7 @@ impl OpenImports {
             let mut outcome = Err(());
             if let Some(import) = self.imports.get_mut(&part.import_id) {
                 import.last_part_time = input.now;
-                let cost_per_byte =
-                    1 + (part.row_count * ROW_COST_BYTES).div_ceil(part.records.len().max(1));
-                let chunk_length = MAX_IMPORT_CHUNK_BYTES
-                    .min(STEP_COST_BYTES / cost_per_byte)
-                    .max(1);
-                for chunk in part.records[*logged_length..].chunks(chunk_length) {
+                for chunk in part.records[*logged_length..].chunks(MAX_IMPORT_CHUNK_BYTES) {
                     if budget == 0 {
                         return;
                     }
@@ -307,8 +302,8 @@ impl OpenImports {
                     let lsn = Payload::ImportChunk { import_id, chunk }.append_to(builder);
                     import.summary.add_frame(builder.get_last());
                     *logged_length += chunk.len();
-                    self.window.push_back((lsn, chunk.len() * cost_per_byte));
-                    budget = budget.saturating_sub(chunk.len() * cost_per_byte);
+                    self.window.push_back((lsn, chunk.len()));
+                    budget = budget.saturating_sub(chunk.len());
                 }
                 outcome = Ok(Outcome::Logged);
             }

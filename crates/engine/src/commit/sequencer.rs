@@ -20,7 +20,7 @@ use crate::catalog::{Catalog, SchemaPlan};
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
-use crate::replay::{CommitTimes, ReplayState, StagedImports};
+use crate::replay::{CommitTimes, ImportStager, ReplayState};
 
 /// A submission is loaded into the CPU cache while this many before it are sequenced.
 const PREFETCH_DISTANCE: usize = 2;
@@ -32,11 +32,9 @@ pub struct SequencerInput<'a> {
     pub applied_lsn: Lsn,
     /// The ids of commits below this LSN have expired.
     pub commit_id_expiry_lsn: Lsn,
-    /// The length of the frames that are sequenced but not applied.
-    pub unapplied_bytes: usize,
     /// Why the writes that free no space are refused, if they are.
     pub disk_refusal: Option<&'static str>,
-    pub staged_imports: &'a StagedImports,
+    pub import_stager: &'a ImportStager,
     pub prefetch_pins: &'a PrefetchPins,
     pub options: &'a DatabaseOptions,
 }
@@ -238,8 +236,13 @@ impl Sequencer {
     #[inline]
     fn is_awaiting_import(&self, input: &SequencerInput<'_>, submission: &Submission) -> bool {
         let is_staging = |id| {
-            self.imports
-                .is_staging(id, input.staged_imports.get(&id).map(|staged| staged.0))
+            self.imports.is_staging(
+                id,
+                input
+                    .import_stager
+                    .find_staged_import(id)
+                    .map(|staged| staged.0),
+            )
         };
         matches!(&submission.request, WriteRequest::Commits(batch) if batch.list_imports().any(is_staging))
     }
@@ -429,8 +432,9 @@ impl Sequencer {
             self.imports
                 .check_complete(import_id, part_count, input.now)
                 .map_err(|error| error.at_operation(0))?;
-            let (summary, view) = &input.staged_imports[&import_id];
-            (header.import, import) = (Some(*summary), Some(view));
+            let staged = input.import_stager.find_staged_import(import_id);
+            let (summary, view) = staged.expect("the commit has waited for the staging");
+            (header.import, import) = (Some(summary), Some(view));
         }
         let context = ExecutionContext {
             batch,
@@ -438,7 +442,7 @@ impl Sequencer {
             later_writes: Some(LaterWrites {
                 prefetch_lsn,
                 recent_writes: &self.recent_writes,
-                import,
+                import: import.as_ref(),
             }),
             max_work_bytes: MAX_WORK_BYTES,
         };
@@ -446,7 +450,7 @@ impl Sequencer {
         let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
         if let Some((summary, view)) = header.import.zip(import) {
             self.imports.finish(summary.first_lsn);
-            self.recent_writes.record_import(view.clone(), commit_lsn);
+            self.recent_writes.record_import(view, commit_lsn);
         }
         self.executor.record_effects(
             batch,

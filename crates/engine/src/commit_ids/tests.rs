@@ -85,14 +85,21 @@ impl Fixture {
         // Maintenance runs on another thread, so also before the publication.
         self.ids.free_unneeded_parts();
         self.check_ids(initial_count.saturating_sub(500));
-        self.store_writer.publish(self.last_lsn, &Arc::default());
+        self.store_writer
+            .prepare_publication(self.last_lsn, &Arc::default())
+            .publish();
         self.commits.extend(commits);
     }
 
     fn take_checkpoint(&mut self) {
         let expiry_lsn = self.ids.get_expiry_lsn();
         self.store_writer
-            .begin_checkpoint(expiry_lsn.to_le_bytes().into());
+            .prepare_checkpoint(
+                self.ids.store.get_view().get_lsn(),
+                &Arc::default(),
+                expiry_lsn.to_le_bytes().into(),
+            )
+            .publish();
         while self.ids.store.run_flush().unwrap() || self.ids.store.run_compaction().unwrap() {}
     }
 
@@ -209,7 +216,10 @@ fn ids_of_format_version_1_are_found_until_they_expire() {
         version: 5,
         commit_lsn: 5,
     }]);
-    fixture.store_writer.publish(5, &Arc::default());
+    fixture
+        .store_writer
+        .prepare_publication(5, &Arc::default())
+        .publish();
     fixture.take_checkpoint();
     let mut fixture = fixture.restart_after_power_loss(50_000);
     for (expiry_lsn, expected_lsn) in [(5, Some(5)), (6, None)] {

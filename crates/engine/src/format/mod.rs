@@ -12,7 +12,7 @@ pub mod schema;
 pub mod trailer;
 
 /// A checksummed frame does not follow the format.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
     /// The input ends inside a field.
     #[error("the payload ends inside a field")]

@@ -1,38 +1,33 @@
-//! The apply stage: replays synced frames, and publishes them once they are witnessed.
+//! The apply stage: replays committed frames.
 //!
-//! Replay changes nothing that a reader, a reply or a checkpoint can see, so it runs while the
-//! witness is written. Only [`Database::publish_replayed_frames`] exposes its result.
+//! Replay changes nothing that a reader, a reply or a checkpoint can see, so it runs while the frames
+//! are written and witnessed. Only the [publish stage](super::publish) exposes its result.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use tokio::sync::oneshot;
+use waybill_protocol::Error;
 use waybill_vfs::StorageError;
 use waybill_wal::{FRAME_HEADER_BYTES, FrameBatch, Lsn, MAX_PAYLOAD_BYTES};
 
+use super::publish::ReplayedStep;
 use crate::replay::Replayer;
+use crate::runtime::policy::MAX_INLINE_BYTES;
 use crate::{Database, DiskLevel, Stage, StepResult, View};
 
-/// An apply step replays about half of the pipeline's frames, within these bounds. Small steps
-/// release replies early; large ones are applied in parallel.
-const MIN_APPLY_STEP_BYTES: usize = 128 << 10;
-const MAX_APPLY_STEP_BYTES: usize = 1 << 20;
-const _: () = assert!(MIN_APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
+/// The frames of one step. A backlog is published, and its replies are released, in parts of this size.
+const APPLY_STEP_BYTES: usize = 256 << 10;
+const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
+/// Bounds the memtable memory that the store's pressure does not reflect yet.
+const MAX_UNPUBLISHED_STEP_COUNT: usize = 16;
 
 /// The state of the apply stage.
 pub(crate) struct Applier {
     pub replayer: Replayer,
-    /// Callers that wait for the view at the last commit at or below an LSN, by ascending LSN.
-    pub view_requests: VecDeque<(Lsn, oneshot::Sender<Arc<View>>)>,
-    /// Nothing else is replayed until this step is published.
-    unpublished_step: Option<ReplayedStep>,
-}
-
-struct ReplayedStep {
-    last_lsn: Lsn,
-    /// Whether the LSNs after `last_lsn` jump past the first view request.
-    skips_view_request: bool,
+    /// Callers that wait for the view at an LSN that is not yet replayed, by ascending LSN.
+    view_requests: VecDeque<(Lsn, oneshot::Sender<Arc<View>>)>,
 }
 
 impl Applier {
@@ -40,86 +35,96 @@ impl Applier {
         Self {
             replayer,
             view_requests: VecDeque::new(),
-            unpublished_step: None,
+        }
+    }
+
+    /// Ends the step that has replayed `batches`.
+    fn finish_step(&mut self, batches: &[FrameBatch], begins_checkpoint: bool) -> ReplayedStep {
+        let state = self.replayer.get_state();
+        let (last_lsn, commit_id_expiry_lsn) = (state.position.lsn, state.commit_ids.expiry_lsn);
+        let requests = &mut self.view_requests;
+        let skips_request = batches.last().is_some_and(FrameBatch::is_empty);
+        let reached_count = requests.partition_point(|request| request.0 <= last_lsn);
+        let reached_requests = requests.drain(..reached_count.max(skips_request.into()));
+        ReplayedStep {
+            last_lsn,
+            commit_id_expiry_lsn,
+            frame_bytes: count_frame_bytes(batches),
+            view_senders: reached_requests.map(|request| request.1).collect(),
+            publication: if begins_checkpoint {
+                self.replayer.prepare_checkpoint()
+            } else {
+                self.replayer.prepare_publication()
+            },
         }
     }
 }
 
 impl Database {
-    pub(crate) fn run_apply(&self) -> Result<StepResult, StorageError> {
+    /// Requests the state at the last commit at or below `lsn`, which arrives once `lsn` is
+    /// applied. Fails if a later commit is replayed already. Waits for the current apply step.
+    pub fn request_view(&self, lsn: Lsn) -> Result<oneshot::Receiver<Arc<View>>, Error> {
+        let (sender, receiver) = oneshot::channel();
         let applier = &mut *self.pipeline.applier.lock();
-        let has_replayed = applier.unpublished_step.is_none() && self.replay_frames(applier)?;
-        let has_published = self.publish_replayed_frames(applier);
-        let mut result = StepResult::from_input(has_replayed || has_published);
-        if result.has_worked && self.pipeline.is_sequencer_waiting.load(SeqCst) {
-            result = result.with_wake_up(Stage::Sequence);
+        let state = applier.replayer.get_state();
+        if state.commit_lsn > lsn {
+            return Err(Error::invalid(format_args!(
+                "LSN {lsn} is in the past: this node has applied the commit at LSN {}",
+                state.commit_lsn
+            )));
         }
-        if applier.unpublished_step.is_some() {
+        if state.position.lsn < lsn {
+            let requests = &mut applier.view_requests;
+            requests.retain(|request| !request.1.is_closed());
+            let index = requests.partition_point(|request| request.0 <= lsn);
+            requests.insert(index, (lsn, sender));
+        } else if let Some(step) = self.pipeline.replayed.lock().back_mut() {
+            step.view_senders.push(sender);
+        } else {
+            let _ = sender.send(self.get_view());
+        }
+        Ok(receiver)
+    }
+
+    /// Lets the apply stage begin with a group that is about to be written. If the group is too small
+    /// to pay for a wake-up, that is left to the end of the write.
+    pub(super) fn begin_replay(&self, group: &[FrameBatch]) {
+        let pipeline = &self.pipeline;
+        let end_lsn = group.last().map(|batch| batch.get_last().lsn);
+        pipeline.group_end_lsns.lock().extend(end_lsn);
+        let mut gate = pipeline.gate.lock();
+        gate.hold(group.iter().filter(|batch| !batch.is_empty()).cloned());
+        let has_released = pipeline.release_frames(&mut gate);
+        drop(gate);
+        if has_released && count_frame_bytes(group) > MAX_INLINE_BYTES {
+            self.signals.wake_stage(Stage::Apply);
+        }
+    }
+
+    pub(crate) fn run_apply(&self) -> Result<StepResult, StorageError> {
+        let pipeline = &self.pipeline;
+        let applier = &mut *pipeline.applier.lock();
+        let stop_lsn = applier.view_requests.front().map(|request| request.0);
+        let batches =
+            self.take_committed_frames(applier.replayer.get_state().position.lsn, stop_lsn);
+        let replayer = &mut applier.replayer;
+        replayer.apply_batches(&batches)?;
+        let mut result = StepResult::from_input(!batches.is_empty());
+        result.has_worked |= replayer.coalesce_tombstones();
+        let begins_checkpoint = pipeline.is_checkpoint_requested.swap(false, SeqCst)
+            || (result.has_worked
+                && replayer.is_checkpoint_due(self.get_checkpoint_interval_bytes()));
+        result.has_worked |= begins_checkpoint;
+        if !result.has_worked {
             return Ok(result);
         }
-        let replayer = &mut applier.replayer;
-        result.has_worked |= replayer.cover_gaps();
-        if result.has_worked {
-            replayer.begin_checkpoint_if_due(self.get_checkpoint_interval_bytes());
+        if pipeline.import_stager.get_backlog_bytes() > 0 {
+            result = result.with_wake_up(Stage::Import);
         }
-        if self.pipeline.is_checkpoint_requested.swap(false, SeqCst) {
-            replayer.begin_checkpoint();
-        }
-        if replayer.take_background_work_flag() {
-            result = result.with_wake_up(Stage::Flush);
-        }
-        Ok(result)
-    }
-
-    /// Returns whether there were any frames.
-    fn replay_frames(&self, applier: &mut Applier) -> Result<bool, StorageError> {
-        let stop_lsn = applier.view_requests.front().map(|request| request.0);
-        let batches = self.take_committed_frames(stop_lsn);
-        let Some(last_batch) = batches.last() else {
-            return Ok(false);
-        };
-        applier.replayer.apply_batches(&batches)?;
-        applier.unpublished_step = Some(ReplayedStep {
-            last_lsn: last_batch.get_last().lsn,
-            skips_view_request: last_batch.is_empty(),
-        });
-        let length: usize = batches.iter().map(FrameBatch::get_length).sum();
-        self.pipeline
-            .unapplied_bytes
-            .fetch_sub(length as u64, SeqCst);
-        Ok(true)
-    }
-
-    /// Exposes the replayed frames and releases their replies, if the witness covers all of them.
-    /// Returns whether it did.
-    fn publish_replayed_frames(&self, applier: &mut Applier) -> bool {
-        let Applier {
-            replayer,
-            view_requests,
-            unpublished_step,
-        } = applier;
-        let is_witnessed =
-            |step: &mut ReplayedStep| step.last_lsn <= self.log.get_durable_position().lsn;
-        let Some(step) = unpublished_step.take_if(is_witnessed) else {
-            return false;
-        };
-        let pipeline = &self.pipeline;
-        replayer.publish();
-        if let Some(imports) = replayer.take_changed_imports() {
-            pipeline.staged_imports.store(Arc::new(imports));
-        }
-        let expiry_lsn = replayer.get_state().commit_ids.expiry_lsn;
-        self.commit_ids.set_expiry_lsn(expiry_lsn);
-        self.applied_lsn.publish_lsn(step.last_lsn);
-        self.send_completions();
-        let skipped_request = view_requests.pop_front_if(|_| step.skips_view_request);
-        let reached_requests =
-            std::iter::from_fn(|| view_requests.pop_front_if(|request| request.0 <= step.last_lsn));
-        for (_, sender) in skipped_request.into_iter().chain(reached_requests) {
-            // An error means that the client has disconnected.
-            let _ = sender.send(self.store.get_view());
-        }
-        true
+        result = self.add_staging_wake_ups(result);
+        let step = applier.finish_step(&batches, begins_checkpoint);
+        pipeline.replayed.lock().push_back(step);
+        Ok(result.with_wake_up(Stage::Publish))
     }
 
     /// Returns whether replay must wait for flushes and merges.
@@ -137,9 +142,9 @@ impl Database {
         }
     }
 
-    /// Returns the frames for one step. They end at `stop_lsn` at the latest. The last batch is
+    /// Returns the frames after `replayed_lsn` for one step. They end at `stop_lsn` at the latest. The last batch is
     /// empty if the LSNs jump past it.
-    fn take_committed_frames(&self, stop_lsn: Option<Lsn>) -> Vec<FrameBatch> {
+    fn take_committed_frames(&self, replayed_lsn: Lsn, stop_lsn: Option<Lsn>) -> Vec<FrameBatch> {
         let (mut batches, mut length) = (Vec::new(), 0);
         let pipeline = &self.pipeline;
         // Set before the condition is read, so that no wake-up is lost.
@@ -148,26 +153,19 @@ impl Database {
             return batches;
         }
         pipeline.is_apply_stalled.store(false, SeqCst);
-        // A step is published as a whole, so its frames must not wait for different witnesses.
-        let witness_lsns = [
-            self.log.get_durable_position().lsn,
-            pipeline.next_witness_lsn.load(SeqCst),
-        ];
-        let applied_lsn = self.get_applied_lsn();
-        let witness_lsn = witness_lsns.into_iter().find(|&lsn| lsn > applied_lsn);
-        let has_same_witness =
-            |batch: &mut FrameBatch| witness_lsn.is_none_or(|lsn| batch.get_previous().lsn < lsn);
+        if pipeline.replayed.lock().len() >= MAX_UNPUBLISHED_STEP_COUNT {
+            return batches;
+        }
         let mut queue = pipeline.committed.lock();
-        let unapplied_bytes = pipeline.get_unapplied_bytes() as usize;
-        let step_bytes = (unapplied_bytes / 2).clamp(MIN_APPLY_STEP_BYTES, MAX_APPLY_STEP_BYTES);
-        while length < step_bytes
-            && let Some(batch) = queue.pop_front_if(has_same_witness)
+        let end_lsn = self.find_step_end(replayed_lsn);
+        while length < APPLY_STEP_BYTES
+            && let Some(batch) = queue.pop_front_if(|batch| batch.get_previous().lsn < end_lsn)
         {
-            let (mut step, mut rest) = batch.split_at_length(step_bytes);
+            let (mut step, mut rest) = batch.split_at_length(APPLY_STEP_BYTES);
             length += step.get_length();
             if let Some(stop_lsn) = stop_lsn.filter(|&lsn| lsn <= step.get_last().lsn) {
                 (step, rest) = batch.split_after(stop_lsn);
-                length = step_bytes;
+                length = APPLY_STEP_BYTES;
             }
             if !rest.is_empty() {
                 queue.push_front(rest);
@@ -176,4 +174,18 @@ impl Database {
         }
         batches
     }
+
+    /// Returns the last LSN that is certain to be witnessed together with the frame after
+    /// `replayed_lsn`. A step is published as a whole, so it must not wait for a later witness.
+    fn find_step_end(&self, replayed_lsn: Lsn) -> Lsn {
+        let durable_lsn = self.log.get_durable_position().lsn;
+        let mut end_lsns = self.pipeline.group_end_lsns.lock();
+        while end_lsns.pop_front_if(|lsn| *lsn <= durable_lsn).is_some() {}
+        let mut lsns = [&durable_lsn].into_iter().chain(&*end_lsns).copied();
+        lsns.find(|&lsn| lsn > replayed_lsn).unwrap_or(replayed_lsn)
+    }
+}
+
+fn count_frame_bytes(batches: &[FrameBatch]) -> u64 {
+    batches.iter().map(|batch| batch.get_length() as u64).sum()
 }

@@ -1,30 +1,35 @@
-//! The stages that a frame passes: sequence, write, witness and apply.
+//! The stages that a frame passes: sequence, write, witness, apply and publish.
 //!
 //! Each stage owns its state behind a mutex and hands over through a queue, so group `n + 1` is
-//! written while group `n` is witnessed and replayed. A step takes whatever has arrived since the
+//! written and replayed while group `n` is witnessed. A step takes whatever has arrived since the
 //! last one, and returns the stages that it has given work.
 
 mod apply;
+mod awaited_lsns;
+mod import;
+mod publish;
 mod role;
 mod sequence;
 mod witness;
 mod write;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use waybill_vfs::StorageError;
-use waybill_wal::{FrameBatch, Log, LogPosition, LogWriter, OpenedLog, SyncedGroup, WitnessWriter};
+use waybill_wal::{
+    FrameBatch, Log, LogPosition, LogWriter, Lsn, OpenedLog, SyncedGroup, WitnessWriter,
+};
 
 use self::apply::Applier;
+use self::publish::ReplayedSteps;
 pub(crate) use self::role::Role;
 use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
 use crate::quorum_gate::QuorumGate;
-use crate::replay::{Replayer, StagedImports};
+use crate::replay::{ImportStager, Replayer};
 use crate::{Database, DatabaseOptions};
 
 /// Frames that wait for the log writer.
@@ -32,6 +37,8 @@ pub(crate) struct AppendQueue {
     batches: Vec<FrameBatch>,
     /// The last frame ever appended.
     pub position: LogPosition,
+    /// The LSNs that readers wait for.
+    awaited_lsns: BTreeSet<Lsn>,
 }
 
 /// The stages' states and the queues between them, in the order in which they may be locked.
@@ -42,22 +49,23 @@ pub(crate) struct Pipeline {
     /// With the time of its last write.
     witness: Mutex<(WitnessWriter, Duration)>,
     pub applier: Mutex<Applier>,
+    replayed: Mutex<ReplayedSteps>,
 
     pub submissions: Mutex<VecDeque<Submission>>,
     load_request: Mutex<Option<LoadRequest>>,
     pub appended: Mutex<AppendQueue>,
     synced: Mutex<Vec<SyncedGroup>>,
     pub gate: Mutex<QuorumGate>,
-    /// Synced, and committed once they are witnessed.
+    /// The write stage has taken them, and they are committed once they are witnessed.
     committed: Mutex<VecDeque<FrameBatch>>,
+    /// The last LSN of each group that may not be witnessed yet, in ascending order.
+    group_end_lsns: Mutex<VecDeque<Lsn>>,
     /// By ascending LSN.
     pub completions: Mutex<VecDeque<Completion>>,
 
     pub prefetch_pins: PrefetchPins,
     pub read_set_budget: Arc<ReadSetBudget>,
-    pub staged_imports: ArcSwap<StagedImports>,
-    /// The LSN of the last witness whose write has begun.
-    next_witness_lsn: AtomicU64,
+    pub import_stager: Arc<ImportStager>,
     /// The length of all frames appended since the start, and of those that are not yet applied.
     appended_bytes: AtomicU64,
     unapplied_bytes: AtomicU64,
@@ -84,22 +92,24 @@ impl Pipeline {
         let appended = AppendQueue {
             batches: Vec::new(),
             position: log.report.last,
+            awaited_lsns: BTreeSet::new(),
         };
         Self {
             sequencer: Mutex::default(),
             writer: Mutex::new(log.writer),
             witness: Mutex::new((log.witness, Duration::ZERO)),
+            import_stager: replayer.get_import_stager().clone(),
             applier: Mutex::new(Applier::new(replayer)),
+            replayed: Mutex::default(),
             submissions: Mutex::default(),
             load_request: Mutex::default(),
             read_set_budget: ReadSetBudget::new(options.get_memory_plan().get_read_set_bytes()),
             appended: Mutex::new(appended),
             synced: Mutex::default(),
             committed: Mutex::default(),
-            next_witness_lsn: AtomicU64::new(0),
+            group_end_lsns: Mutex::default(),
             completions: Mutex::default(),
             prefetch_pins: PrefetchPins::default(),
-            staged_imports: ArcSwap::default(),
             appended_bytes: AtomicU64::new(0),
             role: Mutex::default(),
             unapplied_bytes: gate.get_held_bytes().into(),
@@ -149,12 +159,15 @@ impl Pipeline {
         let (mut writer, mut witness) = (self.writer.lock(), self.witness.lock());
         log.cut(position, &mut writer, &mut witness.0)?;
         let applier = self.applier.lock();
+        let replayed = self.replayed.lock();
         self.appended.lock().position = position;
-        self.next_witness_lsn.store(position.lsn, SeqCst);
+        self.group_end_lsns.lock().clear();
         let mut gate = self.gate.lock();
         let released = std::mem::take(&mut *self.committed.lock());
         *gate = gate.rewind(applier.replayer.get_state(), &released, position.lsn);
-        self.unapplied_bytes.store(gate.get_held_bytes(), SeqCst);
+        let replayed_bytes: u64 = replayed.iter().map(|step| step.frame_bytes).sum();
+        self.unapplied_bytes
+            .store(replayed_bytes + gate.get_held_bytes(), SeqCst);
         self.release_frames(&mut gate);
         Ok(())
     }

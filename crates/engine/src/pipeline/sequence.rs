@@ -63,14 +63,14 @@ impl Database {
         }
         let (mut submissions, mut has_backlog) = pipeline.take_submissions();
         let mut result = StepResult::from_input(!submissions.is_empty());
+        let was_empty = pipeline.get_unapplied_bytes() == 0;
         let input = SequencerInput {
             now: self.clock.get_monotonic_time(),
             unix_time: self.clock.get_unix_time(),
             applied_lsn: self.get_applied_lsn(),
             commit_id_expiry_lsn: self.commit_ids.get_expiry_lsn(),
-            unapplied_bytes: pipeline.get_unapplied_bytes() as usize,
             disk_refusal: self.get_disk_refusal(),
-            staged_imports: &pipeline.staged_imports.load(),
+            import_stager: &pipeline.import_stager,
             prefetch_pins: &pipeline.prefetch_pins,
             options: &self.options,
         };
@@ -103,7 +103,7 @@ impl Database {
         if first_lsn.is_some_and(|lsn| lsn <= self.get_applied_lsn()) {
             self.send_completions();
         }
-        result.is_inline = input.unapplied_bytes == 0 && appended_bytes <= MAX_INLINE_BYTES;
+        result.is_inline = was_empty && appended_bytes <= MAX_INLINE_BYTES;
         if result.has_worked && !result.is_inline {
             let pressure = self.store.get_pressure();
             result.delay = get_sequencer_delay(appended_bytes, pressure, has_backlog);

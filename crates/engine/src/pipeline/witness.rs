@@ -1,10 +1,8 @@
 //! The witness stage: records which frames are synced, and which of them are committed.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use waybill_vfs::StorageError;
-use waybill_wal::SyncedGroup;
 
 use crate::{Database, Stage, StepResult};
 
@@ -36,18 +34,15 @@ impl Database {
             return Ok(StepResult::default());
         }
         *recorded_at = now;
-        if let Some(batch) = groups.iter().flat_map(SyncedGroup::get_batches).last() {
-            self.pipeline
-                .next_witness_lsn
-                .store(batch.get_last().lsn, SeqCst);
-        }
         let position = witness.record_with_quorum(&groups, quorum_lsn)?;
         self.durable_lsn.send_replace(position.lsn);
         let mut gate = self.pipeline.gate.lock();
         gate.record_stored_quorum(witness.get_quorum_lsn());
         // Retiring the last synchronous membership opens the gate.
-        self.pipeline.release_frames(&mut gate);
-        let mut result = StepResult::from_work(true).with_wake_up(Stage::Apply);
+        let mut result = StepResult::from_work(true).with_wake_up(Stage::Publish);
+        if self.pipeline.release_frames(&mut gate) {
+            result = result.with_wake_up(Stage::Apply);
+        }
         result.has_taken_input = !groups.is_empty();
         Ok(result)
     }

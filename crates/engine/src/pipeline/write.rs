@@ -2,7 +2,7 @@
 
 use waybill_vfs::StorageError;
 
-use crate::runtime::policy::get_follower_group_delay;
+use crate::runtime::policy::FOLLOWER_GROUP_INTERVAL;
 use crate::{Database, Stage, StepResult};
 
 impl Database {
@@ -14,17 +14,16 @@ impl Database {
         }
         writer.set_deferrable(!self.is_sync_awaited());
         let start_time = self.clock.get_monotonic_time();
+        self.begin_replay(&batches);
         let group = writer.write_group(&batches)?;
-        let mut gate = self.pipeline.gate.lock();
-        gate.hold(group.get_batches().iter().cloned());
-        self.pipeline.release_frames(&mut gate);
-        drop(gate);
         self.pipeline.synced.lock().push(group);
-        let mut result = StepResult::from_input(true)
-            .with_wake_up(Stage::Witness)
-            .with_wake_up(Stage::Apply);
+        let mut result = StepResult::from_input(true).with_wake_up(Stage::Witness);
+        if !self.pipeline.committed.lock().is_empty() {
+            result = result.with_wake_up(Stage::Apply);
+        }
         if !self.is_sync_awaited() && self.has_pipeline_capacity() {
-            result.delay = get_follower_group_delay(self.clock.get_monotonic_time() - start_time);
+            let write_time = self.clock.get_monotonic_time() - start_time;
+            result.delay = FOLLOWER_GROUP_INTERVAL.saturating_sub(write_time);
         }
         Ok(result)
     }

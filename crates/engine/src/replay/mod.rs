@@ -8,30 +8,30 @@
 
 mod chain;
 mod commit_times;
+mod imports;
 mod state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use waybill_store::{KeyPrefix, RowWrite, StagedView, StoreWriter, TableOptions};
+use waybill_store::{KeyPrefix, Publication, RowWrite, StoreWriter, TableOptions};
 use waybill_vfs::StorageError;
 use waybill_wal::{Frame, FrameBatch, LogPosition, Lsn};
 
 use crate::LoggedMembership;
 use crate::catalog::Catalog;
 use crate::commit_ids::CommitIdWriter;
-use crate::format::payload::{ChainSummary, CommitHeader, EpochHeader, Payload};
+use crate::format::payload::{CommitHeader, EpochHeader, Payload};
 use crate::format::reader::RecordReader;
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
 use crate::format::{Decoder, FormatError};
-use chain::{Chain, LargeCommit, StagedImport};
+use chain::{Chain, LargeCommit};
 pub use commit_times::CommitTimes;
+use imports::Chunk;
+pub use imports::{ImportStager, MAX_STAGING_BACKLOG_BYTES};
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
-
-/// The staged frames of each open import, by import id.
-pub type StagedImports = BTreeMap<Lsn, (ChainSummary, StagedView)>;
 
 /// Rows of consecutive commits, collected so that the store can overlap their cache misses.
 #[derive(Default)]
@@ -57,9 +57,9 @@ pub struct Replayer {
     position: LogPosition,
     /// The imports that were open at the checkpoint from which replay started.
     checkpoint_imports: Vec<Lsn>,
-    imports: BTreeMap<Lsn, StagedImport>,
-    has_changed_imports: bool,
-    has_spilled_import: bool,
+    /// The replayed frames of each open import. `stager` has their rows.
+    imports: BTreeMap<Lsn, Chain>,
+    stager: Arc<ImportStager>,
     large_commit: Option<LargeCommit>,
     bytes_since_checkpoint: u64,
     /// Names the log in errors.
@@ -75,14 +75,13 @@ impl Replayer {
         log_directory: PathBuf,
     ) -> Self {
         Self {
+            stager: Arc::new(ImportStager::new(writer.get_store().clone())),
             writer,
             id_writer,
             state: metadata.state,
             position: metadata.replay_after,
             checkpoint_imports: metadata.open_imports,
             imports: BTreeMap::new(),
-            has_changed_imports: false,
-            has_spilled_import: false,
             large_commit: None,
             bytes_since_checkpoint: 0,
             log_directory,
@@ -91,6 +90,10 @@ impl Replayer {
 
     pub fn get_state(&self) -> &ReplayState {
         &self.state
+    }
+
+    pub fn get_import_stager(&self) -> &Arc<ImportStager> {
+        &self.stager
     }
 
     /// Applies `batches` invisibly. After an error, the replayer must not be used.
@@ -105,10 +108,10 @@ impl Replayer {
         Ok(())
     }
 
-    /// Makes the state at the last applied commit visible.
-    pub fn publish(&mut self) {
+    /// Returns the state at the last applied commit.
+    pub fn prepare_publication(&mut self) -> Publication<Catalog> {
         self.writer
-            .publish(self.state.commit_lsn, &self.state.catalog);
+            .prepare_publication(self.state.commit_lsn, &self.state.catalog)
     }
 
     fn apply_batch<'a>(
@@ -138,28 +141,15 @@ impl Replayer {
         Ok(())
     }
 
-    /// Returns the open imports if any of them changed since the last call.
-    pub fn take_changed_imports(&mut self) -> Option<StagedImports> {
-        std::mem::take(&mut self.has_changed_imports).then(|| {
-            let imports = self.imports.iter();
-            imports
-                .map(|(&id, import)| (id, (import.chain.summary, import.staging.get_view())))
-                .collect()
-        })
-    }
-
-    /// Starts a checkpoint if memory use or the log since the last one calls for it.
-    pub fn begin_checkpoint_if_due(&mut self, interval_bytes: u64) {
+    /// Returns whether memory use or the log since the last checkpoint calls for another one.
+    pub fn is_checkpoint_due(&self, interval_bytes: u64) -> bool {
         let is_restaging = self.position != self.state.position;
-        if !is_restaging
+        !is_restaging
             && (self.writer.is_checkpoint_due() || self.bytes_since_checkpoint >= interval_bytes)
-        {
-            self.begin_checkpoint();
-        }
     }
 
-    /// Starts a checkpoint of the published state.
-    pub fn begin_checkpoint(&mut self) {
+    /// As [`Self::prepare_publication`], but publishing also starts a checkpoint of that state.
+    pub fn prepare_checkpoint(&mut self) -> Publication<Catalog> {
         let mut state = self.state.clone();
         if let Some(commit) = &self.large_commit {
             state.position = commit.chain.previous;
@@ -169,22 +159,19 @@ impl Replayer {
                 .imports
                 .values()
                 .next()
-                .map_or(state.position, |import| import.chain.previous),
+                .map_or(state.position, |import| import.previous),
             open_imports: self.imports.keys().copied().collect(),
             state,
         };
-        self.writer.begin_checkpoint(metadata.encode());
         self.bytes_since_checkpoint = 0;
+        let (lsn, catalog) = (self.state.commit_lsn, &self.state.catalog);
+        self.writer
+            .prepare_checkpoint(lsn, catalog, metadata.encode())
     }
 
     /// Speeds up the scans that pass many deleted rows. Returns whether there was any work.
-    pub fn cover_gaps(&mut self) -> bool {
-        self.writer.cover_gaps()
-    }
-
-    /// Returns whether the store has new data to flush since the last call.
-    pub fn take_background_work_flag(&mut self) -> bool {
-        self.writer.take_background_work_flag() | std::mem::take(&mut self.has_spilled_import)
+    pub fn coalesce_tombstones(&mut self) -> bool {
+        self.writer.coalesce_tombstones()
     }
 
     /// Handles a frame that the checkpoint covers: only the imports that it lists are staged.
@@ -202,7 +189,7 @@ impl Replayer {
             Payload::ImportChunk { import_id, chunk }
                 if self.checkpoint_imports.contains(&import_id) =>
             {
-                self.stage_import_chunk(frame, import_id, chunk)
+                self.queue_import_chunk(frame, import_id, chunk)
             }
             _ => Ok(()),
         }
@@ -235,9 +222,12 @@ impl Replayer {
             Payload::Barrier => {}
             Payload::ImportBegin => self.begin_import(frame),
             Payload::ImportChunk { import_id, chunk } => {
-                self.stage_import_chunk(frame, import_id, chunk)?;
+                self.queue_import_chunk(frame, import_id, chunk)?;
             }
-            Payload::ImportAbort { import_id } => drop(self.close_import(import_id)?),
+            Payload::ImportAbort { import_id } => {
+                self.close_import(import_id)?;
+                self.stager.abort_import(import_id);
+            }
         }
         Ok(())
     }
@@ -249,38 +239,37 @@ impl Replayer {
         self.state.commit_times.begin_epoch();
         self.state.commit_ids.retention_ms = header.commit_id_retention_ms;
         self.large_commit = None;
-        self.imports.clear();
-        self.has_changed_imports = true;
+        for import_id in std::mem::take(&mut self.imports).into_keys() {
+            self.stager.abort_import(import_id);
+        }
     }
 
     fn begin_import(&mut self, frame: &Frame<'_>) {
-        let import = StagedImport::new(
-            self.position,
-            frame,
-            self.writer.get_store().begin_staging(),
-        );
-        self.imports.insert(frame.lsn, import);
-        self.has_changed_imports = true;
+        let chain = Chain::new(self.position, frame);
+        self.stager.begin_import(chain.summary);
+        self.imports.insert(frame.lsn, chain);
     }
 
-    fn stage_import_chunk(
+    fn queue_import_chunk(
         &mut self,
         frame: &Frame<'_>,
         import_id: u64,
         chunk: &[u8],
     ) -> Result<(), FormatError> {
-        self.has_changed_imports = true;
-        let import = self.imports.get_mut(&import_id);
-        let import = import.ok_or_else(|| reject_unknown_import(import_id))?;
-        self.has_spilled_import |=
-            import.stage_chunk(frame, chunk, &self.state.catalog, self.writer.get_store())?;
-        Ok(())
+        let chain = self.imports.get_mut(&import_id);
+        let chain = chain.ok_or_else(|| reject_unknown_import(import_id))?;
+        chain.summary.add_frame(frame.get_position());
+        self.stager.push_chunk(Chunk {
+            records: chunk.to_vec(),
+            catalog: self.state.catalog.clone(),
+            summary: chain.summary,
+            lsn: frame.lsn,
+        })
     }
 
-    fn close_import(&mut self, import_id: u64) -> Result<StagedImport, FormatError> {
-        self.has_changed_imports = true;
-        let import = self.imports.remove(&import_id);
-        import.ok_or_else(|| reject_unknown_import(import_id))
+    fn close_import(&mut self, import_id: u64) -> Result<Chain, FormatError> {
+        let chain = self.imports.remove(&import_id);
+        chain.ok_or_else(|| reject_unknown_import(import_id))
     }
 
     #[inline]
@@ -294,10 +283,11 @@ impl Replayer {
         let chunks = self.large_commit.as_ref().map(|commit| &commit.chain);
         Chain::check_summary(chunks, header.chunks)?;
         if let Some(summary) = header.import {
-            let import = self.close_import(summary.first_lsn)?;
-            Chain::check_summary(Some(&import.chain), header.import)?;
+            let chain = self.close_import(summary.first_lsn)?;
+            Chain::check_summary(Some(&chain), header.import)?;
+            let staging = self.stager.finish_import(summary.first_lsn)?;
             pending.write_to(&mut self.writer);
-            self.writer.commit_staging(import.finish()?, lsn);
+            self.writer.commit_staging(staging, lsn);
         }
         if let Some(commit) = self.large_commit.take() {
             pending.write_to(&mut self.writer);

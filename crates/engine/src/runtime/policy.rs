@@ -11,11 +11,9 @@ const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// The rate to which a primary is slowed at a pressure of 0.8. It falls to zero as that nears 1.
 const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
 const MAX_THROTTLE_SECONDS: f64 = 0.5;
-/// The time between a follower's groups is this multiple of a group's write time, within the
-/// bounds. No reply waits for them, and each takes six requests from a device that may be shared.
-const FOLLOWER_GROUP_INTERVAL_RATIO: u32 = 10;
-const MIN_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
+/// The time between a follower's groups while no reader waits for one. Each takes six requests from
+/// a device that may be shared.
+pub const FOLLOWER_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// From this pressure on, bulk requests no longer take turns. On a saturated device, one request at
 /// a time is too slow even without idle time.
 const UNPACED_PRESSURE: f64 = 0.25;
@@ -35,13 +33,6 @@ pub fn get_sequencer_delay(appended_bytes: u64, pressure: f64, has_backlog: bool
     } else {
         delay.max(SEQUENCER_POLL_INTERVAL)
     }
-}
-
-/// Returns the pause after a group that no reply waits for, and whose write took `write_time`.
-pub fn get_follower_group_delay(write_time: Duration) -> Duration {
-    (FOLLOWER_GROUP_INTERVAL_RATIO * write_time)
-        .clamp(MIN_FOLLOWER_GROUP_INTERVAL, MAX_FOLLOWER_GROUP_INTERVAL)
-        .saturating_sub(write_time)
 }
 
 /// Returns the idle time after each bulk request as a multiple of its duration, or `None` if bulk
@@ -65,14 +56,6 @@ mod tests {
         ] {
             let delay = get_sequencer_delay(300_000, pressure, has_backlog);
             assert_eq!(delay.as_micros(), expected_us, "pressure={pressure}");
-        }
-    }
-
-    #[test]
-    fn follower_group_interval_is_bounded() {
-        for (write_us, expected_us) in [(100, 9900), (1500, 13_500), (5000, 15_000), (30_000, 0)] {
-            let delay = get_follower_group_delay(Duration::from_micros(write_us));
-            assert_eq!(delay.as_micros(), expected_us, "write_us={write_us}");
         }
     }
 

@@ -27,6 +27,11 @@ impl EventCount {
         self.counts.lock().notification_count
     }
 
+    pub fn notify_all(&self) {
+        self.counts.lock().notification_count += 1;
+        self.changed.notify_all();
+    }
+
     pub fn wait_for_change(&self, seen_count: u64, timeout: Duration) {
         let is_unchanged = |counts: &mut Counts| counts.notification_count == seen_count;
         self.changed
@@ -45,19 +50,20 @@ impl EventCount {
     }
 }
 
-/// One event count per stage.
 #[derive(Debug, Default)]
-pub struct Signals([EventCount; Stage::ALL.len()]);
+pub struct Signals {
+    stages: [EventCount; Stage::ALL.len()],
+    /// Ends the pause of the write stage, which new frames alone do not.
+    pub sync_requests: EventCount,
+}
 
 impl Signals {
     pub fn get_event_count(&self, stage: Stage) -> &EventCount {
-        &self.0[stage as usize]
+        &self.stages[stage as usize]
     }
 
     pub fn wake_stage(&self, stage: Stage) {
-        let event_count = self.get_event_count(stage);
-        event_count.counts.lock().notification_count += 1;
-        event_count.changed.notify_all();
+        self.get_event_count(stage).notify_all();
     }
 
     pub fn wake_stages(&self, stages: impl IntoIterator<Item = Stage>) {

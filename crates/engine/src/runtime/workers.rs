@@ -1,7 +1,8 @@
 //! Runs the stages of a database on threads.
 //!
 //! Under load each stage of the pipeline has its own thread, so that they overlap. A lone commit
-//! instead passes all of them on the sequencer's thread.
+//! instead passes all of them on the sequencer's thread. [`Stage::Publish`] has no thread: it runs on
+//! the one that has completed the replay or the witness.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -45,6 +46,7 @@ impl Database {
         };
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let (flush_count, compact_count) = (core_count.min(4), (core_count / 2).clamp(2, 4));
+        let import_count = (core_count / 4).clamp(1, 4);
         let (urgent, deferrable) = (
             Background(BACKGROUND_NICENESS / 2),
             Background(BACKGROUND_NICENESS),
@@ -56,6 +58,7 @@ impl Database {
             ("write", 1, Pipeline, Stage::Write, run_step),
             ("witness", 1, Pipeline, Stage::Witness, run_step),
             ("apply", 1, Pipeline, Stage::Apply, run_step),
+            ("import", import_count, Background(0), Stage::Import, run_step),
             ("maintain", 1, Foreground, Stage::Maintain, run_maintenance_step),
             ("check-disk", 1, Foreground, Stage::CheckDisk, run_disk_check_step),
             ("pace", 1, Foreground, Stage::Maintain, run_pacing_step),
@@ -125,19 +128,24 @@ fn get_wait_time(has_worked: bool) -> Duration {
 }
 
 fn run_step(database: &Database, stage: Stage) -> Result<Duration, StorageError> {
+    let sync_requests = &database.signals.sync_requests;
+    let seen_count = (stage == Stage::Write).then(|| sync_requests.get_count());
     let mut result = database.run_step_without_wake_ups(stage)?;
     while let Some(stage) = result.wake_ups.next() {
-        if result.is_inline && matches!(stage, Stage::Write | Stage::Witness | Stage::Apply) {
+        let is_pipeline_stage = matches!(stage, Stage::Write | Stage::Witness | Stage::Apply);
+        if stage == Stage::Publish || (result.is_inline && is_pipeline_stage) {
             let inline_result = database.run_step_without_wake_ups(stage)?;
             result.wake_ups.extend(inline_result.wake_ups);
-            result
-                .wake_ups
-                .extend(inline_result.has_taken_input.then_some(stage));
+            let may_have_input = is_pipeline_stage && inline_result.has_taken_input;
+            result.wake_ups.extend(may_have_input.then_some(stage));
         } else {
             database.signals.wake_stage(stage);
         }
     }
-    thread::sleep(result.delay);
+    match seen_count.filter(|_| !result.delay.is_zero()) {
+        Some(seen_count) => sync_requests.wait_for_change(seen_count, result.delay),
+        None => thread::sleep(result.delay),
+    }
     Ok(get_wait_time(result.has_worked))
 }
 

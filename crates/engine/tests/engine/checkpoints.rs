@@ -14,7 +14,7 @@ fn replayed_commit_reaches_no_reader_reply_or_checkpoint_before_its_witness() {
     assert!(primary.run_stages(&[Stage::Apply]), "replay has not begun");
     let mut view = database.request_view(lsn).unwrap();
     drop(database.request_checkpoint());
-    while primary.run_stages(&[Stage::Apply, Stage::Flush]) {}
+    while primary.run_stages(&[Stage::Apply, Stage::Publish, Stage::Flush]) {}
     assert!(commit.poll_reply().is_none() && view.try_recv().is_err());
     assert!(primary.list_rows().is_empty());
     assert!(database.get_applied_lsn() < lsn && database.get_checkpoint_lsn() < lsn);
@@ -24,6 +24,22 @@ fn replayed_commit_reaches_no_reader_reply_or_checkpoint_before_its_witness() {
     assert_eq!(view.try_recv().unwrap().get_lsn(), lsn);
     assert_eq!(primary.list_rows(), ["a="]);
     assert_eq!(database.get_checkpoint_lsn(), lsn);
+}
+
+#[test]
+fn witnessed_group_is_published_without_the_replayed_one_after_it() {
+    let primary = Primary::create();
+    let mut first = primary.submit("COMMIT - PUT t a 1 n 1 PUT t b 0");
+    primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Witness]);
+    let mut second = primary.submit("COMMIT - INCR t a n 1 DELETERANGE t b c");
+    primary.run_stages(&[Stage::Sequence, Stage::Write]);
+    assert!(primary.run_stages(&[Stage::Apply]) && primary.run_stages(&[Stage::Apply]));
+    primary.run_stages(&[Stage::Publish]);
+    assert!(first.poll_reply().is_some() && second.poll_reply().is_none());
+    assert_eq!(primary.list_rows(), ["a=1", "b="]);
+    primary.run_stages(&[Stage::Witness, Stage::Publish]);
+    assert!(second.poll_reply().is_some());
+    assert_eq!(primary.list_rows(), ["a=2"]);
 }
 
 #[test]

@@ -42,7 +42,7 @@ fn id_survives_stall_with_commits_pending() {
     let earlier_lsn = primary.commit("COMMIT earlier INCR t b n 1");
     let mut stalled = primary.submit(INCREMENT);
     for _ in 0..1000 {
-        primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply]);
+        primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply, Stage::Publish]);
         primary.clock.advance(5);
         primary.submit("COMMIT - DELETE t other");
     }

@@ -75,8 +75,8 @@ fn burst_between_two_measurements_stops_at_the_reserve() {
     primary.run_stages(&[Stage::CheckDisk]);
     let commit = generate_puts("k", 1000);
     let mut burst = primary.submit_batch(0, &[&*commit; 30]);
-    use Stage::{Apply, Load, Sequence, Witness, Write};
-    while primary.run_stages(&[Sequence, Load, Write, Witness, Apply]) {}
+    use Stage::{Apply, Load, Publish, Sequence, Witness, Write};
+    while primary.run_stages(&[Sequence, Load, Write, Witness, Apply, Publish]) {}
     let replies = burst.poll_replies().unwrap();
     let accepted_count = replies.partition_point(|reply| !reply.starts_with("TRYAGAIN"));
     assert!((3..=6).contains(&accepted_count), "{replies:?}");
@@ -145,7 +145,7 @@ fn background_error_is_cleared_once_its_stage_succeeds() {
     primary.commit("COMMIT - PUT t a 0");
     leave_free_bytes(&primary.disk, 0);
     drop(primary.database.request_checkpoint());
-    primary.run_stages(&[Stage::Apply]);
+    primary.run_stages(&[Stage::Apply, Stage::Publish]);
     while primary.database.run_stage(Stage::Flush).is_ok() {}
     primary.run_stages(&[Stage::Compact]);
     assert!(primary.database.get_background_error().is_some());

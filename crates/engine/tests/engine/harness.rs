@@ -122,7 +122,7 @@ impl Primary {
 
     pub fn take_checkpoint(&self) {
         drop(self.database.request_checkpoint());
-        self.run_stages(&[Stage::Apply]);
+        self.run_stages(&[Stage::Apply, Stage::Publish]);
         self.run_until_idle();
         assert_eq!(
             self.database.get_checkpoint_lsn(),

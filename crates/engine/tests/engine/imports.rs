@@ -1,8 +1,13 @@
 //! The life cycle of imports.
 
-use waybill_engine::{DatabaseOptions, Stage};
+use waybill_engine::{DatabaseOptions, Stage, compute_digest};
 
 use crate::harness::{Primary, generate_puts};
+
+const COMMIT_STAGES: [Stage; 5] = {
+    use Stage::{Apply, Publish, Sequence, Witness, Write};
+    [Sequence, Write, Witness, Apply, Publish]
+};
 
 #[test]
 fn import_is_ordered_by_its_commit_and_last_write_wins() {
@@ -55,11 +60,60 @@ fn small_commit_overtakes_queued_import_frames() {
     ));
     let mut import_commit = primary.submit(&format!("COMMIT - IMPORT {import_id} 1"));
     let mut small_commit = primary.submit("COMMIT - PUT t a 0");
-    primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Witness, Stage::Apply]);
+    primary.run_stages(&COMMIT_STAGES);
     assert!(small_commit.poll_reply().is_some() && part.poll_reply().is_none());
     primary.run_until_idle();
     assert!(import_commit.poll_reply().unwrap().parse::<u64>().is_ok());
     assert_eq!(primary.list_rows().len(), 3001);
+}
+
+#[test]
+fn only_the_commit_of_an_import_waits_for_its_staging() {
+    let primary = Primary::create();
+    let import_id = primary.commit("IMPORT.BEGIN");
+    let mut part = primary.submit(&format!("IMPORT.PART {import_id} 0 PUT t a 0"));
+    let mut import_commit = primary.submit(&format!("COMMIT - IMPORT {import_id} 1"));
+    let mut small_commit = primary.submit("COMMIT - PUT t b 0");
+    while primary.run_stages(&COMMIT_STAGES) {}
+    assert!(part.poll_reply().is_some() && small_commit.poll_reply().is_some());
+    assert_eq!(import_commit.poll_reply(), None);
+    assert!(primary.run_stages(&[Stage::Import]));
+    while primary.run_stages(&COMMIT_STAGES) {}
+    assert!(import_commit.poll_reply().is_some());
+    assert_eq!(primary.list_rows(), ["a=", "b="]);
+}
+
+/// The imports exceed the limit of the staging backlog, and the aborted one leaves queued chunks.
+#[test]
+fn follower_applies_imports_without_its_import_stage() {
+    let primary = Primary::create();
+    let value = "x".repeat(100_000);
+    let import_ids = [(); 3].map(|()| primary.commit("IMPORT.BEGIN"));
+    for index in 0..30 {
+        for id in import_ids {
+            primary.execute(&format!(
+                "IMPORT.PART {id} {index} PUT t {id}-{index} 1 s {value}"
+            ));
+        }
+    }
+    primary.commit(&format!("COMMIT - IMPORT {} 30", import_ids[2]));
+    primary.execute(&format!("IMPORT.ABORT {}", import_ids[1]));
+    primary.commit(&format!("COMMIT - IMPORT {} 30", import_ids[0]));
+    assert_eq!(primary.list_rows().len(), 60);
+
+    let follower = primary.open_empty_follower();
+    let mut cursor = primary.database.get_log().open_cursor(0).unwrap().unwrap();
+    while follower.get_applied_lsn() < primary.database.get_applied_lsn() {
+        follower.append_frames(cursor.read_batch(1 << 20).unwrap());
+        for stage in COMMIT_STAGES {
+            follower.run_stage(stage).unwrap();
+        }
+    }
+    assert_eq!(
+        compute_digest(&follower.get_view()).unwrap(),
+        compute_digest(&primary.database.get_view()).unwrap()
+    );
+    assert!(!follower.run_stage(Stage::Import).unwrap());
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn nothing_reveals_commit_before_its_witness() {
         "COMMIT.RESOLVE one",
     ];
     let mut pending = commands.map(|command| primary.submit(command));
-    while primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply]) {}
+    while primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply, Stage::Publish]) {}
     assert!(
         pending
             .iter_mut()

@@ -39,7 +39,14 @@ fn chain_open_across_checkpoint_survives_truncation_and_restart() {
     assert!((1..import_id).contains(&primary.database.get_log().get_start_position().lsn));
 
     primary.submit(&format!("COMMIT - IMPORT {import_id} 1"));
-    while primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Witness, Stage::Apply]) {}
+    while primary.run_stages(&[
+        Stage::Sequence,
+        Stage::Write,
+        Stage::Witness,
+        Stage::Apply,
+        Stage::Publish,
+        Stage::Import,
+    ]) {}
     assert_eq!(primary.database.get_checkpoint_lsn(), checkpoint_lsn);
     let digest = compute_digest(&primary.database.get_view()).unwrap();
 
@@ -74,7 +81,7 @@ fn checkpoint_request_does_not_repeat_the_error_of_an_earlier_flush() {
         .disk
         .set_capacity(Some(primary.disk.get_used_bytes()));
     let failing_request = pin!(primary.database.request_checkpoint());
-    primary.run_stages(&[Stage::Apply]);
+    primary.run_stages(&[Stage::Apply, Stage::Publish]);
     while let Ok(has_worked) = primary.database.run_stage(Stage::Flush) {
         assert!(has_worked, "the checkpoint fits on a full disk");
     }

@@ -168,14 +168,8 @@ impl Session<'_> {
             .into());
         }
         if database.get_applied_lsn() < min_lsn {
-            let mut applied_lsn = database.subscribe_applied();
-            let is_applied = async { applied_lsn.wait_for(|&lsn| lsn >= min_lsn).await.is_ok() };
-            if self
-                .transport
-                .wait_for(timeout(options.timeout, is_applied))
-                .await?
-                != Ok(true)
-            {
+            let wait = timeout(options.timeout, database.wait_for_applied_lsn(min_lsn));
+            if self.transport.wait_for(wait).await?.is_err() {
                 return Err(reject_unreached_lsn(&database, min_lsn, options.timeout).into());
             }
         }

@@ -50,7 +50,7 @@ impl Preemptor {
         // or truncate them.
         let excluded: &[Stage] = match random.random() {
             true => &[Stage::Witness],
-            false => &[Stage::Apply, Stage::Maintain],
+            false => &[Stage::Publish, Stage::Maintain],
         };
         let can_nest = |&stage: &Stage| {
             let is_reentrant = matches!(stage, Stage::Flush | Stage::Compact);

@@ -41,12 +41,14 @@ impl Task {
 }
 
 /// Each task with the limit on its scheduling weight.
-const TASKS: [(Task, u64); 15] = [
+const TASKS: [(Task, u64); 17] = [
     (Task::Stage(Stage::Sequence), 32),
     (Task::Stage(Stage::Load), 32),
     (Task::Stage(Stage::Write), 32),
     (Task::Stage(Stage::Witness), 32),
     (Task::Stage(Stage::Apply), 64),
+    (Task::Stage(Stage::Publish), 64),
+    (Task::Stage(Stage::Import), 32),
     (Task::Stage(Stage::Flush), 16),
     (Task::Stage(Stage::Compact), 16),
     (Task::Stage(Stage::CheckDisk), 8),

@@ -6,15 +6,14 @@ use crate::read::tombstone_spans::{MAX_SPAN_LENGTH, SpanReport};
 
 impl<S> StoreWriter<S> {
     /// Covers some of the ranges in which scans have passed many deleted rows with range
-    /// tombstones, and publishes those. No row changes. Returns whether there was any work. Panics if
-    /// there are unpublished writes.
-    pub fn cover_gaps(&mut self) -> bool {
+    /// tombstones. No row changes. Returns whether there was any work.
+    pub fn coalesce_tombstones(&mut self) -> bool {
         let mut total_length = 0;
         while total_length < MAX_SPAN_LENGTH
             && let Some(report) = self.store.span_queue.pop()
         {
             if total_length == 0 {
-                self.assert_is_published();
+                self.sequence_lsn = None;
                 self.sequence = self.sequence.next();
             }
             total_length += report.span.length;
@@ -27,10 +26,6 @@ impl<S> StoreWriter<S> {
                     self.sequence,
                 );
             }
-        }
-        if total_length > 0 {
-            let view = self.store.get_view();
-            self.publish(view.lsn, &view.schema);
         }
         total_length > 0
     }

@@ -33,8 +33,7 @@ impl<S> StoreWriter<S> {
             self.backlog
                 .add_expired_versions(&table.layers, previous_lsn..expiry_lsn);
         }
-        self.unpublished_edits
-            .push(Edit::SetExpiryLsn(id, expiry_lsn));
+        self.edits.push(Edit::SetExpiryLsn(id, expiry_lsn));
     }
 
     /// Must precede the operands of a staging. Adds at most one marker for each expiry.
@@ -59,7 +58,7 @@ impl<S> StoreWriter<S> {
             layer: Mutex::new(Layer::Run(marker)),
         };
         self.retire_active_layer(id);
-        self.unpublished_edits.push(Edit::AddLayer(Arc::new(slot)));
+        self.edits.push(Edit::AddLayer(Arc::new(slot)));
         self.backlog.staged_layer_count += 1;
     }
 }

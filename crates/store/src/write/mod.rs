@@ -2,7 +2,8 @@
 //!
 //! Memtable entries and range tombstones carry a sequence number, which increases with each new
 //! commit LSN, after each committed staging and after each publication. A view ignores entries above
-//! its own sequence number, and gets changes of structure only through [`StoreWriter::publish`].
+//! its own sequence number, and gets changes of structure only through a
+//! [`Publication`](publication::Publication).
 
 mod active_layer;
 mod checkpoint_backlog;
@@ -10,12 +11,11 @@ mod coalescing;
 mod expiry;
 pub(crate) mod flush;
 mod parallel_insert;
+pub(crate) mod publication;
 pub(crate) mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_entry::EntryValue;
 use waybill_memtable::Entry;
@@ -69,7 +69,7 @@ impl WriterTable {
     }
 }
 
-/// Applies commits to a store. They become visible with [`StoreWriter::publish`].
+/// Applies commits to a store. They become visible through [`StoreWriter::prepare_publication`].
 pub struct StoreWriter<S> {
     store: Arc<Store<S>>,
     tables: BTreeMap<TableId, WriterTable>,
@@ -77,13 +77,14 @@ pub struct StoreWriter<S> {
     sequence: SequenceNumber,
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
     sequence_lsn: Option<u64>,
-    unpublished_edits: Vec<Edit>,
-    /// The tables whose active layer has unpublished changes to its range tombstones.
+    /// The sequence number of the last prepared publication. The next three fields go into the next one.
+    prepared_sequence: SequenceNumber,
+    edits: Vec<Edit>,
+    /// The tables whose active layer has changed its range tombstones.
     range_deleted_tables: BTreeSet<TableId>,
-    /// Former active layers. They may be flushed only once their entries are published.
+    /// Full memtables. They may be flushed only once their entries are published.
     retired_memtables: Vec<OpenMemtable>,
     backlog: CheckpointBacklog,
-    has_background_work: bool,
 }
 
 impl<S> StoreWriter<S> {
@@ -108,11 +109,11 @@ impl<S> StoreWriter<S> {
             insert_threads: InsertThreads::default(),
             sequence: SequenceNumber::ZERO,
             sequence_lsn: None,
-            unpublished_edits: Vec::new(),
+            prepared_sequence: SequenceNumber::ZERO,
+            edits: Vec::new(),
             range_deleted_tables: BTreeSet::new(),
             retired_memtables: Vec::new(),
             backlog: CheckpointBacklog::default(),
-            has_background_work: false,
         }
     }
 
@@ -130,8 +131,7 @@ impl<S> StoreWriter<S> {
         assert!(previous.is_none(), "table {id} exists");
         let key_prefixes = &self.store.stagings.key_prefixes;
         key_prefixes.lock().insert(id, options.key_prefix);
-        self.unpublished_edits
-            .push(Edit::CreateTable(id, options, cache));
+        self.edits.push(Edit::CreateTable(id, options, cache));
     }
 
     /// Drops a table. Panics if it does not exist.
@@ -141,7 +141,7 @@ impl<S> StoreWriter<S> {
         assert!(previous.is_some(), "table {id} does not exist");
         self.store.stagings.key_prefixes.lock().remove(&id);
         self.range_deleted_tables.remove(&id);
-        self.unpublished_edits.push(Edit::DropTable(id));
+        self.edits.push(Edit::DropTable(id));
         self.backlog.has_dropped_table = true;
     }
 
@@ -170,55 +170,10 @@ impl<S> StoreWriter<S> {
         self.add_range_tombstone(table, from, before, sequence);
     }
 
-    /// Atomically makes all writes so far visible as the state at `lsn`.
-    pub fn publish(&mut self, lsn: u64, schema: &Arc<S>) {
-        for id in mem::take(&mut self.range_deleted_tables) {
-            let layer = self.tables[&id].active_layer.iter();
-            self.unpublished_edits
-                .extend(layer.map(ActiveLayer::create_range_tombstone_edit));
-        }
-        self.store
-            .update_view(Some((lsn, self.sequence, schema)), |state| {
-                for edit in self.unpublished_edits.drain(..) {
-                    state.apply_edit(edit);
-                }
-            });
-        self.sequence_lsn = None;
-        self.store
-            .unsealed_bytes
-            .store(self.backlog.memory_bytes, Relaxed);
-        for memtable in mem::take(&mut self.retired_memtables) {
-            self.seal_memtable(memtable);
-        }
-    }
-
     /// Returns whether the writes since the last checkpoint began call for another one.
     pub fn is_checkpoint_due(&self) -> bool {
         self.backlog
             .is_checkpoint_due(self.store.get_checkpoint_bytes())
-    }
-
-    /// Begins a checkpoint at the last published LSN, which [`Store::run_flush`] makes durable. It
-    /// may be skipped in favor of a later one. Panics if there are unpublished writes.
-    pub fn begin_checkpoint(&mut self, metadata: Vec<u8>) {
-        self.assert_is_published();
-        let view = self.store.get_view();
-        // The checkpoint is registered first, so that the flush of its last slot finds it.
-        self.store.state.lock().begin_checkpoint(view.lsn, metadata);
-        self.store.unsealed_bytes.store(0, Relaxed);
-        for table in self.tables.values_mut() {
-            if let Some(layer) = table.active_layer.take() {
-                table.sealed_sequence = self.sequence;
-                self.store.flush_queue.seal(layer.memtable);
-            }
-        }
-        self.backlog = CheckpointBacklog::default();
-        self.has_background_work = true;
-    }
-
-    /// Returns whether [`Store::run_flush`] has got new work since the last call.
-    pub fn take_background_work_flag(&mut self) -> bool {
-        mem::take(&mut self.has_background_work)
     }
 
     fn assign_sequence_number(&mut self, commit_lsn: u64) -> SequenceNumber {
@@ -226,15 +181,6 @@ impl<S> StoreWriter<S> {
             self.sequence = self.sequence.next();
         }
         self.sequence
-    }
-
-    fn assert_is_published(&self) {
-        let view = self.store.load_view();
-        assert!(
-            view.sequence == self.sequence && self.unpublished_edits.is_empty(),
-            "there are unpublished writes after LSN {}",
-            view.lsn
-        );
     }
 
     fn insert_entries(&mut self, table: TableId, entries: &[Entry<'_>]) {
@@ -268,8 +214,7 @@ impl<S> StoreWriter<S> {
             let queue = &self.store.flush_queue;
             let memtable =
                 queue.create_memtable(id, table.options.key_prefix, None, self.store.operator);
-            self.unpublished_edits
-                .push(Edit::AddLayer(memtable.slot.clone()));
+            self.edits.push(Edit::AddLayer(memtable.slot.clone()));
             ActiveLayer::new(memtable, table.cache.clone())
         });
         let result = modify(layer);
@@ -281,15 +226,9 @@ impl<S> StoreWriter<S> {
         let table = self.tables.get_mut(&id).expect("the table exists");
         table.sealed_sequence = self.sequence;
         if let Some(layer) = table.active_layer.take() {
-            self.unpublished_edits
-                .push(layer.create_range_tombstone_edit());
+            self.edits.push(layer.create_range_tombstone_edit());
             self.retired_memtables.push(layer.memtable);
         }
-    }
-
-    fn seal_memtable(&mut self, memtable: OpenMemtable) {
-        self.store.flush_queue.seal(memtable);
-        self.has_background_work = true;
     }
 }
 

@@ -212,7 +212,7 @@ impl<S> StoreWriter<S> {
                     continue;
                 }
                 self.backlog.memory_bytes += memory_bytes;
-                self.seal_memtable(memtable);
+                self.retired_memtables.push(memtable);
             } else {
                 // Replaying a staging that had to spill would take long.
                 self.backlog.memory_bytes += self.store.get_checkpoint_bytes();
@@ -223,7 +223,7 @@ impl<S> StoreWriter<S> {
                     .commit_import(filter, sequence);
             }
             self.retire_active_layer(slot.table);
-            self.unpublished_edits.push(Edit::AddLayer(slot.clone()));
+            self.edits.push(Edit::AddLayer(slot.clone()));
             self.backlog.staged_layer_count += 1;
         }
     }

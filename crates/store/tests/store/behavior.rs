@@ -1,6 +1,7 @@
 //! Single rules of the interface.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use waybill_faultfs::FaultFileSystem;
 use waybill_store::EntryValue;
@@ -135,7 +136,11 @@ fn checkpoint_can_repeat_lsn_with_new_metadata() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
     fixture.put_rows(0..10);
     for metadata in 0..10 {
-        fixture.writer.begin_checkpoint(vec![metadata]);
+        let model = Arc::new(fixture.model.clone());
+        fixture
+            .writer
+            .prepare_checkpoint(fixture.lsn, &model, vec![metadata])
+            .publish();
     }
     while fixture.store.run_flush().unwrap() {}
     let checkpoint = fixture.store.get_checkpoint();
@@ -143,12 +148,17 @@ fn checkpoint_can_repeat_lsn_with_new_metadata() {
 }
 
 #[test]
-#[should_panic(expected = "unpublished writes")]
-fn checkpoint_refuses_unpublished_writes() {
+#[should_panic(expected = "out of order")]
+fn publication_refuses_to_pass_an_earlier_one() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
-    fixture.put_rows(0..1);
-    fixture.write_row(TABLE, b"key", None);
-    fixture.writer.begin_checkpoint(Vec::new());
+    fixture.write_row(TABLE, b"first", None);
+    fixture.prepare_publication();
+    fixture.write_row(TABLE, b"second", None);
+    let model = Arc::new(fixture.model.clone());
+    fixture
+        .writer
+        .prepare_publication(fixture.lsn, &model)
+        .publish();
 }
 
 #[test]
@@ -228,7 +238,8 @@ fn scan_seeks_past_deleted_rows_that_an_earlier_scan_has_passed() {
         let mut fixture = create_store_with_span();
         assert!(count_rows(&fixture, reverse, IoMode::CacheOnly).is_err());
         assert_eq!(count_rows(&fixture, reverse, IoMode::Blocking).unwrap(), 2);
-        while fixture.writer.cover_gaps() {}
+        while fixture.writer.coalesce_tombstones() {}
+        fixture.publish();
         assert_eq!(count_rows(&fixture, reverse, IoMode::CacheOnly).unwrap(), 2);
 
         fixture.put_rows([5000]);
@@ -260,8 +271,9 @@ fn span_does_not_hide_row_that_was_written_after_its_scan() {
         let mut fixture = create_store_with_span();
         count_rows(&fixture, false, IoMode::Blocking).unwrap();
         write_row(&mut fixture);
-        assert!(fixture.writer.cover_gaps());
-        while fixture.writer.cover_gaps() {}
+        assert!(fixture.writer.coalesce_tombstones());
+        while fixture.writer.coalesce_tombstones() {}
+        fixture.publish();
         let view = fixture.store.get_view();
         let row = view
             .get(TABLE, &format_key(5000), IoMode::Blocking)

@@ -2,7 +2,7 @@
 //!
 //! The model is published as the schema, so each view carries the rows that it must have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
@@ -13,8 +13,9 @@ use rand::{Rng, SeedableRng};
 use waybill_faultfs::FaultFileSystem;
 use waybill_store::EntryValue;
 use waybill_store::{
-    Concatenation, IoMode, KeyPrefix, ReadError, RowWrite, ScanOptions, Store, StoreOptions,
-    StoreWriter, TableId, TableOptions, TableStatistics, View, create_store, read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, Publication, ReadError, RowWrite, ScanOptions, Store,
+    StoreOptions, StoreWriter, TableId, TableOptions, TableStatistics, View, create_store,
+    read_checkpoint,
 };
 use waybill_vfs::StorageError;
 
@@ -89,6 +90,8 @@ pub struct Fixture {
     pub options: StoreOptions,
     pub store: Arc<Store<Model>>,
     pub writer: StoreWriter<Model>,
+    /// The unpublished steps of the writer, oldest first.
+    publications: VecDeque<Publication<Model>>,
     /// Includes the unpublished commits.
     pub model: Model,
     pub lsn: u64,
@@ -135,6 +138,7 @@ impl Fixture {
             options,
             store,
             writer,
+            publications: VecDeque::new(),
             model: Model::clone(&model),
             lsn,
             checkpoint_models,
@@ -244,15 +248,35 @@ impl Fixture {
         self.publish();
     }
 
+    /// Ends a step of the writer. A later call of [`Self::publish`] makes it visible.
+    pub fn prepare_publication(&mut self) {
+        let model = Arc::new(self.model.clone());
+        let publication = self.writer.prepare_publication(self.lsn, &model);
+        self.publications.push_back(publication);
+    }
+
+    pub fn prepare_checkpoint(&mut self) {
+        let model = Arc::new(self.model.clone());
+        let metadata = self.lsn.to_le_bytes().into();
+        let publication = self.writer.prepare_checkpoint(self.lsn, &model, metadata);
+        self.publications.push_back(publication);
+        self.checkpoint_models.insert(self.lsn, model);
+    }
+
+    pub fn publish_oldest_step(&mut self) {
+        self.publications.pop_front().map(Publication::publish);
+    }
+
     pub fn publish(&mut self) {
-        self.writer.publish(self.lsn, &Arc::new(self.model.clone()));
+        self.prepare_publication();
+        while !self.publications.is_empty() {
+            self.publish_oldest_step();
+        }
     }
 
     pub fn begin_checkpoint(&mut self) {
+        self.prepare_checkpoint();
         self.publish();
-        let model = Arc::new(self.model.clone());
-        self.checkpoint_models.insert(self.lsn, model);
-        self.writer.begin_checkpoint(self.lsn.to_le_bytes().into());
     }
 
     pub fn complete_checkpoint(&mut self) {

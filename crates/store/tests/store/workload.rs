@@ -217,13 +217,15 @@ impl Workload {
             }
             (Some(table), 90..120) => self.stage_rows(table),
             (Some(table), 120..130) => self.end_staging(table),
-            (_, 130..145) => self.fixture.begin_checkpoint(),
+            (_, 130..138) => self.fixture.begin_checkpoint(),
+            (_, 138..145) => self.fixture.prepare_checkpoint(),
             (_, 145..160) => {
-                self.fixture.publish();
-                self.fixture.writer.cover_gaps();
+                self.fixture.writer.coalesce_tombstones();
+                self.fixture.prepare_publication();
             }
             (Some(table), 160..168) if is_expiring(table) => self.expire_rows(table),
             _ if self.fixture.writer.is_checkpoint_due() => self.fixture.begin_checkpoint(),
+            (_, 168..184) => self.fixture.publish_oldest_step(),
             _ => self.fixture.publish(),
         }
     }
