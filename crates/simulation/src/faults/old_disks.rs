@@ -130,9 +130,12 @@ impl FaultInjector {
     fn run_clone(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let disk = self.choose_snapshot(cluster, roles.target);
         cluster.run_for_up_to(100)?;
+        // A primary that restarts takes the follower count from its command line.
+        let stays_synchronous =
+            roles.membership.is_synchronous() && cluster.world.settings.failover != Some(0);
         // An asynchronous primary commits while it is cut off, and a clone that replaces it cannot
         // be told from a restart. So only a clone beside a reachable one must not take over.
-        if roles.is_target_asynchronous_primary() {
+        if roles.target == roles.primary && !stays_synchronous {
             cluster.start_clone(roles.target, disk, false);
             cluster.run_for_up_to(1500)?;
             return cluster.end_clone(roles.target, false);
@@ -159,7 +162,7 @@ impl FaultInjector {
         }
         cluster.run_for_up_to(1500)?;
         // Either of the two may be destroyed, so neither may become an asynchronous primary.
-        if roles.membership.is_synchronous() {
+        if stays_synchronous {
             self.run_accompanying_faults(cluster)?;
         }
         let keeps_clone = cluster.world.random.random();
