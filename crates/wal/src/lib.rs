@@ -9,6 +9,7 @@
 //! - [`Log`] and its cursors expose a frame only once a durable witness covers it.
 //! - A block that holds a witnessed frame is never written again until its segment is truncated.
 //! - Damage at or below the witness is an error. Only frames above it are ever trimmed.
+//! - Several groups, and several witnesses, can be in flight. Each counts only after all before it.
 //! - After a failed write or sync, the affected writer refuses all further work.
 //! - A writer whose file was deleted or replaced fails before its next write.
 //!
@@ -20,6 +21,7 @@ mod cursor;
 mod cut;
 mod frame;
 mod frame_volume;
+mod in_flight;
 mod linked_file;
 mod log;
 mod lz4;
@@ -42,6 +44,7 @@ pub use batch::{BatchBuilder, FrameBatch, Frames};
 pub use cursor::{CursorError, LogCursor};
 pub use cut::cut_log;
 pub use frame::{FRAME_HEADER_BYTES, Frame, FrameError, FrameKind, MAX_PAYLOAD_BYTES};
+pub use in_flight::{FinishedWrite, MAX_WRITES_IN_FLIGHT, PendingWrite};
 pub use log::Log;
 pub use options::LogOptions;
 pub use position::{DatabaseId, LogPosition, Lsn};

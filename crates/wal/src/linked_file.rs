@@ -6,18 +6,19 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use waybill_vfs::{File, FileSystem, IoContext, StorageError};
+use waybill_vfs::{File, FileSystem, IoContext, OpenMode, StorageError};
 
 use crate::Result;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct LinkedFile {
     path: PathBuf,
     file: Arc<dyn File>,
     identity: u128,
     /// The file is at least this long, unless another process has truncated it.
-    min_length: u64,
+    min_length: Arc<AtomicU64>,
 }
 
 impl LinkedFile {
@@ -28,31 +29,41 @@ impl LinkedFile {
             identity: file_system
                 .get_file_identity(path)
                 .context("access", path)?,
-            min_length: file.get_length().context("access", path)?,
+            min_length: Arc::new(file.get_length().context("access", path)?.into()),
             file,
+        })
+    }
+
+    /// Returns another open file description of this file, for concurrent writes. A write-back error
+    /// is reported once to each description, so a shared one could hide it from one of the syncs.
+    pub fn reopen(&self, file_system: &dyn FileSystem) -> Result<Self> {
+        let file = file_system.open(&self.path, OpenMode::WriteDirect);
+        self.verify_link(file_system)?;
+        Ok(Self {
+            file: file.context("open", &self.path)?,
+            ..self.clone()
         })
     }
 
     /// Fails as corruption unless the path still names this file, with all that was written to it.
     pub fn verify_link(&self, file_system: &dyn FileSystem) -> Result<()> {
-        let path = &self.path;
+        let (path, min_length) = (&self.path, self.min_length.load(Relaxed));
         let change = match file_system.get_file_identity(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => "deleted or moved",
             Err(error) => return Err(error).context("access", path),
             Ok(identity) if identity != self.identity => "replaced",
-            Ok(_) if self.file.get_length().context("access", path)? < self.min_length => {
-                "truncated"
-            }
+            Ok(_) if self.file.get_length().context("access", path)? < min_length => "truncated",
             Ok(_) => return Ok(()),
         };
         let reason = format!("the file was {change} while the log was open");
         Err(StorageError::corrupt(path, 0, reason))
     }
 
-    pub fn write_all_at(&mut self, bytes: &[u8], offset: u64) -> Result<()> {
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         let result = self.file.write_all_at(bytes, offset);
         result.context("write", &self.path)?;
-        self.min_length = self.min_length.max(offset + bytes.len() as u64);
+        let end_offset = offset + bytes.len() as u64;
+        self.min_length.fetch_max(end_offset, Relaxed);
         Ok(())
     }
 

@@ -57,7 +57,7 @@ pub struct RecoveryReport {
     pub frame_bytes: u64,
     /// The write after `last`, which recovery trims.
     pub torn_tail: Option<TornTail>,
-    /// How many of the four copies in the witness file are torn or damaged.
+    /// How many of the copies in the witness file are torn or damaged.
     pub invalid_witness_copy_count: usize,
 }
 

@@ -1,13 +1,15 @@
 //! The witness: a separate file that states through which position the segments are durable.
 //!
 //! ```text
-//! block 0 (slot 0): copy at offset 0,    copy at offset 2048
-//! block 1 (slot 1): copy at offset 4096, copy at offset 6144
+//! lane 0: block 0 (slot 0): copy at offset 0,    copy at offset 2048
+//!         block 1 (slot 1): copy at offset 4096, copy at offset 6144
+//! lane 1: blocks 2 and 3, and so on
 //! ```
 //!
-//! Writes alternate between the slots, so a torn write cannot harm the last durable value. A slot
-//! holds two copies, so a flipped bit cannot either. Every valid copy was true when it was written
-//! and stays true, so the highest one counts.
+//! Each write in flight has its own lane, and takes the lowest free one. The writes of a lane
+//! alternate between its slots, so a torn write cannot harm its last durable value. A slot holds two
+//! copies, so a flipped bit cannot either. Every valid copy was true when it was written and stays
+//! true, so the highest one counts.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,16 +20,20 @@ use waybill_vfs::{
     read_or_zero_blocks, replace_file,
 };
 
+use crate::in_flight::{Lane, WritesInFlight};
 use crate::linked_file::LinkedFile;
-use crate::segment::BLOCK_BYTES;
-use crate::{DatabaseId, Log, LogPosition, Lsn, Result, SyncedGroup};
+use crate::{
+    DatabaseId, FinishedWrite, Log, LogPosition, Lsn, MAX_WRITES_IN_FLIGHT, PendingWrite, Result,
+    SyncedGroup,
+};
 
 pub(crate) const WITNESS_FILE_NAME: &str = "witness";
 
 const SLOT_COUNT: usize = 2;
 const COPY_BYTES: usize = 512;
 const COPY_STRIDE_BYTES: usize = BLOCK_SIZE_BYTES / 2;
-const FILE_BYTES: usize = SLOT_COUNT * BLOCK_SIZE_BYTES;
+const LANE_BYTES: usize = SLOT_COUNT * BLOCK_SIZE_BYTES;
+const FILE_BYTES: usize = MAX_WRITES_IN_FLIGHT * LANE_BYTES;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBWITNES",
@@ -58,38 +64,50 @@ impl Witness {
             .open(path, OpenMode::ReadDirect)
             .context("open", path)?;
         let length = file.get_length().context("access", path)?;
-        if length != FILE_BYTES as u64 {
-            return Err(build_error(&format!(
-                "the witness file has {length} bytes instead of {FILE_BYTES}"
-            )));
+        let build_length_error = |expected: usize| {
+            build_error(&format!(
+                "the witness file has {length} bytes instead of {expected}"
+            ))
+        };
+        // Format version 1 of the database has one lane.
+        if ![LANE_BYTES, FILE_BYTES].contains(&(length as usize)) {
+            return Err(build_length_error(FILE_BYTES));
         }
         let mut buffer = AlignedBuffer::default();
-        let bytes = buffer.get_slice(FILE_BYTES);
+        let bytes = buffer.get_slice(length as usize);
         // The copies in an unreadable slot are invalid, as those in a torn one are.
         read_or_zero_blocks(&*file, bytes, 0).context("read", path)?;
 
         let mut copies = Vec::new();
-        let mut invalid_copy_count = 0;
-        for chunk in bytes.chunks(COPY_STRIDE_BYTES) {
-            match FORMAT.unseal(&chunk[..COPY_BYTES], path) {
-                Ok(contents) => copies.push(Self::decode(contents)),
-                Err(StorageError::Corrupt { .. }) => invalid_copy_count += 1,
-                Err(error) => return Err(error),
+        for (lane_index, lane) in bytes.chunks(LANE_BYTES).enumerate() {
+            let earlier_count = copies.len();
+            for chunk in lane.chunks(COPY_STRIDE_BYTES) {
+                match FORMAT.unseal(&chunk[..COPY_BYTES], path).map(Self::decode) {
+                    Ok((copy, file_bytes)) if file_bytes == bytes.len() => copies.push(copy),
+                    Ok((_, file_bytes)) => return Err(build_length_error(file_bytes)),
+                    Err(StorageError::Corrupt { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            if copies.len() == earlier_count {
+                return Err(build_error(&format!(
+                    "no copy of the witness is valid in lane {lane_index}"
+                )));
             }
         }
+        let invalid_copy_count = bytes.len() / COPY_STRIDE_BYTES - copies.len();
         let highest = copies
             .into_iter()
             .max_by_key(|copy| (copy.position.lsn, copy.quorum_lsn));
-        let highest = highest.ok_or_else(|| build_error("no copy of the witness is valid"))?;
-        Ok((highest, invalid_copy_count))
+        Ok((highest.expect("each lane has a copy"), invalid_copy_count))
     }
 
-    /// Atomically replaces the witness file with one that has this value in both slots.
+    /// Atomically replaces the witness file with one that has this value in all slots.
     ///
     /// Recovery cannot write a slot in place: after a failed sync, the slot that reads as the
     /// newer one may not be durable, and tearing the other would lose the last acknowledged value.
     pub fn replace_file(&self, file_system: &dyn FileSystem, directory: &Path) -> Result<()> {
-        let mut bytes = [0; FILE_BYTES];
+        let mut bytes = vec![0; FILE_BYTES];
         self.encode_slots(&mut bytes);
         replace_file(file_system, &directory.join(WITNESS_FILE_NAME), &bytes)
     }
@@ -101,21 +119,25 @@ impl Witness {
         output.put_u64_le(self.position.lsn);
         output.put_u64_le(self.position.checksum);
         output.put_u64_le(self.quorum_lsn);
+        output.put_u8(MAX_WRITES_IN_FLIGHT as u8 - 1);
         let copy = FORMAT.seal(&contents);
         for chunk in slots.chunks_mut(COPY_STRIDE_BYTES) {
             chunk[..COPY_BYTES].copy_from_slice(&copy);
         }
     }
 
-    fn decode(mut contents: &[u8]) -> Self {
-        Self {
+    /// Returns a copy, and the length of the file that it was written to.
+    fn decode(mut contents: &[u8]) -> (Self, usize) {
+        let witness = Self {
             database_id: DatabaseId(contents.get_u128_le()),
             position: LogPosition {
                 lsn: contents.get_u64_le(),
                 checksum: contents.get_u64_le(),
             },
             quorum_lsn: contents.get_u64_le(),
-        }
+        };
+        let last_lane_index = usize::from(contents.get_u8());
+        (witness, (last_lane_index + 1) * LANE_BYTES)
     }
 }
 
@@ -124,42 +146,45 @@ impl Witness {
 pub struct WitnessWriter {
     log: Arc<Log>,
     file: LinkedFile,
-    buffer: AlignedBuffer,
-    position: LogPosition,
-    quorum_lsn: Lsn,
-    next_slot_index: usize,
-    failure: Option<StorageError>,
+    /// The lanes that have been used, each with the file offset of its next slot. A lane is `None`
+    /// while its write is in flight.
+    lanes: Vec<(Option<Lane>, u64)>,
+    /// The value of the last write that has begun.
+    last_witness: Witness,
+    stored_quorum_lsn: Lsn,
+    /// The groups and the quorum LSN of each write.
+    in_flight: WritesInFlight<(Vec<SyncedGroup>, Lsn)>,
 }
 
 impl WitnessWriter {
-    /// Opens the witness file, both slots of which must hold the durable position of `log`.
+    /// Opens the witness file, all slots of which must hold the durable position of `log`.
     pub(crate) fn open(log: &Arc<Log>, quorum_lsn: Lsn) -> Result<Self> {
         let path = log.directory.join(WITNESS_FILE_NAME);
         let file = log.file_system.open(&path, OpenMode::WriteDirect);
+        let file = LinkedFile::new(&*log.file_system, &path, file.context("open", &path)?)?;
         Ok(Self {
             log: log.clone(),
-            file: LinkedFile::new(&*log.file_system, &path, file.context("open", &path)?)?,
-            buffer: AlignedBuffer::default(),
-            position: log.get_durable_position(),
-            quorum_lsn,
-            next_slot_index: 0,
-            failure: None,
+            lanes: vec![(Some(Lane::new(file.clone())), 0)],
+            file,
+            last_witness: Witness {
+                database_id: log.database_id,
+                position: log.get_durable_position(),
+                quorum_lsn,
+            },
+            stored_quorum_lsn: quorum_lsn,
+            in_flight: WritesInFlight::new(),
         })
     }
 
     /// Returns the quorum LSN in the witness file.
     pub fn get_quorum_lsn(&self) -> Lsn {
-        self.quorum_lsn
+        self.stored_quorum_lsn
     }
 
     /// Makes `groups` part of the synced history with one write and one sync, and returns the new
-    /// durable position. After an error, every later call returns the same error.
-    ///
-    /// # Panics
-    ///
-    /// If `groups` are not the next results of [`write_group`](crate::LogWriter::write_group).
+    /// durable position. See [`Self::begin_record`].
     pub fn record(&mut self, groups: &[SyncedGroup]) -> Result<LogPosition> {
-        self.record_with_quorum(groups, self.quorum_lsn)
+        self.record_with_quorum(groups, self.stored_quorum_lsn)
     }
 
     /// As [`record`](Self::record), and also stores that the witnessed frames through `quorum_lsn`
@@ -169,37 +194,77 @@ impl WitnessWriter {
         groups: &[SyncedGroup],
         quorum_lsn: Lsn,
     ) -> Result<LogPosition> {
-        if let Some(failure) = &self.failure {
-            return Err(failure.clone());
+        match self.begin_record(groups.to_vec(), quorum_lsn)? {
+            Some(write) => self.finish_record(write.run()),
+            None => Ok(self.log.get_durable_position()),
         }
-        let mut position = self.position;
-        for batch in groups.iter().flat_map(SyncedGroup::get_batches) {
-            assert_eq!(batch.get_previous(), position, "a group is out of order");
-            position = batch.get_last();
-        }
-        let quorum_lsn = quorum_lsn.clamp(self.quorum_lsn, position.lsn);
-        if (position, quorum_lsn) != (self.position, self.quorum_lsn) {
-            self.write_slot(position, quorum_lsn)
-                .inspect_err(|error| self.failure = Some(error.clone()))?;
-            (self.position, self.quorum_lsn) = (position, quorum_lsn);
-            self.log.publish_groups(groups);
-        }
-        Ok(position)
     }
 
-    fn write_slot(&mut self, position: LogPosition, quorum_lsn: Lsn) -> Result<()> {
-        let witness = Witness {
-            database_id: self.log.database_id,
-            position,
-            quorum_lsn,
-        };
-        let slot = self.buffer.get_slice(BLOCK_SIZE_BYTES);
-        witness.encode_slots(slot);
-        self.file.verify_link(&*self.log.file_system)?;
-        self.file
-            .write_all_at(slot, self.next_slot_index as u64 * BLOCK_BYTES)?;
-        self.file.sync_data()?;
-        self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
-        Ok(())
+    /// Returns whether a record can begin before any record in flight has finished.
+    pub fn can_begin_record(&self) -> bool {
+        self.in_flight.get_count() < MAX_WRITES_IN_FLIGHT
+    }
+
+    /// Returns the write that records `groups` and `quorum_lsn`, or `None` if they add nothing to
+    /// the last one. After an error here or in a write, every later call returns the same error.
+    ///
+    /// # Panics
+    ///
+    /// If `groups` are not the next synced ones, or if [`Self::can_begin_record`] is false.
+    pub fn begin_record(
+        &mut self,
+        groups: Vec<SyncedGroup>,
+        quorum_lsn: Lsn,
+    ) -> Result<Option<PendingWrite>> {
+        self.in_flight.check_failure()?;
+        let mut witness = self.last_witness;
+        for batch in groups.iter().flat_map(SyncedGroup::get_batches) {
+            assert_eq!(
+                batch.get_previous(),
+                witness.position,
+                "a group is out of order"
+            );
+            witness.position = batch.get_last();
+        }
+        witness.quorum_lsn = quorum_lsn.clamp(witness.quorum_lsn, witness.position.lsn);
+        if witness == self.last_witness {
+            return Ok(None);
+        }
+        let (mut lane, offset) = self
+            .take_lane()
+            .inspect_err(|error| self.in_flight.record_failure(error))?;
+        witness.encode_slots(lane.buffer.get_slice(BLOCK_SIZE_BYTES));
+        self.last_witness = witness;
+        Ok(Some(PendingWrite {
+            lane,
+            length: BLOCK_SIZE_BYTES,
+            offset,
+            sequence_number: self.in_flight.push_effect((groups, witness.quorum_lsn)),
+        }))
+    }
+
+    /// Publishes the groups that are now witnessed, and returns the durable position.
+    pub fn finish_record(&mut self, finished: FinishedWrite) -> Result<LogPosition> {
+        for (groups, quorum_lsn) in self.in_flight.release_effects(&finished)? {
+            self.stored_quorum_lsn = quorum_lsn;
+            self.log.publish_groups(&groups);
+        }
+        let PendingWrite { lane, offset, .. } = finished.write;
+        let other_slot_offset = offset ^ BLOCK_SIZE_BYTES as u64;
+        self.lanes[offset as usize / LANE_BYTES] = (Some(lane), other_slot_offset);
+        Ok(self.log.get_durable_position())
+    }
+
+    /// Returns the lowest free lane, and the file offset of its older slot.
+    fn take_lane(&mut self) -> Result<(Lane, u64)> {
+        let file_system = &*self.log.file_system;
+        self.file.verify_link(file_system)?;
+        let mut lanes = self.lanes.iter_mut();
+        if let Some(free_lane) = lanes.find_map(|(lane, offset)| Some((lane.take()?, *offset))) {
+            return Ok(free_lane);
+        }
+        let offset = (self.lanes.len() * LANE_BYTES) as u64;
+        self.lanes.push((None, offset));
+        Ok((Lane::new(self.file.reopen(file_system)?), offset))
     }
 }

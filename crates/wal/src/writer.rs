@@ -9,16 +9,17 @@
 use std::mem;
 use std::sync::Arc;
 
-use waybill_vfs::{
-    AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, IoContext, OpenMode, StorageError,
-};
+use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, IoContext, OpenMode};
 
+use crate::in_flight::{Lane, WritesInFlight};
 use crate::linked_file::LinkedFile;
 use crate::packing::Packer;
 use crate::segment::{
     BLOCK_BYTES, Location, Segment, SegmentHeader, align_up, format_segment_name,
 };
-use crate::{FrameBatch, Log, LogPosition, Result};
+use crate::{
+    FinishedWrite, FrameBatch, Log, LogPosition, MAX_WRITES_IN_FLIGHT, PendingWrite, Result,
+};
 
 /// The largest single write. A larger group takes several writes and one sync.
 const BUFFER_BYTES: usize = 2 << 20;
@@ -60,9 +61,11 @@ pub struct LogWriter {
     /// The length at which `buffer` is written.
     max_write_bytes: usize,
     is_deferrable: bool,
-    /// The file offset up to which the segment is synced.
+    /// The file offset up to which the segment is synced, once the writes in flight have finished.
     synced_offset: u64,
-    failure: Option<StorageError>,
+    in_flight: WritesInFlight<SyncedGroup>,
+    /// A group takes `file` and `buffer` from here.
+    idle_lanes: Vec<Lane>,
 }
 
 impl LogWriter {
@@ -71,10 +74,12 @@ impl LogWriter {
         let segment = log.get_last_segment();
         let file = log.file_system.open(&segment.path, OpenMode::WriteDirect);
         let file = file.context("open", &segment.path)?;
+        let file = LinkedFile::new(&*log.file_system, &segment.path, file)?;
         let offset = align_up(end.offset);
         Ok(Self {
             log: log.clone(),
-            file: LinkedFile::new(&*log.file_system, &segment.path, file)?,
+            idle_lanes: vec![Lane::new(file.clone())],
+            file,
             // A segment with frames is not extended: the padding after its last witnessed frame
             // may be damaged, and cannot be rewritten safely.
             capacity: if end.position == segment.header.previous {
@@ -92,7 +97,7 @@ impl LogWriter {
             max_write_bytes: BUFFER_BYTES,
             is_deferrable: false,
             synced_offset: offset,
-            failure: None,
+            in_flight: WritesInFlight::new(),
         })
     }
 
@@ -102,33 +107,71 @@ impl LogWriter {
         self.is_deferrable = is_deferrable;
     }
 
-    /// Writes and syncs `batches`. After an error, every later call returns the same error,
-    /// because a repeated sync could succeed without the data.
+    /// Writes and syncs `batches`, while no other group is in flight. See [`Self::begin_group`].
+    pub fn write_group(&mut self, batches: &[FrameBatch]) -> Result<SyncedGroup> {
+        let finished = self.begin_group(batches)?.run();
+        let group = self.finish_group(finished)?.pop();
+        Ok(group.expect("no earlier group is in flight"))
+    }
+
+    /// Returns whether `batches` can begin a group before any group in flight has finished.
+    pub fn can_begin_group(&self, batches: &[FrameBatch]) -> bool {
+        let group_bytes: usize = batches.iter().map(FrameBatch::get_length).sum();
+        match self.in_flight.get_count() {
+            0 => true,
+            MAX_WRITES_IN_FLIGHT => false,
+            _ => self.buffer_offset + group_bytes as u64 <= self.capacity,
+        }
+    }
+
+    /// Appends `batches`, and returns the last write of their group. After an error here or in a
+    /// write, every later call returns the same error.
     ///
     /// # Panics
     ///
-    /// If a batch does not continue the log.
-    pub fn write_group(&mut self, batches: &[FrameBatch]) -> Result<SyncedGroup> {
-        if let Some(failure) = &self.failure {
-            return Err(failure.clone());
-        }
+    /// If a batch does not continue the log, or if [`Self::can_begin_group`] is false.
+    pub fn begin_group(&mut self, batches: &[FrameBatch]) -> Result<PendingWrite> {
+        self.in_flight.check_failure()?;
         let mut batches = batches.to_vec();
         batches.retain(|batch| !batch.is_empty());
         self.max_write_bytes = self.choose_write_bytes(&batches);
-        self.write_batches(&batches)
-            .inspect_err(|error| self.failure = Some(error.clone()))?;
-        Ok(SyncedGroup {
-            batches,
-            end_offset: self.segment.base_offset + self.synced_offset,
+        self.append_batches(&batches)
+            .inspect_err(|error| self.in_flight.record_failure(error))?;
+        let (length, offset) = self.pad_buffer();
+        self.synced_offset = self.buffer_offset;
+        let end_offset = self.segment.base_offset + self.synced_offset;
+        Ok(PendingWrite {
+            lane: Lane {
+                file: self.file.clone(),
+                buffer: std::mem::take(&mut self.buffer),
+            },
+            length,
+            offset,
+            sequence_number: self.in_flight.push_effect(SyncedGroup {
+                batches,
+                end_offset,
+            }),
         })
     }
 
-    fn write_batches(&mut self, batches: &[FrameBatch]) -> Result<()> {
-        self.file.verify_link(&*self.log.file_system)?;
-        for batch in batches {
-            self.append_batch(batch.clone())?;
-        }
-        self.sync_segment()
+    /// Returns the groups that are now synced together with all earlier ones, oldest first.
+    pub fn finish_group(&mut self, finished: FinishedWrite) -> Result<Vec<SyncedGroup>> {
+        let groups = self.in_flight.release_effects(&finished)?;
+        self.idle_lanes.push(finished.write.lane);
+        Ok(groups)
+    }
+
+    fn append_batches(&mut self, batches: &[FrameBatch]) -> Result<()> {
+        let file_system = &*self.log.file_system;
+        self.file.verify_link(file_system)?;
+        let lane = match self.idle_lanes.pop() {
+            Some(lane) => lane,
+            None => Lane::new(self.file.reopen(file_system)?),
+        };
+        (self.file, self.buffer) = (lane.file, lane.buffer);
+        batches
+            .iter()
+            .try_for_each(|batch| self.append_batch(batch.clone()))
     }
 
     fn choose_write_bytes(&self, group: &[FrameBatch]) -> usize {
@@ -185,32 +228,40 @@ impl LogWriter {
 
     fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
+            if self.buffer_length == self.max_write_bytes {
+                self.flush_buffer()?;
+            }
             let buffer = self.buffer.get_slice(BUFFER_BYTES);
             let free = &mut buffer[self.buffer_length..self.max_write_bytes];
             let (head, rest) = bytes.split_at(bytes.len().min(free.len()));
             free[..head.len()].copy_from_slice(head);
             self.buffer_length += head.len();
             bytes = rest;
-            if self.buffer_length == self.max_write_bytes {
-                self.flush_buffer()?;
-            }
         }
         Ok(())
     }
 
-    /// Pads the buffered bytes to a block boundary and writes them.
-    fn flush_buffer(&mut self) -> Result<()> {
-        let padded_length = self.buffer_length.next_multiple_of(BLOCK_SIZE_BYTES);
-        if padded_length == 0 {
-            return Ok(());
-        }
-        let blocks = self.buffer.get_slice(padded_length);
-        blocks[self.buffer_length..].fill(0);
-        self.file.write_all_at(blocks, self.buffer_offset)?;
-        self.log.count_written_bytes(padded_length as u64);
-        self.buffer_offset += padded_length as u64;
+    /// Pads the buffered bytes to a block boundary, and returns their length and file offset. They
+    /// must be written before anything else is appended to this buffer.
+    fn pad_buffer(&mut self) -> (usize, u64) {
+        let (length, offset) = (
+            self.buffer_length.next_multiple_of(BLOCK_SIZE_BYTES),
+            self.buffer_offset,
+        );
+        self.buffer.get_slice(length)[self.buffer_length..].fill(0);
+        self.log.count_written_bytes(length as u64);
+        self.buffer_offset += length as u64;
         self.buffer_length = 0;
-        Ok(())
+        (length, offset)
+    }
+
+    fn flush_buffer(&mut self) -> Result<()> {
+        match self.pad_buffer() {
+            (0, _) => Ok(()),
+            (length, offset) => self
+                .file
+                .write_all_at(self.buffer.get_contents(length), offset),
+        }
     }
 
     fn sync_segment(&mut self) -> Result<()> {
@@ -224,6 +275,8 @@ impl LogWriter {
 
     /// Turns a spare into the next segment.
     fn start_segment(&mut self) -> Result<()> {
+        assert_eq!(self.in_flight.get_count(), 0, "the segment is not synced");
+        self.idle_lanes.clear();
         let (file_system, directory) = (&self.log.file_system, &self.log.directory);
         let spare = self.log.take_spare()?;
         let header = SegmentHeader {

@@ -7,6 +7,7 @@ mod cuts;
 mod external_changes;
 mod frames;
 mod harness;
+mod overlap;
 mod packing;
 mod torn_tails;
 mod truncation;
