@@ -247,10 +247,10 @@ impl Supervisor {
         if !awaits_ballot {
             self.handle_term(now, &state.peer, state.term);
         }
-        let RoleState::Lead(leader) = &self.role_state else {
+        let RoleState::Lead(leader) = &mut self.role_state else {
             return self.node.advance_quorum_lsn_from_peer(state);
         };
-        leader.handle_answer(sent_at, state);
+        leader.handle_answer(now, sent_at, state);
         if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();
         }
@@ -363,7 +363,13 @@ impl Supervisor {
                 self.node.shared.lock().primary_contact_at = None;
                 self.resume_following(now);
             }
-            (Action::Vote(_) | Action::ReplacePrimary { .. } | Action::Describe, _) => {}
+            (
+                Action::Vote(_)
+                | Action::ReplacePrimary { .. }
+                | Action::Describe
+                | Action::ProbeDisk,
+                _,
+            ) => {}
         }
         let _ = reply.send(self.node.describe_member(now));
     }

@@ -3,6 +3,7 @@
 //! A primary that resigns steps down and tells the voters, which then hold an ordinary election.
 //! A wrong decision therefore costs only time.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,13 @@ use tokio::sync::oneshot;
 use waybill_engine::{Database, DiskLevel};
 use waybill_wal::Lsn;
 
+use super::disk_probe::DiskProbe;
 use super::quorum::{Standing, find_standing};
+use super::survey::Survey;
 use super::sync_monitor::SyncMonitor;
 use super::tracker::FollowerProgress;
 use crate::NodeState;
-use crate::protocol::MemberState;
+use crate::protocol::{Action, MemberState};
 
 /// A primary does not resign for a slow disk during its first this many election timeouts, which
 /// bounds how often disks of varying speed can pass the role around.
@@ -33,8 +36,7 @@ pub(super) struct Handover {
     database: Arc<Database>,
     started_at: Duration,
     pub sync_monitor: SyncMonitor,
-    /// Since when the disk has been low while other voters could take over.
-    disk_low_since: Option<Duration>,
+    pub disk_probe: DiskProbe,
     pause: Option<Pause>,
 }
 
@@ -46,14 +48,28 @@ struct Pause {
     resignation: Option<ResignationCause>,
 }
 
+/// The connected voters that have disk space.
+struct Successors {
+    /// By descending durable LSN.
+    voters: Vec<FollowerProgress>,
+    /// How many can elect one of themselves and commit without this node. At most `voters.len()`.
+    required_count: usize,
+}
+
+impl Successors {
+    fn get_durable_lsn(&self) -> Lsn {
+        self.voters[self.required_count - 1].report.durable_lsn
+    }
+}
+
 impl Handover {
     pub fn new(node: Arc<NodeState>, database: Arc<Database>, now: Duration) -> Self {
         Self {
             sync_monitor: SyncMonitor::new(node.options.timings),
+            disk_probe: DiskProbe::new(node.options.timings.election_timeout),
             node,
             database,
             started_at: now,
-            disk_low_since: None,
             pause: None,
         }
     }
@@ -68,37 +84,51 @@ impl Handover {
     }
 
     /// Returns a cause if the node must step down now.
-    pub fn poll(&mut self, now: Duration, is_serving: bool) -> Option<ResignationCause> {
-        let successor_lsn = self.node.find_successor_lsn(now);
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        is_serving: bool,
+        survey: &mut Survey,
+    ) -> Option<ResignationCause> {
+        let successors = self.node.find_successors(now);
         self.sync_monitor.record_positions(
             now,
             self.database.get_appended_position().lsn,
             self.database.get_log().get_durable_position().lsn,
-            successor_lsn,
+            successors.as_ref().map(Successors::get_durable_lsn),
         );
-        let can_resign = is_serving && successor_lsn.is_some() && self.pause.is_none();
-        let is_disk_low = can_resign && self.database.get_disk_level() > DiskLevel::Normal;
-        self.disk_low_since = is_disk_low.then(|| self.disk_low_since.unwrap_or(now));
-        if can_resign && let Some(cause) = self.find_resignation_cause(now) {
+        if let Some(successors) = successors.filter(|_| is_serving && self.pause.is_none())
+            && let Some(cause) = self.find_resignation_cause(now, &successors, survey)
+        {
             self.pause_writes(now).resignation = Some(cause);
         }
         self.advance_pause(now)
     }
 
-    fn find_resignation_cause(&self, now: Duration) -> Option<ResignationCause> {
+    fn find_resignation_cause(
+        &mut self,
+        now: Duration,
+        successors: &Successors,
+        survey: &mut Survey,
+    ) -> Option<ResignationCause> {
         let timeout = self.node.options.timings.election_timeout;
         if self.node.shared.lock().is_stopping {
-            Some(ResignationCause::Shutdown)
-        // If the voters' disks fill at the same rate, their reports of that arrive meanwhile.
-        } else if (self.disk_low_since).is_some_and(|time| now >= time + 2 * timeout) {
-            Some(ResignationCause::LowDisk)
-        } else if self.sync_monitor.is_slower_than_followers()
-            && now >= self.started_at + MIN_TENURE_FACTOR * timeout
-        {
-            Some(ResignationCause::SlowDisk)
-        } else {
-            None
+            return Some(ResignationCause::Shutdown);
         }
+        if self.database.get_disk_level() > DiskLevel::Normal {
+            return Some(ResignationCause::LowDisk);
+        }
+        if !self.sync_monitor.is_slow() || now < self.started_at + MIN_TENURE_FACTOR * timeout {
+            return None;
+        }
+        let peers = successors.voters.iter().map(|voter| &voter.peer);
+        if self.disk_probe.start_if_due(now) {
+            tracing::warn!("syncs are slow; probing the disks of the other voters");
+            let addresses = peers.clone().map(|peer| peer.address.clone());
+            survey.ask_nodes(now, Action::ProbeDisk, addresses.collect());
+        }
+        let fast_peers = peers.filter(|peer| self.disk_probe.has_passed(now, peer.node_id));
+        (fast_peers.count() >= successors.required_count).then_some(ResignationCause::SlowDisk)
     }
 
     fn pause_writes(&mut self, now: Duration) -> &mut Pause {
@@ -136,7 +166,7 @@ impl NodeState {
     pub fn start_handover(&self, now: Duration) -> bool {
         self.shared.lock().is_stopping = true;
         self.event_signal.notify_one();
-        self.find_successor_lsn(now).is_some()
+        self.find_successors(now).is_some()
     }
 
     /// Turns a primary into a follower that leaves the next election to the others.
@@ -152,9 +182,8 @@ impl NodeState {
         }
     }
 
-    /// Returns the LSN that enough healthy voters have synced to elect a successor and to commit
-    /// without this node. Returns `None` if they are too few, or this is no synchronous primary.
-    fn find_successor_lsn(&self, now: Duration) -> Option<Lsn> {
+    /// Returns `None` if they are too few, or this node is no synchronous primary.
+    fn find_successors(&self, now: Duration) -> Option<Successors> {
         let tracker = self.shared.lock().tracker.clone()?;
         let memberships = self.get_memberships();
         let membership = &memberships.last()?.membership;
@@ -165,12 +194,14 @@ impl NodeState {
             let standing = find_standing(membership, &follower.peer, follower.process);
             matches!(standing, Some((_, Standing::Confirmed))) && !follower.report.is_disk_low
         };
-        let followers = tracker.list_live_followers(now, self.options.timings.election_timeout);
-        let voters = followers.into_iter().filter(is_healthy_voter);
-        let mut lsns: Vec<Lsn> = voters.map(|voter| voter.report.durable_lsn).collect();
-        lsns.sort_unstable();
+        let mut voters = tracker.list_live_followers(now, self.options.timings.election_timeout);
+        voters.retain(is_healthy_voter);
+        voters.sort_by_key(|voter| Reverse(voter.report.durable_lsn));
         let required_count = (membership.sync_follower_count + 1).max(membership.voters.len() / 2);
-        lsns.into_iter().nth_back(required_count - 1)
+        (voters.len() >= required_count).then_some(Successors {
+            voters,
+            required_count,
+        })
     }
 }
 

@@ -189,7 +189,7 @@ impl Leader {
         }
         let is_serving = self.start_serving();
         self.finish_change(now, is_serving);
-        if let Some(cause) = self.handover.poll(now, is_serving) {
+        if let Some(cause) = self.handover.poll(now, is_serving, survey) {
             return LeaderStep::Resign(cause);
         }
         let sync_monitor = &self.handover.sync_monitor;
@@ -246,7 +246,8 @@ impl Leader {
     }
 
     /// Takes the answer to a request that was sent at `sent_at`.
-    pub fn handle_answer(&self, sent_at: Duration, state: &MemberState) {
+    pub fn handle_answer(&mut self, now: Duration, sent_at: Duration, state: &MemberState) {
+        (self.handover.disk_probe).record_answer(now, sent_at, state.peer.node_id);
         match &self.tracker {
             None => self.node.record_startup_answer(&self.database, state),
             Some(tracker) if state.term <= tracker.term => {

@@ -17,6 +17,7 @@ mod addresses;
 mod campaign;
 mod command;
 mod detector;
+mod disk_probe;
 mod enrollment;
 mod follower_set;
 mod handover;

@@ -11,8 +11,8 @@ use waybill_wal::Lsn;
 
 use crate::ReplicationTimings;
 
-/// The followers must sync a group this many times faster than the primary, the network included.
-const MIN_SPEED_RATIO: u32 = 4;
+/// Only the time beyond this multiple of the followers' time, the network included, counts as lost.
+const MIN_SPEED_RATIO: u32 = 3;
 /// A single slow sync is common on shared storage, and is over by the time it can be compared.
 const MIN_SLOW_GROUP_COUNT: usize = 3;
 /// A sync hangs after this many election timeouts.
@@ -26,9 +26,9 @@ pub(super) struct SyncMonitor {
     sync_started_at: Option<Duration>,
     /// The slow groups that the followers have not synced yet, oldest first.
     unmatched_groups: VecDeque<SlowGroup>,
-    /// The time in syncs that the followers did much faster, less all other time since the first.
+    /// The time lost in slow syncs, less the time in which none was running. Never negative.
     lost_time: Duration,
-    /// The number of those syncs.
+    /// The slow syncs since `lost_time` was zero.
     slow_group_count: usize,
 }
 
@@ -72,22 +72,23 @@ impl SyncMonitor {
             self.sync_started_at.get_or_insert(now);
         }
         while let Some(group) = self.unmatched_groups.front() {
-            if now - group.synced_at > group.sync_time / MIN_SPEED_RATIO {
-                self.reduce_lost_time(Duration::MAX);
-            } else if follower_lsn >= Some(group.last_lsn) {
-                self.lost_time += group.sync_time;
-                self.slow_group_count += 1;
-            } else {
+            let (sync_time, follower_time) = (group.sync_time, now - group.synced_at);
+            if follower_lsn < Some(group.last_lsn) && follower_time < sync_time {
                 break;
             }
+            self.lost_time += sync_time;
+            self.slow_group_count += 1;
+            self.reduce_lost_time(MIN_SPEED_RATIO * follower_time);
             self.unmatched_groups.pop_front();
         }
     }
 
-    /// Returns whether commits have lost an election timeout to this disk that others would not.
-    pub fn is_slower_than_followers(&self) -> bool {
-        self.slow_group_count >= MIN_SLOW_GROUP_COUNT
-            && self.lost_time >= self.timings.election_timeout
+    /// Returns whether commits have lost an election timeout that they would not have on the
+    /// followers' disks, or the current sync has taken two.
+    pub fn is_slow(&self) -> bool {
+        let timeout = self.timings.election_timeout;
+        (self.slow_group_count >= MIN_SLOW_GROUP_COUNT && self.lost_time >= timeout)
+            || self.get_sync_time() >= 2 * timeout
     }
 
     pub fn is_hanging(&self) -> bool {
@@ -120,7 +121,9 @@ impl SyncMonitor {
     }
 
     fn reduce_lost_time(&mut self, duration: Duration) {
-        self.lost_time = self.lost_time.saturating_sub(duration);
+        // The limit lets a disk that has recovered stop counting as slow soon.
+        let max_time = 2 * self.timings.election_timeout;
+        self.lost_time = self.lost_time.saturating_sub(duration).min(max_time);
         if self.lost_time.is_zero() {
             self.slow_group_count = 0;
         }
@@ -147,24 +150,25 @@ mod tests {
             let follower_lsn = end_times.partition_point(|times| times.1 <= now) as Lsn;
             let now = Duration::from_millis(now);
             monitor.record_positions(now, durable_lsn + 1, durable_lsn, Some(follower_lsn));
-            monitor.is_slower_than_followers()
+            monitor.is_slow()
         })
     }
 
     #[test]
     fn detects_a_primary_that_is_slower_than_its_followers() {
-        assert_eq!(find_detection_time(&[(100, 5)]), Some(805));
+        assert_eq!(find_detection_time(&[(100, 5)]), Some(905));
         assert_eq!(find_detection_time(&[(1000, 200)]), Some(3200));
-        assert!(find_detection_time(&[(200, 5), (2, 2), (2, 2)]).is_some());
+        assert_eq!(find_detection_time(&[(9000, 5)]), Some(1500));
+        assert!(find_detection_time(&[(200, 5), (2, 2), (100, 40)]).is_some());
     }
 
     #[test]
     fn ignores_equal_disks_short_syncs_and_isolated_slow_syncs() {
-        let isolated_sync = [vec![(2000, 5)], vec![(2, 2); 2000]].concat();
+        let isolated_sync = [vec![(1400, 5)], vec![(2, 2); 1000]].concat();
         for groups in [
             &[(500, 500)][..],
             &[(500, 200)],
-            &[(500, 5), (500, 5), (500, 500)],
+            &[(500, 5), (500, 500)],
             &[(40, 1)],
             &isolated_sync,
         ] {

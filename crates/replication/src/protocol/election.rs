@@ -29,6 +29,8 @@ pub enum Action {
     StoreFollowers(FollowerSet),
     /// Enter the term of the ballot, and vote for its candidate if that is safe.
     Vote(Ballot),
+    /// Write and sync a temporary file, so that the time of the answer shows the disk's speed.
+    ProbeDisk,
     /// A follower starts looking for a new primary, because that of `term` has resigned.
     ReplacePrimary {
         /// The term that the sender has led.

@@ -63,6 +63,7 @@ enum Stage {
         received_at: Duration,
     },
     Streaming(Box<Stream>),
+    ProbingDisk,
     /// The supervisor is working on a request.
     Answering(oneshot::Receiver<MemberState>),
     Closed,
@@ -182,6 +183,12 @@ impl Sender {
                 let output = &mut self.channel.output;
                 stream.poll(&self.node, self.id, now, io_mode, output)
             }
+            Stage::ProbingDisk if io_mode == IoMode::CacheOnly => Ok(SenderStep::AccessDisk),
+            Stage::ProbingDisk => {
+                self.node.probe_disk()?;
+                self.start_answer(now, Action::Describe);
+                wait_until(now)
+            }
             Stage::Answering(answer) => match answer.try_recv() {
                 Ok(state) => {
                     self.channel
@@ -292,6 +299,7 @@ impl Sender {
         match action {
             // Answered here, because the supervisor may be recovering.
             Action::Describe => drop(reply.send(self.node.describe_member(now))),
+            Action::ProbeDisk => return self.stage = Stage::ProbingDisk,
             action => self.node.post_event(Event::Request(action, reply)),
         }
         self.stage = Stage::Answering(answer);

@@ -56,7 +56,8 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
             cluster.restart_trusted_node(index);
             cluster.run_for(Duration::from_secs(1));
         }
-        for &index in low_indexes {
+        for &index in low_indexes.iter().rev() {
+            cluster.run_for(Duration::from_secs(1));
             let disk = &cluster.machines[index].disk;
             disk.set_capacity(Some(disk.get_used_bytes() + reserve_bytes * 9 / 10));
         }
