@@ -34,6 +34,8 @@ current ones.
 | | [Request shapes](shapes.md) | What is slow outside the ledger load? |
 | Cluster | [Replication](replication.md) | How do followers resume, re-seed and measure lag? |
 | | [Failover](failover.md) | How is a new primary chosen without losing a commit? |
+| | [Hand-over](hand-over.md) | When is a silent, slow or stopping primary replaced? |
+| | [Client routing](client-routing.md) | How does a client leave a node that sends no error? |
 | | [Old disks](old-disks.md) | How does a restarted node learn that its disk is current? |
 | | [Scaling](scaling.md) | What broke with little memory and on separate machines? |
 | | [Runs on one machine](performance-runs.md), [at scale](scaling-runs.md) | What did release 0.1.0 measure, run by run? |

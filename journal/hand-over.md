@@ -1,0 +1,90 @@
+# Replacing a primary that is silent, slow or stopping
+
+## Problem
+
+[Failover](failover.md) was safe, but it took 0.9 to 1.4 s for a frozen primary, and SIGTERM cost the same election as a crash. A
+primary with a slow or low disk was never replaced: with its disk at 10 MiB/s, commits waited 17 s beside four healthy followers.
+
+Unless stated otherwise, figures come from five 8-core VMs with k = 2 and a round trip of 2 ms, and `waybill bench` on a sixth at
+40,000 commits/s and 50,000 reads/s.
+
+## A silent primary
+
+Of the pause, 750 ms were the timeout. The rest was mostly surveys, each of which waited 150 ms for the frozen node.
+
+| Option | Result |
+|---|---|
+| A shorter `--election-timeout` | Not built. The same timeout decides that a primary which answers cannot commit, and overload causes that too |
+| **A timeout of its own for silence, 2/5 of the other** | Chosen. It needs an election's worth of voters without a heartbeat, and an unanswered call from the candidate |
+| **Wait for a silent node once, not in each survey** | Chosen. The first survey starts at half of the timeout, so its wait overlaps the other half |
+| **Survey at once when the stream ends, then at intervals that grow from 2 ms** | Chosen. The intervals were 25 to 50 ms |
+| An adaptive detector | Not built. Under load a heartbeat arrives with each group, so it would learn a timeout below TCP's 200 ms for a retransmission |
+
+The three were built together, so their separate gains are known only by that arithmetic. Together they took a frozen primary from 943 to
+1,190 ms to 433 to 551 ms in `waybill-checker failover`, on one host.
+
+A follower that has stopped reading, because its own pipeline is full, gets no heartbeats either. It does not count that as silence.
+
+**A killed primary is slower than it looks on an idle node.** There the pause is 54 to 101 ms. Under load it was 260 to 284 ms, although the
+election took only about 50 ms: the followers' connections closed about 170 ms after the signal. The likely cause is that the kernel frees
+the memory of a process before it closes its sockets. The timeout for silence bounds that for a larger process.
+
+## Resigning
+
+| Option | Problem |
+|---|---|
+| Ask the best follower to run a switchover | Built first. A switchover fetches the primary's whole log and then needs its vote, and both wait for the disk that is to be left |
+| **Step down, and tell the voters** | Chosen. They hold the ordinary election, so there is nothing new to prove, and a lost message costs only the timeout |
+
+The primary first holds back new writes and lets those in flight finish, so after SIGTERM none is ambiguous. Two details were needed:
+
+- A node that has resigned has the most advanced log, and would win again. So would a voter whose disk is also low, and two such nodes
+  would pass the role back and forth. They now stand last.
+- If its last frames are not committed, it gives no pre-vote, or the candidate would fetch them from the slow disk. Otherwise it
+  votes, which lets 5 voters with k = 1 hand over while one is down.
+
+A low disk first had to last 1.5 s, so that disks which fill together would cause no hand-over. Commits were refused meanwhile, and such
+disks cross the threshold many seconds apart anyway. Without the wait there are a few needless hand-overs at most, as each leaves fewer voters with room.
+
+## Telling a slow disk from a high load
+
+Followers get frames only after the primary has synced them, so they are idle whether their disks are good or equally bad. The
+primary therefore times each slow group again on its followers. That alone was wrong twice.
+
+**It was too strict.** The first rule needed 750 ms of groups that the followers synced four times as fast, and one other group reset it. Two
+trials resigned after 1.5 and 5.6 s. A trace of the primary's positions, in which nobody resigned, gave these times per group:
+
+| Limit | Primary, ms | Followers, ms |
+|---|---|---|
+| The primary at 10 MiB/s, while it keeps up | 76 to 95 | 2 to 7 |
+| The same, once it falls behind | 58 to 510 | 2 to 27 |
+| **All nodes at 10 MiB/s, first 6 s** | **67 to 95** | **2 to 6** |
+| The same, later | 32 to 506 | 34 to 241 |
+| All nodes at 200 operations/s | 84 to 102 | 4 to 21 or 77 to 99, for seconds each |
+
+A group of 100 ms that took the followers 26 ms discarded all evidence. Now each group adds its time less three times the followers'.
+Replayed on the trace, that fires after 1.2 to 1.4 s in all four trials.
+
+**It cannot be right.** The first and third rows are the same. A follower syncs fewer and larger groups, so under a common limit only the
+primary is slow, and its successor would be too. The first rule had passed that test by luck.
+
+| Option | Problem |
+|---|---|
+| Count only syncs above 150 ms | Fits the 100 ms time slice of one throttle, and leaves a primary at a p99 of 125 ms |
+| Hand over once, and stay if the successor is slow too | Aborts imports for nothing, and the next primary must learn that it is the second |
+| **The voters write 8 MiB with 32 syncs, and must answer in 250 ms** | Chosen. It loads disks that may be too slow already, so it runs only on suspicion and backs off to once in 48 s |
+
+With the probe as evidence, one sync of 1.5 s also suffices. Before, a hung disk cost 4.2 to 4.7 s.
+
+Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms are not compared.
+
+## Readiness without a primary
+
+Every follower's lag grows while the primary is down, so a load balancer lost all of them after 5 s. Ignoring the lag of a follower without
+an upstream would keep one that is cut off. So the lag stops counting only while its surveys show that a majority of the voters has no
+primary. A follower that was far behind before stays out. A lone follower cannot tell the two cases apart, and still leaves.
+
+## Tests
+
+The simulation now slows disks and links, and sends SIGTERM. Its first sweep with slow disks reported a lost wake-up in the sequencer. That was a false alarm: an
+import's timeout had released a deferred commit, and the step counted it as input.
