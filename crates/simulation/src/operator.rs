@@ -51,7 +51,7 @@ impl Cluster {
     }
 
     /// Returns whether only an override lets the cluster go on, because it waits for a node whose
-    /// disk is gone: an asynchronous primary, a voter that a restart has made necessary, or a
+    /// disk is gone: an asynchronous primary, a voter that restarts have made necessary, or a
     /// current follower whose address no other node has taken.
     pub(crate) fn awaits_lost_node(&self) -> bool {
         let statuses: Vec<_> = (self.machines.iter().filter_map(Machine::get_status)).collect();
@@ -82,6 +82,7 @@ impl Cluster {
                     false if voter.node_id == membership.primary_id => {
                         self.find_primary().is_none()
                     }
+                    false if self.find_primary().is_none() => status.state == State::CatchingUp,
                     false => !addresses.contains(&voter.address) && names_address(&voter.address),
                 })
             };

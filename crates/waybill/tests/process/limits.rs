@@ -55,7 +55,7 @@ fn check_stalled_clients(client_count: usize, bytes: &[u8]) {
                 .starts_with('[')
         });
         first_client.assert_closed();
-        assert_contains(&primary.read_stderr(), "disconnecting a client");
+        primary.wait_for_log_line("disconnecting a client");
     });
 }
 

@@ -381,7 +381,7 @@ fn operator_finds_clients_their_slow_requests_and_their_deletions() {
         format!(r#"DELETERANGE requested table="t" from="a" before="b" client={identity}"#),
         format!(r#"TABLE.DROP requested table="absent" client={identity}"#),
     ] {
-        wait_until(&expected, || primary.read_stderr().contains(&expected));
+        primary.wait_for_log_line(&expected);
     }
 
     let kill = format!(

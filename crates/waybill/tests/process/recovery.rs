@@ -103,7 +103,7 @@ fn unsynced_group_without_its_first_sector_is_trimmed() {
     let mut client = primary.connect();
     assert_eq!(client.count_rows("acknowledged/"), 1);
     assert_eq!(client.count_rows("unsynced/"), 0);
-    assert_contains(&primary.read_stderr(), "trimmed an unsynced log tail");
+    primary.wait_for_log_line("trimmed an unsynced log tail");
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn garbage_or_old_frames_after_last_synced_block_are_trimmed() {
 
         assert_eq!(primary.connect().get_digest(), digest);
         assert!(primary.get_peak_memory_bytes() < 128 << 20);
-        assert_contains(&primary.read_stderr(), "trimmed an unsynced log tail");
+        primary.wait_for_log_line("trimmed an unsynced log tail");
     }
     primary.kill();
     primary.start();

@@ -219,16 +219,17 @@ fn unreadable_blocks_are_repaired() {
         return;
     };
     let follower = Node::create_follower(&primary.address);
-    type FindBlock = fn(&Node) -> (std::path::PathBuf, u64);
-    let find_blocks: [FindBlock; 3] = [
+    type FindBlocks = fn(&Node) -> (Vec<std::path::PathBuf>, u64);
+    let finders: [FindBlocks; 3] = [
         |node| {
             let frame = node.dump_frames().pop().unwrap();
-            (frame.path, frame.offset)
+            (vec![frame.path], frame.offset)
         },
-        |node| (node.disk.list_files("store", ".sst").remove(0), 0),
-        |node| (node.disk.list_files("store", "manifest").remove(0), 0),
+        // Any single file may be a leftover of a merge, which the checkpoint does not need.
+        |node| (node.disk.list_files("store", ".sst"), 0),
+        |node| (node.disk.list_files("store", "manifest"), 0),
     ];
-    for find_block in find_blocks {
+    for find_blocks in finders {
         primary.connect().put_rows("checkpointed/", 100);
         follower.assert_same_data(&primary);
         for node in [&primary, &follower] {
@@ -238,11 +239,13 @@ fn unreadable_blocks_are_repaired() {
         follower.assert_same_data(&primary);
         let digest = primary.connect().get_digest();
         primary.kill();
-        let (path, offset) = find_block(&primary);
-        let relative_path = path.strip_prefix(primary.disk.get_data_directory());
-        let path = std::path::Path::new("/data").join(relative_path.unwrap());
-        (primary.disk.get_file_system()).make_block_unreadable(&path, offset);
-        // The kernel has cached what `find_block` has read.
+        let (paths, offset) = find_blocks(&primary);
+        for path in paths {
+            let relative_path = path.strip_prefix(primary.disk.get_data_directory());
+            let path = std::path::Path::new("/data").join(relative_path.unwrap());
+            (primary.disk.get_file_system()).make_block_unreadable(&path, offset);
+        }
+        // The kernel has cached what `find_blocks` has read.
         let file_system = primary.disk.get_file_system().clone();
         primary.disk.replace_file_system(file_system);
 

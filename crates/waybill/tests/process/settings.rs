@@ -62,6 +62,7 @@ fn node_runs_with_the_settings_of_a_file() {
 
     assert_eq!(node.fetch_metric("max_connections"), 77.0);
     assert_eq!(node.fetch_metric("disk_reserve_bytes"), 1_048_576.0);
+    node.wait_for_log_line("\n");
     assert!(node.read_stderr().starts_with('{'));
 }
 

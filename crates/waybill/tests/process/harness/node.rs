@@ -193,6 +193,14 @@ impl Node {
         });
     }
 
+    /// A node writes its standard error on another thread, so a line can follow its effect.
+    #[track_caller]
+    pub fn wait_for_log_line(&self, expected: &str) {
+        wait_until(&format!("the node logs {expected:?}"), || {
+            self.read_stderr().contains(expected)
+        });
+    }
+
     /// Returns the standard error of the last start.
     pub fn read_stderr(&self) -> String {
         fs::read_to_string(self.disk.get_stderr_path()).unwrap_or_default()
