@@ -22,6 +22,7 @@ mod range_tombstones;
 mod read;
 mod row_cache;
 mod run;
+mod scrub;
 mod state;
 mod store;
 mod write;

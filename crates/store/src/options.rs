@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use waybill_sstable::{DEFAULT_DESCRIPTOR_LIMIT, KeyPrefix};
 
 const MIB: u64 = 1 << 20;
+/// Bounds the time of a step with very small items, each of which syncs a file.
+const MAX_BATCH_LENGTH: usize = 256;
 
 /// The properties of a table. They never change after its creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,12 @@ impl StoreOptions {
         self.file_bytes / if expires { 128 } else { 4 }
     }
 
+    /// Returns the total input of the small flushes or merges that share one step. Each step
+    /// replaces the view or the manifest, which takes time for every table.
+    pub(crate) fn get_batch_bytes(&self) -> u64 {
+        self.file_bytes / 4
+    }
+
     /// Returns the length below which removing a file is too cheap to avoid.
     pub(crate) fn get_min_spare_bytes(&self) -> u64 {
         match self.spare_bytes {
@@ -100,6 +108,20 @@ impl StoreOptions {
     pub fn get_cache_bytes(&self, memtable_bytes: u64) -> u64 {
         (self.memory_limit_bytes).saturating_sub(2 * memtable_bytes + self.staging_bytes)
     }
+}
+
+/// Returns how many items with these `sizes` one step takes: the first, and more within `batch_bytes`.
+pub(crate) fn get_batch_length(sizes: impl Iterator<Item = u64>, batch_bytes: u64) -> usize {
+    let mut total_bytes = 0;
+    let is_within_batch = |&(index, size): &(usize, u64)| {
+        total_bytes += size;
+        index == 0 || total_bytes <= batch_bytes
+    };
+    sizes
+        .enumerate()
+        .take(MAX_BATCH_LENGTH)
+        .take_while(is_within_batch)
+        .count()
 }
 
 impl Default for StoreOptions {

@@ -22,6 +22,7 @@ use crate::read::tombstone_spans::SpanQueue;
 use crate::row_cache::{RowCache, RowCacheStatistics};
 use crate::run::Run;
 use crate::run::directory::{Directory, parse_file_name};
+use crate::scrub::ScrubPass;
 use crate::state::{DurableTable, DurableTables, State};
 use crate::write::flush::{FlushQueue, QueuedBytes};
 use crate::write::staging::StagingContext;
@@ -92,8 +93,7 @@ pub struct Store<S> {
     checkpoint_bytes: AtomicU64,
     /// The memory of the published writes that no checkpoint has sealed.
     pub(crate) unsealed_bytes: AtomicU64,
-    /// The number of the last file that the current pass of the scrub has visited.
-    scrubbed_number: AtomicU64,
+    scrub_pass: Mutex<ScrubPass>,
 }
 
 impl<S> Store<S> {
@@ -157,7 +157,7 @@ impl<S> Store<S> {
             span_queue,
             row_cache,
             unsealed_bytes: AtomicU64::new(0),
-            scrubbed_number: AtomicU64::new(0),
+            scrub_pass: Mutex::default(),
         });
         store.set_cache_bytes(cache_bytes);
         store.reschedule_compaction();
@@ -235,15 +235,10 @@ impl<S> Store<S> {
     /// the end of a pass; the next call begins another. After an error, it continues with the next
     /// file.
     pub fn run_scrub(&self) -> Result<Option<u64>> {
-        let scrubbed_number = self.scrubbed_number.load(Ordering::Relaxed);
-        let checkpoint = self.get_checkpoint();
-        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
-        let file = runs
-            .flat_map(|run| run.iter_files())
-            .filter(|file| file.record.number > scrubbed_number)
-            .min_by_key(|file| file.record.number);
-        let number = file.map_or(0, |file| file.record.number);
-        self.scrubbed_number.store(number, Ordering::Relaxed);
+        let file = self
+            .scrub_pass
+            .lock()
+            .take_next_file(&self.get_checkpoint());
         file.map(|file| file.sstable.scrub().map(|()| file.get_length()))
             .transpose()
     }

@@ -66,7 +66,8 @@ impl Compactor {
 }
 
 impl<S> Store<S> {
-    /// Performs one step of the most urgent compaction, and removes unused files and memtables.
+    /// Performs one step of the most urgent compaction, or many small ones, and removes unused files
+    /// and memtables.
     /// Returns whether there was any work. Call it periodically: dropping a view can create work.
     ///
     /// Several threads may call this at once. After an I/O error, a later call repeats the work.
@@ -80,17 +81,33 @@ impl<S> Store<S> {
             let spare_budget_bytes = if is_idle { 0 } else { self.options.spare_bytes };
             let has_worked = self.compactor.load_cold_file()?
                 | self.directory.remove_excess_spare(spare_budget_bytes)?;
-            let Some(job) = self.claim_job()? else {
+            let jobs = self.claim_jobs()?;
+            if jobs.is_empty() {
                 return Ok(has_worked);
-            };
-            let result = self.run_job(&job);
-            let is_damaged = result.as_ref().is_err_and(|error| error.is_corruption());
-            self.compactor
-                .scheduler
-                .lock()
-                .release_job(&job, is_damaged);
+            }
+            let (mut replacements, mut job_result) = (Vec::new(), Ok(()));
+            for job in &jobs {
+                match self.run_job(job) {
+                    Ok(Some(runs)) => replacements.push((job, runs)),
+                    Ok(None) => break,
+                    Err(error) => {
+                        job_result = Err(error);
+                        break;
+                    }
+                }
+            }
+            let is_corrupt = job_result
+                .as_ref()
+                .is_err_and(|error| error.is_corruption());
+            let damaged_index = is_corrupt.then_some(replacements.len());
+            let install_result = self.install_runs(replacements);
+            let mut scheduler = self.compactor.scheduler.lock();
+            for (index, job) in jobs.iter().enumerate() {
+                scheduler.release_job(job, damaged_index == Some(index));
+            }
+            drop(scheduler);
             self.reschedule_compaction();
-            result
+            job_result.and(install_result)
         })
     }
 
@@ -136,10 +153,10 @@ impl<S> Store<S> {
         self.compactor.is_interrupted.load(Ordering::Relaxed)
     }
 
-    fn claim_job(&self) -> Result<Option<Job>> {
+    fn claim_jobs(&self) -> Result<Vec<Job>> {
         let compactor = &self.compactor;
         if !compactor.may_have_job.swap(false, Ordering::Acquire) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let result = self.update_shadow_masks().map(|()| {
             let conditions = Conditions {
@@ -148,9 +165,9 @@ impl<S> Store<S> {
             };
             // A step replaces its runs before it releases them, so the checkpoint is read second.
             let mut scheduler = compactor.scheduler.lock();
-            scheduler.claim_job(&self.get_checkpoint().tables, conditions, &self.options)
+            scheduler.claim_jobs(&self.get_checkpoint().tables, conditions, &self.options)
         });
-        if !matches!(result, Ok(None)) {
+        if !result.as_ref().is_ok_and(Vec::is_empty) {
             compactor.may_have_job.store(true, Ordering::Release);
         }
         result
@@ -165,33 +182,41 @@ impl<S> Store<S> {
         tables.try_for_each(garbage::update_shadow_masks)
     }
 
-    fn run_job(&self, job: &Job) -> Result<bool> {
-        let replacement = match job.is_expired {
-            true => Some(Vec::from_iter(expiry::remove_expired_files(
-                &job.runs[0],
-                job.expiry_lsn,
-            ))),
-            false => self.run_merge_step(job)?,
-        };
-        let Some(replacement) = replacement else {
+    /// Returns the runs that replace those of `job`, or `None` if it was interrupted.
+    fn run_job(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
+        if !job.is_expired {
+            return self.run_merge_step(job);
+        }
+        let run = expiry::remove_expired_files(&job.runs[0], job.expiry_lsn);
+        Ok(Some(Vec::from_iter(run)))
+    }
+
+    /// Replaces the runs of each job, with one manifest. Returns whether there were any jobs.
+    fn install_runs(&self, mut replacements: Vec<(&Job, Vec<Arc<Run>>)>) -> Result<bool> {
+        if replacements.is_empty() {
             return Ok(false);
-        };
+        }
         let mut lock = self.manifest_lock.lock();
         let previous = self.get_checkpoint();
         let mut tables = previous.tables.clone();
-        // A checkpoint may have dropped the table during the step.
-        if let Some(table) = tables.get_mut(&job.table) {
-            let is_first = |run: &Arc<Run>| Arc::ptr_eq(run, &job.runs[0]);
-            let start = table.runs.iter().position(is_first);
+        // A checkpoint may have dropped a table during the step.
+        replacements.retain(|(job, _)| tables.contains_key(&job.table));
+        let mut changed_tables = Vec::new();
+        for (job, replacement) in replacements {
+            let runs = &mut tables.get_mut(&job.table).expect("the table exists").runs;
+            let start = runs.iter().position(|run| Arc::ptr_eq(run, &job.runs[0]));
             let start = start.expect("claimed runs stay in their table");
-            table
-                .runs
-                .splice(start..start + job.runs.len(), replacement);
+            runs.splice(start..start + job.runs.len(), replacement);
+            changed_tables.push(job.table);
+        }
+        if !changed_tables.is_empty() {
             let metadata = previous.metadata.clone();
             let durable = self.write_manifest(&mut lock, previous.lsn, metadata, tables)?;
             self.update_view(None, |state| {
                 state.durable = durable;
-                state.refresh_table(job.table);
+                changed_tables
+                    .into_iter()
+                    .for_each(|id| state.refresh_table(id));
             });
         }
         Ok(true)

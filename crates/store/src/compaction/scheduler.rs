@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::compaction::tiering::{self, MAX_MERGE_INPUT_COUNT, TableState, WriteLoad};
 use crate::compaction::{expiry, garbage};
+use crate::options::get_batch_length;
 use crate::run::Run;
 use crate::state::{DurableTable, DurableTables};
 use crate::{StoreOptions, TableId, TableOptions};
@@ -27,6 +28,16 @@ pub(crate) struct Job {
     pub older_runs: Vec<Arc<Run>>,
 }
 
+impl Job {
+    fn get_input_bytes(&self) -> u64 {
+        if self.is_expired {
+            0
+        } else {
+            sum_lengths(&self.runs)
+        }
+    }
+}
+
 /// The conditions that the owner of the store sets.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Conditions {
@@ -43,19 +54,22 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Claims the job with the least input, so that a large merge never delays a small one.
-    pub fn claim_job(
+    /// Claims the jobs for one step. Those with the least input go first, so that a large merge never delays a small one.
+    pub fn claim_jobs(
         &mut self,
         tables: &DurableTables,
         conditions: Conditions,
         options: &StoreOptions,
-    ) -> Option<Job> {
+    ) -> Vec<Job> {
         let tables = tables.iter();
         let jobs = tables.flat_map(|(&id, table)| self.list_jobs(id, table, conditions, options));
-        let job = jobs.min_by_key(|job| (!job.is_expired).then(|| sum_lengths(&job.runs)))?;
-        self.busy_runs
-            .extend(job.runs.iter().map(|run| run.record.id));
-        Some(job)
+        let mut jobs = Vec::from_iter(jobs);
+        jobs.sort_by_cached_key(Job::get_input_bytes);
+        let sizes = jobs.iter().map(Job::get_input_bytes);
+        jobs.truncate(get_batch_length(sizes, options.get_batch_bytes()));
+        let runs = jobs.iter().flat_map(|job| &job.runs);
+        self.busy_runs.extend(runs.map(|run| run.record.id));
+        jobs
     }
 
     pub fn release_job(&mut self, job: &Job, is_damaged: bool) {

@@ -1,6 +1,6 @@
 //! Turns sealed memtables into runs, and makes checkpoints durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -11,6 +11,7 @@ use waybill_sstable::KeyPrefix;
 
 use crate::key::KeyRange;
 use crate::layer::{Layer, LayerSlot};
+use crate::options::get_batch_length;
 use crate::range_tombstones::RangeTombstones;
 use crate::read::iterator_options::IteratorOptions;
 use crate::read::merging_iterator::MergingIterator;
@@ -99,6 +100,24 @@ impl FlushQueue {
         self.sealed_slots.lock().push_back(sealed_slot);
     }
 
+    /// Takes the slots for one step. [`Self::return_slots`] must follow.
+    fn take_oldest_slots(&self, batch_bytes: u64) -> VecDeque<SealedSlot> {
+        let mut slots = self.sealed_slots.lock();
+        let length = get_batch_length(slots.iter().map(|slot| slot.bytes.total), batch_bytes);
+        slots.drain(..length).collect()
+    }
+
+    fn return_slots(&self, flushed: &[SealedSlot], unflushed: VecDeque<SealedSlot>) {
+        for sealed in unflushed.into_iter().rev() {
+            self.sealed_slots.lock().push_front(sealed);
+        }
+        let mut queued_bytes = self.queued_bytes.lock();
+        for sealed in flushed {
+            queued_bytes.total -= sealed.bytes.total;
+            queued_bytes.staged -= sealed.bytes.staged;
+        }
+    }
+
     /// Returns whether any memtable was freed.
     pub fn free_unused_memtables(&self) -> bool {
         let is_unused = |memtable: &mut Arc<Memtable>| Arc::strong_count(memtable) == 1;
@@ -122,32 +141,39 @@ impl FlushQueue {
 }
 
 impl<S> Store<S> {
-    /// Writes one sealed memtable, and then the manifest if that completes a checkpoint. Returns
+    /// Writes one sealed memtable or many small ones, and then the manifest if that completes a checkpoint. Returns
     /// whether there was any work.
     ///
     /// Several threads may call this at once. After an error, a later call repeats the work.
     pub fn run_flush(&self) -> Result<bool> {
         self.run_with_cleanup(|| {
-            let flush_result = self.flush_oldest_slot();
+            let flush_result = self.flush_oldest_slots();
             Ok(self.complete_checkpoint()? | flush_result?)
         })
     }
 
-    fn flush_oldest_slot(&self) -> Result<bool> {
+    fn flush_oldest_slots(&self) -> Result<bool> {
         let queue = &self.flush_queue;
-        let Some(sealed) = queue.sealed_slots.lock().pop_front() else {
-            return Ok(false);
-        };
-        if let Some(slot) = sealed.slot.upgrade()
-            && let Err(error) = self.flush_slot(&slot, sealed.expected_bytes)
-        {
-            queue.sealed_slots.lock().push_front(sealed);
-            return Err(error);
+        let mut batch = queue.take_oldest_slots(self.options.get_batch_bytes());
+        let (mut flushed, mut tables) = (Vec::new(), BTreeSet::new());
+        let mut result = Ok(!batch.is_empty());
+        while let Some(sealed) = batch.front() {
+            if let Some(slot) = sealed.slot.upgrade() {
+                if let Err(error) = self.flush_slot(&slot, sealed.expected_bytes) {
+                    result = Err(error);
+                    break;
+                }
+                tables.insert(slot.table);
+            }
+            flushed.extend(batch.pop_front());
         }
-        let mut queued_bytes = queue.queued_bytes.lock();
-        queued_bytes.total -= sealed.bytes.total;
-        queued_bytes.staged -= sealed.bytes.staged;
-        Ok(true)
+        if !tables.is_empty() {
+            self.update_view(None, |state| {
+                tables.into_iter().for_each(|id| state.refresh_table(id))
+            });
+        }
+        queue.return_slots(&flushed, batch);
+        result
     }
 
     fn flush_slot(&self, slot: &LayerSlot, expected_bytes: u64) -> Result<()> {
@@ -176,7 +202,6 @@ impl<S> Store<S> {
             .written_bytes
             .fetch_add(written_bytes, Ordering::Relaxed);
         *slot.layer.lock() = Layer::Run(run);
-        self.update_view(None, |state| state.refresh_table(slot.table));
         Ok(())
     }
 
