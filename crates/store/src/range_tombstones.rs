@@ -15,6 +15,9 @@ use crate::key::{AbbreviatedKey, abbreviate_key};
 
 /// The memory of a fragment besides its keys: its set element, its fields and three allocation headers.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 144;
+/// Beyond this memory, a new row no longer splits its fragment. That bounds what a bulk load into a
+/// deleted range pays.
+const MAX_SPLITTING_MEMORY_BYTES: u64 = 1 << 20;
 
 /// Hides the keys with `from <= key < before` in all older layers, and the entries of its own
 /// memtable that have a lower sequence number.
@@ -152,7 +155,8 @@ impl RangeTombstones {
         self.add_fragment(inserted);
     }
 
-    /// Notes a new row in the memtable. Returns whether that changes a fragment.
+    /// Notes a new row in the memtable. Returns whether that changes a fragment. The row gets a
+    /// fragment of its own, so that a scan still seeks past the hidden rows on both sides.
     pub fn record_row(&mut self, key: &[u8]) -> bool {
         let Some(fragment) = self
             .find_covering(key)
@@ -160,11 +164,24 @@ impl RangeTombstones {
         else {
             return false;
         };
-        let fragment = Fragment {
+        let old = fragment.clone();
+        let mut marked = Fragment {
             has_newer_rows: true,
-            ..fragment.clone()
+            ..old.clone()
         };
-        self.add_fragment(fragment);
+        if self.memory_bytes < MAX_SPLITTING_MEMORY_BYTES {
+            (marked.from, marked.before) = (key.into(), [key, &[0]].concat().into());
+            for (from, before) in [(&old.from, &marked.from), (&marked.before, &old.before)] {
+                if from < before {
+                    self.add_fragment(Fragment {
+                        from: from.clone(),
+                        before: before.clone(),
+                        ..old
+                    });
+                }
+            }
+        }
+        self.add_fragment(marked);
         true
     }
 
@@ -218,19 +235,19 @@ mod tests {
         let mut tombstones = RangeTombstones::default();
         tombstones.insert_into_memtable(b"a", b"b", SequenceNumber(1), false);
         tombstones.insert_into_memtable(b"b", b"c", SequenceNumber(2), false);
-        assert!(tombstones.record_row(b"a1"));
-        assert!(!tombstones.record_row(b"a2") && !tombstones.record_row(b"c"));
+        assert!(tombstones.record_row(b"b"));
+        assert!(!tombstones.record_row(b"b") && !tombstones.record_row(b"c"));
         tombstones.insert_into_memtable(b"c", b"d", SequenceNumber(4), false);
         let fragments = tombstones.iter().map(|fragment| {
             (
-                fragment.from[0],
+                &*fragment.from,
                 fragment.sequence.0,
                 fragment.has_newer_rows,
             )
         });
         assert_eq!(
             Vec::from_iter(fragments),
-            [(b'a', 2, true), (b'c', 4, false)]
+            [(&b"a"[..], 2, false), (b"b", 2, true), (b"b\0", 4, false)]
         );
     }
 

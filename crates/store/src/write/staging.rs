@@ -20,6 +20,9 @@ use crate::state::Edit;
 use crate::write::flush::OpenMemtable;
 use crate::{KeyPrefix, SequenceNumber, Store, TableId};
 
+/// Such a memtable is always copied, which costs less than the file that it would become.
+const SMALL_MEMTABLE_BYTES: u64 = 4096;
+
 /// The memtable of each table that a staging currently fills. [`StagingBudget`] also refers to these.
 type StagedMemtables = Mutex<BTreeMap<TableId, OpenMemtable>>;
 
@@ -111,10 +114,12 @@ impl StagingBudget {
         self.stagings.push(Arc::downgrade(&staging.memtables));
     }
 
-    /// Removes the largest memtable from its staging if all of them exceed `budget_bytes`.
-    fn take_excess_memtable(&mut self, budget_bytes: u64) -> Option<OpenMemtable> {
+    /// If all memtables exceed `budget_bytes`, removes the largest ones from their stagings. They
+    /// free at least an eighth of it, because finding them takes time for each memtable.
+    fn take_excess_memtables(&mut self, budget_bytes: u64) -> Vec<OpenMemtable> {
+        let mut memtables = Vec::new();
         if self.max_staged_bytes <= budget_bytes {
-            return None;
+            return memtables;
         }
         let mut sizes = Vec::new();
         for staging in self.stagings.iter().filter_map(Weak::upgrade) {
@@ -124,10 +129,16 @@ impl StagingBudget {
         }
         self.max_staged_bytes = sizes.iter().map(|(size, ..)| size).sum();
         if self.max_staged_bytes <= budget_bytes {
-            return None;
+            return memtables;
         }
-        let (_, staging, table) = sizes.into_iter().max_by_key(|(size, ..)| *size)?;
-        staging.lock().remove(&table)
+        sizes.sort_by_key(|(size, ..)| *size);
+        while self.max_staged_bytes > budget_bytes - budget_bytes / 8
+            && let Some((size, staging, table)) = sizes.pop()
+        {
+            self.max_staged_bytes -= size;
+            memtables.extend(staging.lock().remove(&table));
+        }
+        memtables
     }
 }
 
@@ -175,10 +186,10 @@ impl<S> Store<S> {
         }
         let mut budget = self.stagings.budget.lock();
         budget.max_staged_bytes += added_bytes;
-        let mut has_sealed = false;
-        while let Some(memtable) = budget.take_excess_memtable(self.options.staging_bytes) {
+        let memtables = budget.take_excess_memtables(self.options.staging_bytes);
+        let has_sealed = !memtables.is_empty();
+        for memtable in memtables {
             self.flush_queue.seal(memtable);
-            has_sealed = true;
         }
         has_sealed
     }
@@ -187,7 +198,7 @@ impl<S> Store<S> {
 impl<S> StoreWriter<S> {
     /// Applies the rows of `staging` above all earlier writes and below all later ones, also those
     /// with the same `commit_lsn`. The cost does not depend on the number of rows beyond
-    /// `staging_copy_bytes`.
+    /// `staging_copy_bytes` and a few for each table.
     pub fn commit_staging(&mut self, mut staging: Staging, commit_lsn: u64) {
         let mut open_memtables = mem::take(&mut *staging.memtables.lock());
         let mut copy_budget_bytes = self.store.options.staging_copy_bytes;
@@ -206,8 +217,8 @@ impl<S> StoreWriter<S> {
                 && let Some(memtable) = open_memtables.remove(&slot.table)
             {
                 let memory_bytes = memtable.get_memory_bytes();
-                if memory_bytes <= copy_budget_bytes {
-                    copy_budget_bytes -= memory_bytes;
+                if memory_bytes <= copy_budget_bytes.max(SMALL_MEMTABLE_BYTES) {
+                    copy_budget_bytes = copy_budget_bytes.saturating_sub(memory_bytes);
                     self.copy_memtable(&memtable, sequence);
                     continue;
                 }

@@ -294,6 +294,35 @@ fn scan_seeks_past_range_delete_in_the_same_memtable() {
 
 /// The keys of all files, and the suffixes of all runs, have equal heads, and prefixes span files.
 #[test]
+fn scan_seeks_past_the_replaced_rows_around_new_ones() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..5000);
+    fixture.publish();
+    fixture.delete_index_range(0..5000);
+    fixture.put_rows([2400, 2600]);
+    fixture.publish();
+    for reverse in [false, true] {
+        assert_eq!(count_rows(&fixture, reverse, IoMode::CacheOnly).unwrap(), 2);
+    }
+}
+
+#[test]
+fn small_tables_share_their_flush_and_merge_steps() {
+    let mut fixture = Fixture::new(0, StoreOptions::default());
+    (1..=100).for_each(|table| fixture.create_table(table, TABLE_OPTIONS));
+    for key in [b"a", b"b"] {
+        (1..=100).for_each(|table| fixture.write_row(table, key, Some(b"value")));
+        fixture.publish();
+        fixture.begin_checkpoint();
+        assert!(fixture.store.run_flush().unwrap());
+    }
+    assert_eq!(fixture.store.get_checkpoint().get_files().len(), 200);
+    assert!(fixture.store.run_compaction().unwrap());
+    assert_eq!(fixture.store.get_checkpoint().get_files().len(), 100);
+    assert_matches_model(&fixture.store.get_view());
+}
+
+#[test]
 fn reads_keys_that_differ_only_after_16_bytes() {
     let options = StoreOptions {
         file_bytes: 8 << 10,
