@@ -18,7 +18,6 @@ import time
 
 GROUP_ROW_COUNT = 10
 COMMIT_GROUP_COUNT = 50
-VALUE_BYTES = 180
 SCATTERED_MODES = ("rows", "small-ranges", "age")
 
 
@@ -45,8 +44,9 @@ class Connection:
 
 
 class Workload:
-    def __init__(self, connection, mode, live_group_count):
+    def __init__(self, connection, mode, live_group_count, value_bytes):
         self.connection, self.mode, self.live_group_count = connection, mode, live_group_count
+        self.value_bytes = value_bytes
         self.live_groups = range(0)
         self.commit_lsns = []
         connection.run_command(b"TABLE.CREATE", b"rows", b"value", b"BYTES")
@@ -65,7 +65,7 @@ class Workload:
         operations = []
         for group in range(self.live_groups.stop, stop):
             for key in self.list_keys(group):
-                operations += b"PUT", b"rows", key, b"1", b"value", os.urandom(VALUE_BYTES)
+                operations += b"PUT", b"rows", key, b"1", b"value", os.urandom(self.value_bytes)
         expired = range(start, max(start, stop - self.live_group_count))
         if self.mode == "large-ranges":
             if len(expired) < self.live_group_count // 4:
@@ -77,7 +77,8 @@ class Workload:
             if len(expired) < self.live_group_count // 100:
                 expired = range(start, start)
             else:
-                lsn = self.commit_lsns[expired.stop // COMMIT_GROUP_COUNT]
+                # The rows of a commit with several frames have versions below its LSN.
+                lsn = self.commit_lsns[expired.stop // COMMIT_GROUP_COUNT - 1] + 1
                 self.connection.run_command(b"TABLE.EXPIRE", b"-", b"rows", b"BEFORE", b"%d" % lsn)
         elif self.mode == "small-ranges":
             for prefix in map(self.get_prefix, expired):
@@ -118,11 +119,13 @@ def main():
     parser.add_argument("mode", choices=[*SCATTERED_MODES, "queue", "large-ranges"])
     parser.add_argument("--rate", type=int, default=40_000, help="rows per second")
     parser.add_argument("--live-rows", type=int, default=2_000_000)
+    parser.add_argument("--value-bytes", type=int, default=180)
     parser.add_argument("--duration", type=int, default=600, help="in seconds")
     parser.add_argument("--interval", type=int, default=60, help="seconds per printed line")
     options = parser.parse_args()
     connection = Connection(options.address)
-    workload = Workload(connection, options.mode, options.live_rows // GROUP_ROW_COUNT)
+    live_group_count = options.live_rows // GROUP_ROW_COUNT
+    workload = Workload(connection, options.mode, live_group_count, options.value_bytes)
     start_time = time.monotonic()
     for end_s in range(options.interval, options.duration + 1, options.interval):
         head_latencies, prefix_latencies, file_sizes = [], [], []
