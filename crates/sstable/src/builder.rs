@@ -18,7 +18,6 @@ use crate::{KeyPrefix, MAX_KEY_BYTES, MAX_VALUE_BYTES, SstableInfo};
 /// After an error, or a drop without `finish`, the caller removes the incomplete file.
 #[derive(Debug)]
 pub struct SstableBuilder {
-    key_prefix: KeyPrefix,
     compressor: ValueCompressor,
     data: DataWriter,
     filter: FilterBuilder,
@@ -43,14 +42,13 @@ impl SstableBuilder {
         mode: OpenMode,
     ) -> Result<Self, StorageError> {
         Ok(Self {
-            key_prefix,
             compressor: ValueCompressor::default(),
             data: DataWriter {
                 writer: ExtentWriter::open(file_system.as_ref(), path, mode)?,
                 block: BlockBuilder::default(),
                 index: IndexBuilder::default(),
             },
-            filter: FilterBuilder::default(),
+            filter: FilterBuilder::new(key_prefix),
             info: SstableInfo::default(),
         })
     }
@@ -83,17 +81,10 @@ impl SstableBuilder {
             ),
         }
         key.clone_into(last_key);
+        let common_length = (self.info.entry_count > 0).then_some(common_length);
+        self.filter.add_key(key, version, common_length);
         self.info.entry_count += 1;
         self.info.tombstone_count += u64::from(value.is_tombstone());
-
-        self.filter.add(key);
-        // A prefix is already in the filter if it is the whole key or the previous key had it.
-        if let Some(prefix) = self.key_prefix.get_complete_prefix(key)
-            && prefix.len() < key.len()
-            && (common_length < prefix.len() || self.info.entry_count == 1)
-        {
-            self.filter.add(prefix);
-        }
         (self.compressor).add_entry(key, version, value, |key, version, value| {
             self.data.add_entry(key, version, value)
         })
@@ -118,10 +109,14 @@ impl SstableBuilder {
         let data_page_count = writer.get_last_extent().get_end_page();
         index.finish(&mut writer)?;
         let root = writer.get_last_extent();
-        self.filter.finish(|payload| {
+        let omitted_keys = self.filter.finish(|payload| {
             (writer.write_extent(|output| output.extend_from_slice(payload))).map(drop)
         })?;
-        let (checksum, length) = writer.finish(data_page_count, root, &Properties { symbols })?;
+        let properties = Properties {
+            symbols,
+            omitted_keys,
+        };
+        let (checksum, length) = writer.finish(data_page_count, root, &properties)?;
         Ok(SstableInfo {
             length,
             checksum,

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::compression::SymbolTable;
 use crate::extent::{Extent, PAGE_BYTES, read_array};
+use crate::omission::OmittedKeys;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBSSTABL",
@@ -39,6 +40,7 @@ pub struct Layout {
 pub struct Properties {
     /// The substring of each code in compressed values.
     pub symbols: Vec<Vec<u8>>,
+    pub omitted_keys: Option<OmittedKeys>,
 }
 
 #[derive(Debug)]
@@ -48,6 +50,8 @@ pub struct Footer {
     pub layout: Layout,
     /// Present if any value is compressed.
     pub symbol_table: Option<Box<SymbolTable>>,
+    /// The keys that the filter represents by their prefixes.
+    pub omitted_keys: Option<OmittedKeys>,
 }
 
 pub fn extend_digest(digest: u64, extent_checksum: u64) -> u64 {
@@ -104,6 +108,7 @@ impl Footer {
                 page_count: u32::from_le_bytes(read_array(layout, 28)),
             },
             symbol_table: SymbolTable::from_symbols(&properties.symbols),
+            omitted_keys: properties.omitted_keys,
         })
     }
 

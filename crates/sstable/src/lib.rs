@@ -27,6 +27,7 @@ mod filter;
 mod footer;
 mod index;
 mod key_prefix;
+mod omission;
 mod reader;
 mod section;
 mod sstable;

@@ -13,6 +13,7 @@ use crate::block::{Block, Record};
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent, PAGE_BYTES};
+use crate::filter::Probe;
 use crate::footer::{extend_digest, get_footer_range};
 use crate::reader::ExtentReader;
 use crate::section::Section;
@@ -91,26 +92,34 @@ impl Sstable {
     /// pinned, which makes that probe much cheaper than [`Self::may_contain`].
     #[inline]
     pub fn prefetch_filter(&self, key: &HashedKey) -> Option<FilterLine<'_>> {
-        let probe = key.get_probe(self.filter.get_page_count());
+        let probe = self.get_probe(key);
         let Some(page) = self.filter.get_pinned_extent(probe.page_index) else {
             (self.reader).prefetch_cache_entry(self.filter.get_page(probe.page_index));
             return None;
         };
         let line = probe.get_line(page);
-        defer_prefetch(&line.0[0]);
+        defer_prefetch(&line.bytes[0]);
         Some(line)
     }
 
     /// Returns `false` only if the file has no entry for `key`.
     #[inline]
     pub fn may_contain(&self, key: &HashedKey, mode: IoMode) -> Result<bool, ReadError> {
-        let probe = key.get_probe(self.filter.get_page_count());
+        let probe = self.get_probe(key);
         if let Some(page) = self.filter.get_pinned_extent(probe.page_index) {
-            return Ok(probe.get_line(page).admits(key));
+            return Ok(probe.get_line(page).admits_key());
         }
         let extent = self.filter.get_page(probe.page_index);
         let page = self.filter.read_extent(&self.reader, extent, mode)?;
-        Ok(probe.get_line(&page).admits(key))
+        Ok(probe.get_line(&page).admits_key())
+    }
+
+    #[inline]
+    fn get_probe(&self, key: &HashedKey) -> Probe {
+        key.get_probe(
+            self.filter.get_page_count(),
+            self.reader.footer.omitted_keys.as_ref(),
+        )
     }
 
     /// Returns `false` only if no key starts with `prefix`, which must come from `get_scan_prefix`

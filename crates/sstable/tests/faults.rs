@@ -13,7 +13,7 @@ use waybill_sstable::IoMode::Blocking;
 use waybill_sstable::{BlockCache, KeyPrefix, ReadError, SstableBuilder};
 use waybill_vfs::{FileSystem, SealedFormat, StorageError};
 
-const FOOTER_BYTES: usize = 53;
+const FOOTER_BYTES: usize = 54;
 
 #[track_caller]
 fn assert_corrupt<T>(result: Result<T, impl Into<ReadError>>) -> u64 {

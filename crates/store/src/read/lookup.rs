@@ -78,7 +78,7 @@ pub(crate) async fn find_entry<'a>(
                 };
                 let is_admitted = match line {
                     _ if operands.is_some() && is_superseded() => false,
-                    Some(line) => line.admits(&key.hashed),
+                    Some(line) => line.admits_key(),
                     None => file.may_contain(&key.hashed, mode)?,
                 };
                 if is_admitted {

@@ -79,7 +79,7 @@ pub(crate) async fn scan_layers<'a>(
     list_layers(layers, &options, &mut unopened);
     if let Some(prefix) = prefix {
         yield_after_prefetch().await;
-        unopened.retain(|layer| layer.filter_line.is_none_or(|line| line.admits(prefix)));
+        unopened.retain(|layer| layer.filter_line.is_none_or(FilterLine::admits_key));
         unopened.sort_by_key(|layer| (layer.deferred_run.is_none(), layer.get_max_suffix()));
     }
     let prefix_length = prefix.map_or(0, |prefix| prefix.get_bytes().len());
