@@ -18,11 +18,11 @@ const MAX_PREFETCHED_VALUE_BYTES: usize = 1280;
 /// A key, its version, and its value.
 pub type Entry<'a> = (&'a [u8], u64, EntryValue<&'a [u8]>);
 
-/// A position in a file. After an error, the cursor must be discarded.
+/// A position in a file. After an error, the cursor is at its end.
 #[derive(Debug)]
 pub struct Cursor<'a> {
     reader: &'a ExtentReader,
-    reverse: bool,
+    pub(crate) reverse: bool,
     mode: IoMode,
     /// Replaces the block cache in a sequential scan.
     window: Option<Box<ReadWindow>>,
@@ -90,6 +90,11 @@ impl<'a> Cursor<'a> {
         }
         self.decode_entry(group[later_index].get_shared_length());
         Ok(())
+    }
+
+    /// Returns the first page of the block that the cursor has read last.
+    pub(crate) fn get_block_page(&self) -> u32 {
+        self.block_page
     }
 
     /// Moves to the first entry from `key` on, which is in the block at `extent` or adjacent to it.

@@ -1,5 +1,6 @@
 //! Reads and verifies the extents of one file, directly or through the evicting cache.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -73,6 +74,17 @@ impl ExtentReader {
         }
         self.verify_checksum(&bytes, stated)?;
         Ok(self.convert_extent(bytes.into(), extent.first_page))
+    }
+
+    /// Attempts to read `pages` without waiting, only for the sake of recording or starting a miss.
+    pub fn request_pages(&self, pages: Range<u32>, mode: IoMode) {
+        let pages = Extent {
+            first_page: pages.start,
+            page_count: pages.end - pages.start,
+        };
+        if pages.get_length() <= MAX_CACHE_ONLY_BYTES {
+            let _ = self.descriptor.read_pages(&mut Vec::new(), pages, mode);
+        }
     }
 
     /// Returns the verified extent `bytes` in the current format.

@@ -26,6 +26,9 @@ const INDEX_PREFETCH_BYTES: usize = 768;
 /// The start of a compressed value. The CPU prefetches the rest by itself.
 const PREFETCHED_CODE_BYTES: usize = 256;
 
+/// The most that [`Sstable::request_scan_blocks`] reads ahead: 32 KiB take little longer than 4.
+const MAX_READ_AHEAD_PAGE_COUNT: u64 = 7;
+
 /// An open file. Dropping it releases its share of the [`BlockCache`].
 ///
 /// The file must stay at its path until then, because its descriptor may be closed and reopened.
@@ -158,6 +161,59 @@ impl Sstable {
         mode: IoMode,
     ) -> impl Future<Output = Result<Cursor<'_>, ReadError>> {
         self.create_cursor(start, reverse, mode, None)
+    }
+
+    /// Follows a [`Self::seek`] that has failed with `WouldBlock`. Widens its read to the blocks that
+    /// hold the first `entry_count` entries with `lower <= key < upper`, so that the scan waits for
+    /// one request. An error recurs when the scan is repeated.
+    pub fn request_scan_blocks(
+        &self,
+        (lower, upper): (&[u8], Option<&[u8]>),
+        reverse: bool,
+        entry_count: usize,
+        mode: IoMode,
+    ) {
+        let find_block = |is_last| self.find_boundary_block((lower, upper), is_last, mode);
+        let (Some(first), Some(last)) = (find_block(false), find_block(true)) else {
+            return;
+        };
+        if first.first_page >= last.first_page {
+            return;
+        }
+        let data_page_count = u64::from(self.reader.footer.layout.data_page_count);
+        let further_page_count = (entry_count.saturating_sub(1) as u64)
+            .saturating_mul(data_page_count)
+            .div_ceil(self.get_info().entry_count)
+            .min(MAX_READ_AHEAD_PAGE_COUNT) as u32;
+        let (mut first_page, mut end_page) = (first.first_page, last.get_end_page());
+        match reverse {
+            true => first_page = first_page.max(last.first_page.saturating_sub(further_page_count)),
+            false => end_page = end_page.min(first.get_end_page() + further_page_count),
+        }
+        self.reader.request_pages(first_page..end_page, mode);
+    }
+
+    /// Follows a move of `cursor` that has failed with `WouldBlock`. Returns whether the index shows
+    /// that the missing block, and all beyond it, have no key with `lower <= key < upper`.
+    pub fn has_passed_range(&self, cursor: &Cursor<'_>, range: (&[u8], Option<&[u8]>)) -> bool {
+        let block = self.find_boundary_block(range, !cursor.reverse, IoMode::CacheOnly);
+        block.is_some_and(|block| block.first_page == cursor.get_block_page())
+    }
+
+    /// Returns the first or the last block that can have a key of a range, if the index is readable.
+    fn find_boundary_block(
+        &self,
+        (lower, upper): (&[u8], Option<&[u8]>),
+        is_last: bool,
+        mode: IoMode,
+    ) -> Option<Extent> {
+        let info = self.get_info();
+        let (key, is_inclusive) = match (is_last, upper) {
+            (false, _) => (lower.max(&info.first_key), true),
+            (true, Some(upper)) => (upper, false),
+            (true, None) => (&info.last_key[..], true),
+        };
+        run_to_completion(self.find_data_block(key, is_inclusive, mode)).ok()?
     }
 
     /// Returns a blocking forward cursor that uses large reads and does not cache data blocks.

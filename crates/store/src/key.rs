@@ -76,11 +76,15 @@ pub(crate) struct KeyRange<'a> {
     pub upper: Option<&'a [u8]>,
 }
 
-impl KeyRange<'_> {
+impl<'a> KeyRange<'a> {
     pub const ALL: KeyRange<'static> = KeyRange {
         lower: &[],
         upper: None,
     };
+
+    pub fn get_bounds(&self) -> (&'a [u8], Option<&'a [u8]>) {
+        (self.lower, self.upper)
+    }
 
     pub fn is_empty(&self) -> bool {
         !self.ends_after(self.lower)

@@ -28,8 +28,10 @@ pub(crate) struct RangeRead {
 }
 
 impl RangeRead {
-    fn has_range(&self, file: &Arc<File>, offset: u64, length: usize) -> bool {
-        (self.offset, self.length) == (offset, length) && Arc::ptr_eq(&self.file, file)
+    fn contains_range(&self, file: &Arc<File>, offset: u64, length: usize) -> bool {
+        self.offset <= offset
+            && offset + length as u64 <= self.offset + self.length as u64
+            && Arc::ptr_eq(&self.file, file)
     }
 }
 
@@ -78,7 +80,8 @@ impl CacheMisses {
     }
 }
 
-/// Fills `buffer` from a loaded range, or else with `read_cached`, whose miss it records.
+/// Fills `buffer` from a loaded range, or else with `read_cached`, whose miss it records. A miss
+/// replaces the pending ranges that it contains, so that they are read in one request.
 pub(crate) fn read_or_record_miss(
     file: &Arc<File>,
     buffer: &mut [u8],
@@ -90,21 +93,51 @@ pub(crate) fn read_or_record_miss(
             return read_cached(buffer);
         };
         let length = buffer.len();
-        let has_range = |read: &RangeRead| read.has_range(file, offset, length);
+        let has_range = |read: &RangeRead| read.contains_range(file, offset, length);
         if let Some(read) = loaded.iter().find(|read| has_range(read)) {
-            buffer.copy_from_slice(&read.bytes);
+            buffer.copy_from_slice(&read.bytes[(offset - read.offset) as usize..][..length]);
             return true;
         }
         let is_complete = read_cached(buffer);
         if !is_complete && pending.len() < MAX_PENDING_READ_COUNT && !pending.iter().any(has_range)
         {
-            pending.push(RangeRead {
+            let miss = RangeRead {
                 file: file.clone(),
                 offset,
                 length,
                 bytes: Vec::new(),
-            });
+            };
+            pending.retain(|read| !miss.contains_range(&read.file, read.offset, read.length));
+            pending.push(miss);
         }
         is_complete
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wide_miss_replaces_the_ranges_in_it_and_then_serves_them() {
+        let files = [(); 2].map(|()| Arc::new(tempfile::tempfile().unwrap()));
+        let mut misses = CacheMisses::default();
+        let read_range = |misses: &mut CacheMisses, file_index: usize, offset, length| {
+            let (file, mut buffer) = (&files[file_index], vec![0; length]);
+            let read = || read_or_record_miss(file, &mut buffer, offset, |_| false);
+            misses.run_attempt(read).then_some(buffer)
+        };
+        for (file_index, offset, length) in [(1, 12, 2), (0, 12, 2), (0, 10, 6), (0, 14, 2)] {
+            assert_eq!(read_range(&mut misses, file_index, offset, length), None);
+        }
+        assert_eq!((misses.get_range_count(), misses.get_total_bytes()), (2, 8));
+
+        let mut read = misses.pending.pop().unwrap();
+        read.bytes = (10..16).collect();
+        misses.loaded.push(read);
+        assert_eq!(read_range(&mut misses, 0, 14, 2), Some(vec![14, 15]));
+        assert_eq!(read_range(&mut misses, 0, 15, 2), None);
+        assert_eq!(read_range(&mut misses, 0, 9, 2), None);
+        assert_eq!(read_range(&mut misses, 1, 14, 2), None);
+    }
 }

@@ -24,6 +24,8 @@ pub(crate) enum Access<'a> {
 pub(crate) struct IteratorOptions<'a> {
     pub range: KeyRange<'a>,
     pub reverse: bool,
+    /// The most rows that the caller takes. It only sizes the reads from the disk.
+    pub limit: usize,
     /// Memtable entries with a higher sequence number are ignored.
     pub sequence: SequenceNumber,
     pub access: Access<'a>,
@@ -37,6 +39,7 @@ impl<'a> IteratorOptions<'a> {
         Self {
             range,
             reverse: false,
+            limit: usize::MAX,
             sequence: SequenceNumber::MAX,
             access: Access::Sequential,
             min_tombstone_span_length: None,

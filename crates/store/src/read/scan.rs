@@ -77,7 +77,7 @@ pub(crate) async fn scan_layers<'a>(
     let mut unopened = UnopenedLayers::new();
     let prefix = options.get_prefix();
     list_layers(layers, &options, &mut unopened);
-    if let Some(prefix) = prefix {
+    if prefix.is_some() {
         yield_after_prefetch().await;
         unopened.retain(|layer| layer.filter_line.is_none_or(FilterLine::admits_key));
         unopened.sort_by_key(|layer| (layer.deferred_run.is_none(), layer.get_max_suffix()));
@@ -95,16 +95,24 @@ pub(crate) async fn scan_layers<'a>(
                 .iter()
                 .rposition(|layer| layer.get_max_suffix() != max_suffix);
             let due_layers = unopened.drain(last_undue.map_or(0, |index| index + 1)..);
-            let result = join_lookups::<OPENING_SOURCE_COUNT, _, _, _>(
+            let mut would_block = false;
+            join_lookups::<OPENING_SOURCE_COUNT, _, _, _>(
                 due_layers,
                 |layer| LayerIterator::open(layers, layer.index, &options),
-                |_, source| source.map(|source| iterator.add_source(source)),
+                |_, source| {
+                    match source {
+                        // The other layers go on, so that all their misses are read in one round.
+                        Err(ReadError::WouldBlock) => would_block = true,
+                        source => iterator.add_source(source?),
+                    }
+                    Ok::<_, ReadError>(())
+                },
             )
-            .await;
-            if let Err(ReadError::WouldBlock) = result {
+            .await?;
+            if would_block {
                 start_speculative_reads(layers, &options, &unopened);
+                return Err(ReadError::WouldBlock);
             }
-            result?;
             continue;
         }
         if iterator.skip_hidden_entry()? {

@@ -181,7 +181,7 @@ impl<S> View<S> {
         Ok(())
     }
 
-    /// Ignores the limit of `scan`.
+    /// Leaves it to `visit` to stop at the limit of `scan`.
     async fn scan_table_layers(
         &self,
         table: &TableView,
@@ -195,6 +195,7 @@ impl<S> View<S> {
         let options = IteratorOptions {
             range: KeyRange { lower, upper },
             reverse: scan.is_reverse,
+            limit: scan.limit,
             sequence: self.sequence,
             access: Access::Cached {
                 mode,

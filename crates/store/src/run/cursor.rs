@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use waybill_prefetch::interleave::run_to_completion;
-use waybill_sstable::{Cursor, ReadError};
+use waybill_sstable::{Cursor, ReadError, Sstable};
 
 use crate::key::AbbreviatedKey;
 use crate::read::iterator_options::{Access, IteratorOptions};
@@ -16,7 +16,7 @@ pub(crate) struct RunCursor<'a> {
     /// The files that follow the open one in the direction of the scan.
     remaining_files: &'a [Arc<TableFile>],
     /// Never at its end.
-    cursor: Option<Cursor<'a>>,
+    cursor: Option<(&'a Sstable, Cursor<'a>)>,
 }
 
 impl<'a> RunCursor<'a> {
@@ -38,7 +38,7 @@ impl<'a> RunCursor<'a> {
 
     #[inline]
     pub fn get_entry(&self) -> Option<IteratorEntry<'_>> {
-        let (key, version, value) = self.cursor.as_ref()?.get_entry()?;
+        let (key, version, value) = self.cursor.as_ref()?.1.get_entry()?;
         Some(IteratorEntry {
             key,
             version,
@@ -48,8 +48,12 @@ impl<'a> RunCursor<'a> {
 
     #[inline]
     pub fn advance(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
-        if let Some(cursor) = &mut self.cursor {
-            cursor.advance()?;
+        if let Some((sstable, cursor)) = &mut self.cursor {
+            match cursor.advance() {
+                Err(ReadError::WouldBlock)
+                    if sstable.has_passed_range(cursor, options.range.get_bounds()) => {}
+                result => result?,
+            }
             if cursor.get_entry().is_none() {
                 self.move_to_next_file(options)?;
             }
@@ -80,11 +84,21 @@ impl<'a> RunCursor<'a> {
                     {
                         continue;
                     }
-                    file.sstable.seek(start, options.reverse, mode).await?
+                    let result = file.sstable.seek(start, options.reverse, mode).await;
+                    if let Err(ReadError::WouldBlock) = result {
+                        let bounds = options.range.get_bounds();
+                        (file.sstable).request_scan_blocks(
+                            bounds,
+                            options.reverse,
+                            options.limit,
+                            mode,
+                        );
+                    }
+                    result?
                 }
             };
             if cursor.get_entry().is_some() {
-                self.cursor = Some(cursor);
+                self.cursor = Some((&file.sstable, cursor));
                 break;
             }
         }
