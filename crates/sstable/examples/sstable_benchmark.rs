@@ -218,7 +218,10 @@ impl TestFile {
     }
 
     fn measure_sequential_scan(&self) {
-        let table = self.open(&BlockCache::new(LARGE_CACHE_BYTES));
+        let cache = BlockCache::new(LARGE_CACHE_BYTES);
+        let table = self.open(&cache);
+        let pinned_bytes = cache.get_pinned_bytes() as f64 / self.info.entry_count as f64;
+        println!("{:?} index and filter: {pinned_bytes:.2} bytes", self.shape);
         let time = measure_cpu_time(|| {
             let mut cursor = table.scan_sequentially(Unbounded).unwrap();
             while black_box(cursor.get_entry()).is_some() {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use clap::Parser;
@@ -79,10 +79,18 @@ fn format_tracking_number(index: u64) -> String {
 }
 
 fn create_row(table: TableId, key: &[u8], value_length: usize, lsn: u64) -> RowWrite<'_> {
+    // Random bytes, so that table files are not compressed.
+    static VALUES: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        SmallRng::seed_from_u64(0)
+            .random_iter()
+            .take(1 << 17)
+            .collect()
+    });
+    let offset = usize::from(xxhash_rust::xxh3::xxh3_64(key) as u16);
     RowWrite {
         table,
         key,
-        value: EntryValue::Put(&[7; 200][..value_length]),
+        value: EntryValue::Put(&VALUES[offset..][..value_length]),
         version: lsn,
         commit_lsn: lsn,
     }
