@@ -7,6 +7,7 @@ use waybill_vfs::{OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{BlockBuilder, PackedValue, get_common_length};
 use crate::compression::ValueCompressor;
+use crate::extent::Extent;
 use crate::filter::FilterBuilder;
 use crate::footer::Properties;
 use crate::index::IndexBuilder;
@@ -47,6 +48,8 @@ impl SstableBuilder {
                 writer: ExtentWriter::open(file_system.as_ref(), path, mode)?,
                 block: BlockBuilder::default(),
                 index: IndexBuilder::default(),
+                history_prefix: None,
+                overlapping_bound_length: None,
             },
             filter: FilterBuilder::new(key_prefix),
             info: SstableInfo::default(),
@@ -83,6 +86,7 @@ impl SstableBuilder {
         key.clone_into(last_key);
         let common_length = (self.info.entry_count > 0).then_some(common_length);
         self.filter.add_key(key, version, common_length);
+        self.data.history_prefix = self.filter.get_history_prefix();
         self.info.entry_count += 1;
         self.info.tombstone_count += u64::from(value.is_tombstone());
         (self.compressor).add_entry(key, version, value, |key, version, value| {
@@ -132,6 +136,11 @@ struct DataWriter {
     /// Holds the last added entry: a block is written only when the next entry does not fit.
     block: BlockBuilder,
     index: IndexBuilder,
+    /// Allows [overlapping bounds](crate::index). They can cost a lookup a second block, so they are
+    /// only for histories, which are scanned by prefix.
+    history_prefix: Option<KeyPrefix>,
+    /// The length of such a bound for the last prefix, if that starts after the first key of `block`.
+    overlapping_bound_length: Option<usize>,
 }
 
 impl DataWriter {
@@ -143,20 +152,31 @@ impl DataWriter {
         value: PackedValue<'_>,
     ) -> Result<(), StorageError> {
         if self.block.get_entry_count() == 0 {
-            self.index.begin_block(key);
+            self.index.begin_block(key, false);
+        } else if let Some(key_prefix) = self.history_prefix {
+            let common_length = get_common_length(self.block.get_last_key(), key);
+            let prefix_length = key_prefix.get_complete_prefix(key).map(<[u8]>::len);
+            if prefix_length.is_none_or(|length| common_length < length) {
+                // One byte more than separates it keeps the next prefix from starting with it too.
+                self.overlapping_bound_length =
+                    prefix_length.map(|length| length.min(common_length + 2));
+            }
         }
         while !self.block.try_add(key, version, value, 1) {
-            self.write_block()?;
+            let extent = self.write_block()?;
             // The shortest string that is above the previous key and at most `key`.
-            let common_length = get_common_length(self.block.get_last_key(), key);
-            self.index.begin_block(&key[..=common_length]);
+            let exact_length = get_common_length(self.block.get_last_key(), key) + 1;
+            let overlapping_length = (self.overlapping_bound_length.take())
+                .filter(|&length| length < exact_length && extent.page_count == 1);
+            let bound = &key[..overlapping_length.unwrap_or(exact_length)];
+            self.index.begin_block(bound, overlapping_length.is_some());
         }
         Ok(())
     }
 
-    fn write_block(&mut self) -> Result<(), StorageError> {
+    fn write_block(&mut self) -> Result<Extent, StorageError> {
         let extent = (self.writer).write_extent(|output| self.block.drain_into(output))?;
         self.index.end_block(extent);
-        Ok(())
+        Ok(extent)
     }
 }

@@ -7,6 +7,7 @@ use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
 use crate::block::{Block, Group, Record, copy_key};
 use crate::extent::{self, Extent};
+use crate::index::Candidates;
 use crate::reader::ExtentReader;
 use crate::window::ReadWindow;
 use crate::{IoMode, ReadError};
@@ -97,8 +98,34 @@ impl<'a> Cursor<'a> {
         self.block_page
     }
 
-    /// Moves to the first entry from `key` on, which is in the block at `extent` or adjacent to it.
+    /// Moves to the first entry from `key` on, which is in one of `blocks` or adjacent to them.
     pub(crate) async fn seek(
+        &mut self,
+        blocks: Candidates,
+        key: &[u8],
+        includes_key: bool,
+    ) -> Result<(), ReadError> {
+        let extents = match self.reverse {
+            true => [Some(blocks.last), blocks.previous],
+            false => [blocks.previous, Some(blocks.last)],
+        };
+        for extent in extents.into_iter().flatten() {
+            self.seek_in_block(extent, key, includes_key).await?;
+            if self.record_index < self.decoded.group.len() {
+                self.decode_entry(0);
+                return Ok(());
+            }
+            if self.get_adjacent_group_index() < Block::new(&self.block).get_group_count() {
+                break;
+            }
+        }
+        self.move_to_adjacent_group()
+    }
+
+    /// Loads a block and the group at which `key` belongs in it. `record_index` is out of range
+    /// if the first entry from `key` on lies beyond that group.
+    #[inline]
+    async fn seek_in_block(
         &mut self,
         extent: Extent,
         key: &[u8],
@@ -123,10 +150,6 @@ impl<'a> Cursor<'a> {
         self.prefetch_values(passed_count);
         yield_after_prefetch().await;
         self.record_index = passed_count.wrapping_sub(self.reverse.into());
-        if self.record_index >= self.decoded.group.len() {
-            return self.move_to_adjacent_group();
-        }
-        self.decode_entry(0);
         Ok(())
     }
 
@@ -162,10 +185,15 @@ impl<'a> Cursor<'a> {
         });
     }
 
+    /// The result is out of range at either end of the block.
+    #[inline]
+    fn get_adjacent_group_index(&self) -> usize {
+        (self.group_index).wrapping_add_signed(if self.reverse { -1 } else { 1 })
+    }
+
     fn move_to_adjacent_group(&mut self) -> Result<(), ReadError> {
         self.decoded.group.clear();
-        self.group_index =
-            (self.group_index).wrapping_add_signed(if self.reverse { -1 } else { 1 });
+        self.group_index = self.get_adjacent_group_index();
         let leaves_block = self.group_index >= Block::new(&self.block).get_group_count();
         if leaves_block {
             let Some(extent) = self.find_adjacent_block() else {

@@ -151,6 +151,12 @@ impl FilterBuilder {
         }
     }
 
+    /// Returns the definition of prefixes if they have turned out to have time-ordered keys.
+    #[inline]
+    pub fn get_history_prefix(&self) -> Option<KeyPrefix> {
+        self.omission.has_omitted_keys().then_some(self.key_prefix)
+    }
+
     #[inline]
     fn add_hash(&mut self, key: &[u8]) {
         if self.last_chunk.len() == HASHES_PER_CHUNK {

@@ -83,6 +83,10 @@ impl OmissionChooser {
         (self.omitted_keys.as_ref()).is_some_and(|keys| keys.has_suffix(suffix))
     }
 
+    pub fn has_omitted_keys(&self) -> bool {
+        self.omitted_keys.is_some()
+    }
+
     pub fn finish(self) -> Option<OmittedKeys> {
         self.omitted_keys
     }

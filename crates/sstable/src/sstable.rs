@@ -9,12 +9,13 @@ use waybill_entry::EntryValue;
 use waybill_prefetch::defer_prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
-use crate::block::{Block, Record};
+use crate::block::{Block, Record, Search};
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent, PAGE_BYTES};
 use crate::filter::Probe;
 use crate::footer::{extend_digest, get_footer_range};
+use crate::index::Candidates;
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
@@ -213,7 +214,12 @@ impl Sstable {
             (true, Some(upper)) => (upper, false),
             (true, None) => (&info.last_key[..], true),
         };
-        run_to_completion(self.find_data_block(key, is_inclusive, mode)).ok()?
+        let blocks = run_to_completion(self.find_data_blocks(key, is_inclusive, mode)).ok()??;
+        Some(if is_last {
+            blocks.last
+        } else {
+            blocks.get_first()
+        })
     }
 
     /// Returns a blocking forward cursor that uses large reads and does not cache data blocks.
@@ -291,13 +297,19 @@ impl Sstable {
         key: &[u8],
         mode: IoMode,
     ) -> Result<Option<StoredValue>, ReadError> {
-        let Some(extent) = self.find_data_block(key, true, mode).await? else {
+        let Some(blocks) = self.find_data_blocks(key, true, mode).await? else {
             return Ok(None);
         };
-        self.reader.prefetch_cache_entry(extent);
+        self.reader.prefetch_cache_entry(blocks.last);
         yield_after_prefetch().await;
-        let mut bytes = self.reader.read_cached_extent(extent, mode)?;
-        let Some((record, true)) = find_last_record(&bytes, key, true, false).await else {
+        let mut bytes = self.reader.read_cached_extent(blocks.last, mode)?;
+        if let Some(previous) = blocks.previous
+            && key < Block::new(&bytes).get_first_key()
+        {
+            bytes = self.reader.read_cached_extent(previous, mode)?;
+        }
+        let found = find_last_record(&bytes, key, true, false).await;
+        let Some((record, _)) = found.filter(|(_, search)| search.is_exact) else {
             return Ok(None);
         };
         let range = record.get_value_range();
@@ -318,32 +330,32 @@ impl Sstable {
         }))
     }
 
-    /// Returns the last data block whose lower bound is below `key`, or equal if `is_inclusive`.
-    async fn find_data_block(
+    /// Searches the index for the bounds that are below `key`, or equal if `is_inclusive`.
+    async fn find_data_blocks(
         &self,
         key: &[u8],
         is_inclusive: bool,
         mode: IoMode,
-    ) -> Result<Option<Extent>, ReadError> {
+    ) -> Result<Option<Candidates>, ReadError> {
         let layout = &self.reader.footer.layout;
-        let mut extent = layout.root;
-        if extent.page_count == 0 {
+        if layout.root.page_count == 0 {
             return Ok(None);
         }
-        while extent.first_page >= layout.data_page_count {
-            let bytes = self.index.read_extent(&self.reader, extent, mode)?;
-            let is_root = extent == layout.root;
+        let mut blocks = Candidates::from(layout.root);
+        while blocks.last.first_page >= layout.data_page_count {
+            let bytes = self.index.read_extent(&self.reader, blocks.last, mode)?;
+            let is_root = blocks.last == layout.root;
             if !is_root {
                 defer_prefetch(&bytes[..bytes.len().min(INDEX_PREFETCH_BYTES)]);
                 yield_after_prefetch().await;
             }
-            let Some((record, _)) = find_last_record(&bytes, key, is_inclusive, is_root).await
+            let Some((record, search)) = find_last_record(&bytes, key, is_inclusive, is_root).await
             else {
                 return Ok(None);
             };
-            extent = Extent::decode(record.version);
+            blocks = Candidates::from_record(&record, &search);
         }
-        Ok(Some(extent))
+        Ok(Some(blocks))
     }
 
     async fn create_cursor(
@@ -364,23 +376,23 @@ impl Sstable {
         if !reverse && (info.entry_count == 0 || key > &info.last_key[..]) {
             return Ok(cursor);
         }
-        let extent = self.find_data_block(key, includes_key || !reverse, mode);
-        if let Some(extent) = (extent.await?).or((!reverse).then_some(Extent::from_page(0))) {
-            cursor.seek(extent, key, includes_key).await?;
+        let blocks = self.find_data_blocks(key, includes_key || !reverse, mode);
+        if let Some(blocks) = (blocks.await?).or((!reverse).then(|| Extent::from_page(0).into())) {
+            cursor.seek(blocks, key, includes_key).await?;
         }
         Ok(cursor)
     }
 }
 
 /// Returns the last record of a block whose key is below `key`, or equal if `is_inclusive`, and
-/// whether it is equal. The records are prefetched unless the block `is_in_cpu_cache`.
+/// the finished search. The records are prefetched unless the block `is_in_cpu_cache`.
 #[inline]
-async fn find_last_record(
+async fn find_last_record<'a>(
     bytes: &[u8],
-    key: &[u8],
+    key: &'a [u8],
     is_inclusive: bool,
     is_in_cpu_cache: bool,
-) -> Option<(Record, bool)> {
+) -> Option<(Record, Search<'a>)> {
     let block = Block::new(bytes);
     let (mut search, groups) = block.begin_search(key, is_inclusive)?;
     if !is_in_cpu_cache {
@@ -389,5 +401,5 @@ async fn find_last_record(
     }
     let group_index = block.find_group(search, groups);
     let record = block.find_last_record(&mut search, group_index);
-    Some((record, search.is_exact))
+    Some((record, search))
 }

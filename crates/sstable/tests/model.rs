@@ -149,10 +149,45 @@ fn reads_blocks_with_hundreds_of_entries_at_every_key() {
         let value = (index % 3 != 0).then(|| generate_text(index, index as usize % 4));
         (key, (index * 7919 % 3000, value))
     });
-    let fixture = Fixture::build(rows.collect(), KeyPrefix::Delimiter);
+    check_seeks_at_every_key(rows.collect());
+}
+
+/// Histories of up to 120 events start anywhere in a block, and some span several blocks.
+#[test]
+fn reads_histories_with_overlapping_index_bounds_at_every_key() {
+    let mut model = Model::new();
+    for shipment in 0..1500_u64 {
+        let event_count = if shipment % 50 == 0 {
+            120
+        } else {
+            shipment % 19
+        };
+        let number = format!(
+            "{:x}",
+            shipment * 7919 % 5000 + shipment % 2 * 0x10_0000_0000
+        );
+        for event_index in 0..event_count {
+            let version = (shipment * 31 + event_index * 7919) % 10_000;
+            let length = if version % 701 == 0 { 5000 } else { 80 };
+            let row = (version, Some(generate_random_bytes(version, length)));
+            model.insert(format!("{number}/{version:05}").into_bytes(), row);
+        }
+        // This key has no complete prefix.
+        model.extend((shipment % 7 == 0).then(|| (number.into_bytes(), (0, None))));
+    }
+    check_seeks_at_every_key(model);
+}
+
+fn check_seeks_at_every_key(model: Model) {
+    let fixture = Fixture::build(model, KeyPrefix::Delimiter);
     let table = fixture.open(&BlockCache::new(LARGE_CACHE_BYTES)).unwrap();
     for key in fixture.model.keys() {
-        for key in [&key[..], &key[..key.len() - 1], &[key, &b"!"[..]].concat()] {
+        for key in [
+            &key[..],
+            &key[..key.len() - 1],
+            &key[..key.len() / 2],
+            &[key, &b"!"[..]].concat(),
+        ] {
             assert_eq!(
                 get_row(&table, key, Blocking).unwrap().as_ref(),
                 fixture.model.get(key)

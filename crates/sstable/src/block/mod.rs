@@ -70,7 +70,7 @@ pub struct Search<'a> {
     key: &'a [u8],
     is_inclusive: bool,
     /// The number of leading bytes that `key` shares with the last selected key.
-    common_length: usize,
+    pub common_length: usize,
     /// Whether the last selected key equals `key`.
     pub is_exact: bool,
 }
@@ -237,7 +237,7 @@ impl<'a> Block<'a> {
     }
 
     #[inline]
-    fn get_first_key(self) -> &'a [u8] {
+    pub fn get_first_key(self) -> &'a [u8] {
         &self.bytes[FIRST_KEY_OFFSET..self.restarts_offset]
     }
 
