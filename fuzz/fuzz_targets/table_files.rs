@@ -18,22 +18,35 @@ use waybill_sstable::{
 
 /// The version of each key, and the bytes that its value repeats with the length of the value.
 type Input<'a> = BTreeMap<&'a [u8], (u64, Option<(&'a [u8], u16)>)>;
-type Entries<'a> = BTreeMap<&'a [u8], (u64, Option<Vec<u8>>)>;
+type Entries = BTreeMap<Vec<u8>, (u64, Option<Vec<u8>>)>;
 
 /// A short input can thus fill many blocks, with values that compress more or less.
-fn expand_input(input: Input<'_>) -> Entries<'_> {
+fn expand_input(input: Input<'_>) -> Entries {
     let expand_value = |(pattern, length): (&[u8], u16)| {
         (pattern.iter().copied().cycle().take(length.into())).collect()
     };
     let entries = input
         .into_iter()
         .filter(|(key, _)| key.len() <= MAX_KEY_BYTES);
-    let entries = entries.map(|(key, (version, value))| (key, (version, value.map(expand_value))));
+    let entries =
+        entries.map(|(key, (version, value))| (key.to_vec(), (version, value.map(expand_value))));
     entries.collect()
 }
 
-fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(), ReadError> {
-    for key in entries.keys().chain([&start]) {
+/// Adds histories with time-ordered suffixes, which get prefix filters and overlapping index bounds.
+fn add_histories(entries: &mut Entries, event_counts: &[u8]) {
+    let event_counts = event_counts.iter().cycle().take(600);
+    for (shipment, &event_count) in (0..).zip(event_counts) {
+        for event_index in 0..u64::from(event_count % 32) {
+            let version: u64 = (shipment * 31 + event_index * 7919) % 10_000;
+            let key = format!("{:x}/{version:05}", shipment * 77).into_bytes();
+            entries.insert(key, (version, Some(vec![event_count; 20])));
+        }
+    }
+}
+
+fn check_reads(table: &Sstable, entries: &Entries, start: &[u8]) -> Result<(), ReadError> {
+    for key in entries.keys().map(Vec::as_slice).chain([start]) {
         let row = table.get(&HashedKey::new(key), IoMode::Blocking)?;
         let expected = entries
             .get(key)
@@ -43,14 +56,14 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
             expected
         );
     }
-    let forward: Vec<_> = entries.range(start..).collect();
-    let backward: Vec<_> = entries.range(..=start).rev().collect();
+    let forward: Vec<_> = entries.range(start.to_vec()..).collect();
+    let backward: Vec<_> = entries.range(..=start.to_vec()).rev().collect();
     for (is_reverse, expected) in [(false, forward), (true, backward)] {
         let mut cursor = table.scan(Bound::Included(start), is_reverse, IoMode::Blocking)?;
         for (key, (version, value)) in expected {
             assert_eq!(
                 cursor.get_entry(),
-                Some((*key, *version, value.as_deref().into()))
+                Some((&key[..], *version, value.as_deref().into()))
             );
             cursor.advance()?;
         }
@@ -59,9 +72,10 @@ fn check_reads(table: &Sstable, entries: &Entries<'_>, start: &[u8]) -> Result<(
     Ok(())
 }
 
-fuzz_target!(|input: (Vec<Damage>, &[u8], Input)| {
-    let (damages, start, input) = input;
-    let entries = expand_input(input);
+fuzz_target!(|input: (Vec<Damage>, &[u8], Option<&[u8]>, Input)| {
+    let (damages, start, event_counts, input) = input;
+    let mut entries = expand_input(input);
+    add_histories(&mut entries, event_counts.unwrap_or_default());
     let (disk, path) = (FaultFileSystem::with_seed(0), Path::new("/table"));
     let mut builder =
         SstableBuilder::create(&disk.to_shared(), path, KeyPrefix::Delimiter).unwrap();
