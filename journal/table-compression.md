@@ -28,3 +28,22 @@ FSST replaces substrings of up to 8 bytes with one-byte codes from a table of 25
 
 FSST compressed one value at a time took 190 to 500 ns per row, because each symbol's position depends on the previous one. The library's bulk interface
 interleaves several values, which gave the figures in the table.
+
+## Decision
+
+Each file trains its own symbols on its first 32 KiB, and is compressed if that saves an eighth. [The measurements](packed-entries.md#result) show a trade-off:
+
+| With text | Effect |
+|---|---|
+| Table bytes per commit of `--rows varied` | 752 to 395. Packing alone would give about 610 |
+| CPU of flushes and merges | About 2.5 µs more per commit, on background threads |
+| A scan of 10 events that finds its blocks in the block cache | 0.3 to 0.5 µs slower |
+| Uniform reads of a table of which the block cache held a quarter before | 35 to 40% faster |
+
+We keep it on, because the disk limits a cluster before its cores do, and the row cache serves hot rows without decoding them.
+
+Merges decode and encode every value again. Sharing one symbol table between the files of a table would let them copy the codes, but needs a rule for retraining
+and a way through the merging iterator. That was not built.
+
+**Surprise:** ten tests failed, because they filled rows with one repeated letter and relied on the length of the files. Even one random string for all rows
+would have failed, since 255 symbols cover 2 KB. They now derive a different random text from each key.
