@@ -7,6 +7,9 @@ use waybill_wal::LogOptions;
 
 use crate::MemoryPlan;
 
+/// With more, the serial decoding of the frames would dominate a step.
+const MAX_INSERT_THREAD_COUNT: usize = 4;
+
 /// Settings of a [`crate::Database`].
 #[derive(Clone, Debug)]
 pub struct DatabaseOptions {
@@ -14,6 +17,8 @@ pub struct DatabaseOptions {
     pub memory_limit_bytes: u64,
     /// The number of table files that stay open.
     pub descriptor_limit: u64,
+    /// The most threads that insert the rows of one replay step.
+    pub insert_thread_count: usize,
     /// Log kept for followers and feed consumers, beyond what recovery needs.
     pub log_retention_bytes: u64,
     /// Newer log is also kept, while it is smaller than the free disk space.
@@ -39,9 +44,11 @@ pub struct DatabaseOptions {
 
 impl Default for DatabaseOptions {
     fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             memory_limit_bytes: 4 << 30,
             descriptor_limit: StoreOptions::default().descriptor_limit,
+            insert_thread_count: (core_count / 2).clamp(1, MAX_INSERT_THREAD_COUNT),
             log_retention_bytes: 4 << 30,
             log_retention_time: Duration::from_secs(120),
             checkpoint_interval_bytes: 256 << 20,
@@ -65,6 +72,7 @@ impl DatabaseOptions {
     pub(crate) fn get_store_options(&self) -> StoreOptions {
         StoreOptions {
             descriptor_limit: self.descriptor_limit,
+            insert_thread_count: self.insert_thread_count,
             ..self.get_memory_plan().get_store_options()
         }
     }

@@ -8,6 +8,8 @@ use waybill_prefetch::{CACHE_LINE_BYTES, prefetch_lines};
 
 use crate::chunk::{Chunk, HUGE_PAGE_BYTES};
 
+/// The number of threads that can allocate at once.
+pub(crate) const LANE_COUNT: usize = 4;
 const MIN_CHUNK_BYTES: usize = 1024;
 /// Larger allocations get their own chunk, which bounds the unused end of a shared one.
 const MAX_SHARED_ALLOCATION_BYTES: usize = HUGE_PAGE_BYTES / 16;
@@ -22,13 +24,13 @@ pub(crate) enum Region {
     Records,
 }
 
-/// Owns a memtable's chunks. Only the writer takes the lock, so it is never contended.
+/// Owns a memtable's chunks. Each lane has one user at a time, so its lock is never contended.
 #[derive(Default)]
-#[repr(align(64))]
-pub(crate) struct Arena(Mutex<ArenaState>);
+pub(crate) struct Arena([Mutex<Lane>; LANE_COUNT]);
 
 #[derive(Default)]
-struct ArenaState {
+#[repr(align(64))]
+struct Lane {
     chunks: Vec<Chunk>,
     cursors: [Cursor; 2],
     allocated_bytes: usize,
@@ -43,13 +45,13 @@ struct Cursor {
 }
 
 impl Arena {
-    pub(crate) fn lock(&self) -> Allocator<'_> {
-        Allocator(self.0.lock())
+    pub(crate) fn lock_lane(&self, index: usize) -> Allocator<'_> {
+        Allocator(self.0[index].lock())
     }
 }
 
 /// Allocates memory that stays valid for `'a`.
-pub(crate) struct Allocator<'a>(MutexGuard<'a, ArenaState>);
+pub(crate) struct Allocator<'a>(MutexGuard<'a, Lane>);
 
 impl Allocator<'_> {
     /// Returns uninitialized memory that fits `layout` and overlaps no other allocation.
@@ -81,7 +83,7 @@ impl Allocator<'_> {
     }
 }
 
-impl ArenaState {
+impl Lane {
     #[cold]
     fn allocate_in_new_chunk(&mut self, region: Region, size_bytes: usize) -> NonNull<u8> {
         let mut chunk_bytes = size_bytes;

@@ -46,7 +46,7 @@ impl KeyHash {
     #[inline]
     fn set_bits(self, words: &[AtomicU64]) {
         let (word, mask) = self.locate_bits(words);
-        // There is one writer, so no atomic read-modify-write is needed.
+        // There is one writer at a time, so no atomic read-modify-write is needed.
         word.store(word.load(Relaxed) | mask, Relaxed);
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
+use parking_lot::Mutex;
 use waybill_entry::{FoldedEntry, MergeOperator};
 
 use crate::arena::Allocator;
@@ -10,7 +11,7 @@ use crate::key::get_common_prefix_length;
 use crate::node::{Item, MAX_LEVEL_COUNT, Node, NodeView, Prefix, Tree};
 use crate::permutation::SLOT_COUNT;
 use crate::record::Record;
-use crate::{Entry, SequenceNumber};
+use crate::{Entry, MemtableWriter, SequenceNumber};
 
 /// A rebuilt node with more items is split. A branch uses two slots per split of a child, so it
 /// can run out of slots while it has few items.
@@ -45,9 +46,10 @@ impl<'a> Fences<'a> {
     }
 }
 
-/// The exclusive right to change a tree.
+/// Changes the leaves of one [partition](crate::partition).
 pub(crate) struct Inserter<'a> {
     tree: &'a Tree,
+    branch_lock: &'a Mutex<()>,
     allocator: Allocator<'a>,
     operator: &'a dyn MergeOperator,
     is_deleted: &'a dyn Fn(&Entry<'_>) -> bool,
@@ -56,14 +58,16 @@ pub(crate) struct Inserter<'a> {
 
 impl<'a> Inserter<'a> {
     pub(crate) fn new(
-        tree: &'a Tree,
-        operator: &'a dyn MergeOperator,
+        writer: &'a MemtableWriter,
+        lane: usize,
         is_deleted: &'a dyn Fn(&Entry<'_>) -> bool,
     ) -> Self {
+        let tree = &writer.get_memtable().tree;
         Self {
             tree,
-            allocator: tree.arena.lock(),
-            operator,
+            branch_lock: &writer.branch_lock,
+            allocator: tree.arena.lock_lane(lane),
+            operator: writer.operator,
             is_deleted,
             folded: FoldedEntry::default(),
         }
@@ -124,15 +128,13 @@ impl<'a> Inserter<'a> {
     /// Rebuilds the leaf for `item`, then each ancestor that cannot take its child's replacements.
     /// One store, to a permutation or to the root pointer, publishes all the new nodes.
     fn insert_by_rebuilding(&mut self, rank: usize, item: Item<'a>) {
-        let mut path = ArrayVec::<_, MAX_LEVEL_COUNT>::new();
-        let mut view = self.tree.load_root().expect("the tree has a leaf").load();
-        while !view.node.is_leaf() {
-            let child_rank = view.find_child_rank(item.record.get_key());
-            path.push((view, child_rank));
-            view = view.get_child(child_rank).load();
+        let (mut path, key) = (ArrayVec::new(), item.record.get_key());
+        let leaf = self.find_path(key, &mut path);
+        let mut replacements = self.rebuild_node(&path, leaf, rank..rank, &[item]);
+        let _guard = self.branch_lock.lock();
+        if !path.iter().all(|(branch, _)| branch.is_current()) {
+            self.find_path(key, &mut path);
         }
-
-        let mut replacements = self.rebuild_node(&path, view, rank..rank, &[item]);
         while let Some((parent, child_rank)) = path.pop() {
             let ranks = child_rank..child_rank + 1;
             if parent.try_splice(ranks.clone(), &replacements) {
@@ -144,6 +146,22 @@ impl<'a> Inserter<'a> {
             Some(root) if replacements.len() == 1 => self.tree.store_root(root),
             _ => self.create_root(&replacements),
         }
+    }
+
+    /// Returns the leaf of `key`, and replaces `path` with the branches above it.
+    fn find_path(
+        &self,
+        key: &[u8],
+        path: &mut ArrayVec<(NodeView<'a>, usize), MAX_LEVEL_COUNT>,
+    ) -> NodeView<'a> {
+        path.clear();
+        let mut view = self.tree.load_root().expect("the tree has a leaf").load();
+        while !view.node.is_leaf() {
+            let child_rank = view.find_child_rank(key);
+            path.push((view, child_rank));
+            view = view.get_child(child_rank).load();
+        }
+        view
     }
 
     fn create_root(&mut self, items: &[Item<'a>]) {

@@ -1,4 +1,5 @@
-//! One table's recent writes: an ordered multi-version map with one writer and wait-free readers.
+//! One table's recent writes: an ordered multi-version map with wait-free readers, and one writer that
+//! can divide a batch among threads.
 //!
 //! A B+tree maps each key to its newest record, which links to the key's older records. A Bloom
 //! filter answers most lookups of absent keys. Nothing is freed until the memtable is dropped, so
@@ -28,6 +29,7 @@ mod filter;
 mod insert;
 mod key;
 mod node;
+mod partition;
 mod permutation;
 mod record;
 mod scan;
@@ -44,6 +46,7 @@ pub use crate::chunk::{prepare_spare_page, release_spare_pages};
 use crate::filter::Filter;
 pub use crate::filter::KeyHash;
 use crate::node::Tree;
+pub use crate::partition::Partition;
 pub use crate::scan::{Scan, Seek};
 pub use crate::search::Search;
 pub use crate::writer::MemtableWriter;
@@ -91,7 +94,8 @@ pub struct Memtable {
 #[repr(align(64))]
 struct Statistics {
     key_count: AtomicUsize,
-    memory_bytes: AtomicUsize,
+    arena_bytes: AtomicUsize,
+    filter_bytes: AtomicUsize,
     distinct_bytes: AtomicUsize,
     min_version: AtomicU64,
 }
@@ -151,7 +155,11 @@ impl Memtable {
 
     /// Returns the bytes allocated for the entries, the tree and the filter.
     pub fn get_memory_bytes(&self) -> u64 {
-        self.statistics.memory_bytes.load(Ordering::Relaxed) as u64
+        let sizes = [&self.statistics.arena_bytes, &self.statistics.filter_bytes];
+        sizes
+            .iter()
+            .map(|size| size.load(Ordering::Relaxed) as u64)
+            .sum()
     }
 
     /// Returns the length of the distinct keys and of the first value of each, which estimates

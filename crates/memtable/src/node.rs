@@ -1,4 +1,4 @@
-//! B+tree nodes that one thread changes while others read them.
+//! B+tree nodes that one thread at a time changes while others read them.
 //!
 //! A node holds its items in *slots*, in the order written. Its permutation maps *ranks* (key
 //! order) to slots. Beside each item is its key's *head*, so most comparisons read no record.
@@ -105,6 +105,18 @@ impl Tree {
     /// Returns the leaf whose range contains `key`, or `None` if the tree is empty.
     pub(crate) fn find_leaf(&self, key: &[u8]) -> Option<Node<'_>> {
         Some(self.load_root()?.find_leaf(key))
+    }
+
+    /// Returns the inclusive lower bound of the leaf of `key`, unless that is the first leaf.
+    pub(crate) fn find_leaf_bound(&self, key: &[u8]) -> Option<&[u8]> {
+        let (mut node, mut bound) = (self.load_root()?, None);
+        while !node.is_leaf() {
+            let branch = node.load();
+            let rank = branch.find_child_rank(key);
+            bound = (rank > 0).then(|| branch.get_record(rank)).or(bound);
+            node = branch.get_child(rank);
+        }
+        bound.map(Record::get_key)
     }
 
     /// Returns the last leaf if `key` follows its first key. Compares only those two keys.
@@ -259,6 +271,11 @@ impl<'a> NodeView<'a> {
     #[inline]
     pub(crate) fn get_length(self) -> usize {
         self.permutation.get_length()
+    }
+
+    /// Returns whether the node is in the tree and still has the items of this view.
+    pub(crate) fn is_current(self) -> bool {
+        !self.node.is_retired() && self.node.load().permutation.0 == self.permutation.0
     }
 
     pub(crate) fn get_prefix(self) -> Prefix {

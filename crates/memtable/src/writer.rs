@@ -1,26 +1,29 @@
 //! The write side of a memtable.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrayvec::ArrayVec;
+use parking_lot::Mutex;
 use waybill_entry::MergeOperator;
 
-use crate::filter::{FilterWriter, KeyHash};
-use crate::insert::Inserter;
-use crate::node::{Node, Tree};
+use crate::arena::LANE_COUNT;
+use crate::filter::FilterWriter;
+use crate::partition::Partition;
 use crate::{Entry, Memtable, SequenceNumber};
 
-/// The number of keys that descend the tree together, and so of cache misses that overlap.
-const GROUP_SIZE: usize = 32;
+/// The number of keys from which the bounds of the partitions are estimated.
+const SAMPLE_COUNT: usize = 32;
 
 /// The only writer of a [`Memtable`]. The memtable stays readable after the writer is dropped.
 pub struct MemtableWriter {
     memtable: Arc<Memtable>,
-    filter_writer: FilterWriter,
     last_sequence_number: SequenceNumber,
-    distinct_bytes: usize,
-    operator: &'static dyn MergeOperator,
+    pub(crate) operator: &'static dyn MergeOperator,
+    pub(crate) filter_writer: Mutex<FilterWriter>,
+    /// Serializes the changes of the branches, which partitions share.
+    pub(crate) branch_lock: Mutex<()>,
 }
 
 impl MemtableWriter {
@@ -33,10 +36,10 @@ impl MemtableWriter {
             .store(u64::MAX, Ordering::Relaxed);
         Self {
             memtable: Arc::new(memtable),
-            filter_writer: FilterWriter::default(),
             last_sequence_number: SequenceNumber::ZERO,
-            distinct_bytes: 0,
             operator,
+            filter_writer: Mutex::default(),
+            branch_lock: Mutex::default(),
         }
     }
 
@@ -57,83 +60,61 @@ impl MemtableWriter {
 
     /// Equivalent to [`MemtableWriter::insert`] for each entry in order, but faster.
     pub fn insert_batch(&mut self, entries: &[Entry<'_>]) {
-        self.insert_batch_over_deletions(entries, &|_| false);
+        for partition in self.split_batch(entries, 1) {
+            partition.insert(&|_| false);
+        }
     }
 
-    /// As [`Self::insert_batch`], but an operand takes a previous entry for a tombstone if `is_deleted`.
-    pub fn insert_batch_over_deletions(
-        &mut self,
-        entries: &[Entry<'_>],
-        is_deleted: &dyn Fn(&Entry<'_>) -> bool,
-    ) {
-        let Memtable {
-            tree,
-            filter,
-            statistics,
-        } = &*self.memtable;
-        let min_version = entries.iter().map(|entry| entry.version).min();
-        statistics
-            .min_version
-            .fetch_min(min_version.unwrap_or(u64::MAX), Ordering::Relaxed);
-        let mut inserter = Inserter::new(tree, self.operator, is_deleted);
-        for group in entries.chunks(GROUP_SIZE) {
-            let hashes: ArrayVec<_, GROUP_SIZE> =
-                group.iter().map(|entry| KeyHash::new(entry.key)).collect();
-            hashes.iter().for_each(|&hash| filter.prefetch(hash));
-            // Ascending keys all go to the last leaf, which is cached and is replaced often.
-            let is_appending = tree.find_last_leaf_for(group[0].key).is_some();
-            let leaves = if is_appending {
-                None
-            } else {
-                find_leaves(tree, group)
-            };
-            for (index, entry) in group.iter().enumerate() {
-                assert!(
-                    entry.sequence_number >= self.last_sequence_number,
-                    "sequence_number={} is below the previous sequence_number={}",
-                    entry.sequence_number.0,
-                    self.last_sequence_number.0
-                );
-                self.last_sequence_number = entry.sequence_number;
-                let leaf_hint = match &leaves {
-                    Some(leaves) => Some(leaves[index]),
-                    None => tree.find_last_leaf_for(entry.key),
-                };
-                if inserter.insert(entry, leaf_hint) {
-                    self.filter_writer.add_key(filter, hashes[index]);
-                    self.distinct_bytes +=
-                        entry.key.len() + entry.value.into_bytes().map_or(0, <[u8]>::len);
-                }
+    /// Divides `entries` into at most `max_count` key ranges of similar size that share no leaf.
+    /// Inserting all of them, from any threads at once, is equivalent to [`Self::insert_batch`].
+    pub fn split_batch<'a>(
+        &'a mut self,
+        entries: &'a [Entry<'a>],
+        max_count: usize,
+    ) -> impl Iterator<Item = Partition<'a>> {
+        self.record_entries(entries);
+        let writer = &*self;
+        let bounds = writer.choose_bounds(entries, max_count.min(LANE_COUNT));
+        let mut parts = ArrayVec::<Cow<[Entry]>, LANE_COUNT>::new();
+        if bounds.is_empty() {
+            parts.push(entries.into());
+        } else {
+            let capacity = 2 * entries.len() / (bounds.len() + 1);
+            parts.extend((0..=bounds.len()).map(|_| Vec::with_capacity(capacity).into()));
+            for entry in entries {
+                let index = bounds.partition_point(|&bound| bound <= entry.key);
+                parts[index].to_mut().push(*entry);
             }
         }
-        let memory_bytes =
-            inserter.get_allocated_bytes() + self.filter_writer.get_allocated_bytes();
-        statistics
-            .memory_bytes
-            .store(memory_bytes, Ordering::Relaxed);
-        statistics
-            .distinct_bytes
-            .store(self.distinct_bytes, Ordering::Relaxed);
-        statistics
-            .key_count
-            .store(self.filter_writer.get_key_count(), Ordering::Relaxed);
+        let parts = parts.into_iter().filter(|part| !part.is_empty());
+        (parts.enumerate()).map(move |(lane, part)| Partition::new(writer, lane, part))
     }
-}
 
-/// Returns each entry's leaf, or `None` if the tree is empty. All keys descend one level at a
-/// time, so one key's next node loads while the other keys are compared.
-fn find_leaves<'a>(tree: &'a Tree, group: &[Entry<'_>]) -> Option<[Node<'a>; GROUP_SIZE]> {
-    let mut nodes = [tree.load_root()?; GROUP_SIZE];
-    // All leaves have the same depth.
-    while !nodes[0].is_leaf() {
-        for (node, entry) in nodes.iter_mut().zip(group) {
-            *node = node.find_child(entry.key);
+    fn record_entries(&mut self, entries: &[Entry<'_>]) {
+        let mut min_version = u64::MAX;
+        for entry in entries {
+            assert!(
+                entry.sequence_number >= self.last_sequence_number,
+                "sequence_number={} is below the previous sequence_number={}",
+                entry.sequence_number.0,
+                self.last_sequence_number.0
+            );
+            self.last_sequence_number = entry.sequence_number;
+            min_version = min_version.min(entry.version);
         }
+        (self.memtable.statistics.min_version).fetch_min(min_version, Ordering::Relaxed);
     }
-    for (leaf, entry) in nodes.iter().zip(group) {
-        if let Err(record) = leaf.load().search_heads(entry.key) {
-            record.prefetch();
+
+    /// Returns the ascending lower bounds of all partitions but the first. Each is that of a leaf,
+    /// and stays one, because nodes are never merged.
+    fn choose_bounds(&self, entries: &[Entry<'_>], count: usize) -> ArrayVec<&[u8], LANE_COUNT> {
+        if count <= 1 || entries.is_empty() {
+            return ArrayVec::new();
         }
+        let sampled_entries = entries.iter().step_by(entries.len().div_ceil(SAMPLE_COUNT));
+        let mut keys: ArrayVec<_, SAMPLE_COUNT> = sampled_entries.map(|entry| entry.key).collect();
+        keys.sort_unstable();
+        let quantiles = (1..count).map(|index| keys[index * keys.len() / count]);
+        (quantiles.filter_map(|key| self.memtable.tree.find_leaf_bound(key))).collect()
     }
-    Some(nodes)
 }

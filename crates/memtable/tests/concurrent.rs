@@ -14,9 +14,17 @@ const LAST_SEQUENCE: u64 = if cfg!(miri) { 120 } else { 300_000 };
 const READER_COUNT: u64 = 3;
 const SCAN_LIMIT: usize = if cfg!(miri) { 4 } else { 40 };
 
-/// Inserts one key per sequence number and publishes the sequence numbers, while readers check the published ones.
+/// The batches of several writers are long enough for their threads to overlap.
+const PARALLEL_BATCH_LENGTH: usize = if cfg!(miri) { 40 } else { 2000 };
+
 fn check_concurrent_reads(generate_key: impl Fn(u64) -> Vec<u8>) {
     let keys = Vec::from_iter((1..=LAST_SEQUENCE).map(generate_key));
+    check_reads_during_inserts(&keys, 1, 5);
+    check_reads_during_inserts(&keys, 4, PARALLEL_BATCH_LENGTH);
+}
+
+/// Inserts one key per sequence number and publishes the sequence numbers, while readers check the published ones.
+fn check_reads_during_inserts(keys: &[Vec<u8>], writer_count: usize, batch_length: usize) {
     let entries = Vec::from_iter(keys.iter().zip(1..).map(|(key, sequence)| Entry {
         key,
         version: sequence,
@@ -48,11 +56,30 @@ fn check_concurrent_reads(generate_key: impl Fn(u64) -> Vec<u8>) {
         }
         // Releases the readers even if the writer panics.
         let _guard = PublishOnDrop(&published_sequence);
-        for batch in entries.chunks(5) {
-            writer.insert_batch(batch);
+        for batch in entries.chunks(batch_length) {
+            thread::scope(|scope| {
+                let mut partitions = writer.split_batch(batch, writer_count);
+                let own_partition = partitions.next();
+                for partition in partitions {
+                    scope.spawn(|| partition.insert(&|_| false));
+                }
+                own_partition
+                    .expect("the batch has entries")
+                    .insert(&|_| false);
+            });
             published_sequence.store(batch[batch.len() - 1].sequence_number.0, Ordering::Release);
         }
     });
+    let newest_entries = histories.iter().map(|history| history[history.len() - 1]);
+    assert!((newest_entries.clone()).eq(memtable.scan(
+        Bound::Unbounded,
+        false,
+        SequenceNumber::MAX
+    )));
+    for entry in newest_entries {
+        assert_eq!(memtable.get(entry.key, SequenceNumber::MAX), Some(entry));
+    }
+    assert_eq!(memtable.get_key_count(), histories.len() as u64);
 }
 
 struct PublishOnDrop<'a>(&'a AtomicU64);

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use waybill_entry::Concatenation;
 use waybill_memtable::{Entry, KeyHash, Memtable, MemtableWriter, SequenceNumber};
@@ -94,7 +95,11 @@ fn check_against_model(keys: &[Vec<u8>], seed: u64) {
     while !remaining.is_empty() {
         let batch;
         (batch, remaining) = remaining.split_at(random.random_range(1..=remaining.len().min(70)));
-        writer.insert_batch(batch);
+        let mut partitions = Vec::from_iter(writer.split_batch(batch, random.random_range(1..=5)));
+        partitions.shuffle(&mut random);
+        for partition in partitions {
+            partition.insert(&|_| false);
+        }
         for entry in batch {
             model.0.entry(entry.key).or_default().push(*entry);
         }

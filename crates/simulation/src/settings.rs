@@ -77,6 +77,7 @@ impl Settings {
             checkpoint_interval_bytes: choose_size(1 << 10..512 << 10),
             follower_checkpoint_scale: DatabaseOptions::default().follower_checkpoint_scale,
             descriptor_limit: DatabaseOptions::default().descriptor_limit,
+            insert_thread_count: 1,
             disk_reserve_bytes: choose_size(1 << 10..256 << 10),
             commit_id_retention: Duration::from_millis(choose_size(200..60_000)),
             import_timeout: Duration::from_millis(choose_size(50..5_000)),

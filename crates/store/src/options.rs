@@ -30,6 +30,9 @@ pub struct StoreOptions {
     pub staging_bytes: u64,
     /// The staged size up to which a commit copies the rows instead of adding layers.
     pub staging_copy_bytes: u64,
+    /// The most threads that insert one batch of rows, including the writer's. The memory that the
+    /// memtables take, and so the timing of checkpoints, depends on it.
+    pub insert_thread_count: usize,
     /// The length at which a file is finished. One compaction step writes about one file.
     pub file_bytes: u64,
     /// The number of files that stay open. A read of another one must reopen it, which blocks.
@@ -54,6 +57,7 @@ impl StoreOptions {
             checkpoint_bytes: (memory_limit_bytes / 10).min(192 * MIB),
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
+            insert_thread_count: 1,
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),

@@ -33,6 +33,9 @@ use imports::Chunk;
 pub use imports::{ImportStager, MAX_STAGING_BACKLOG_BYTES};
 pub use state::{CheckpointMetadata, CommitIdExpiry, Epoch, ReplayState};
 
+/// Only sizes a buffer.
+const TYPICAL_RECORD_BYTES: usize = 48;
+
 /// Rows of consecutive commits, collected so that the store can overlap their cache misses.
 #[derive(Default)]
 struct PendingRows<'a> {
@@ -98,7 +101,10 @@ impl Replayer {
 
     /// Applies `batches` invisibly. After an error, the replayer must not be used.
     pub fn apply_batches(&mut self, batches: &[FrameBatch]) -> Result<(), StorageError> {
-        let mut pending = PendingRows::default();
+        let length: usize = batches.iter().map(FrameBatch::get_length).sum();
+        let mut pending = PendingRows {
+            rows: Vec::with_capacity(length / TYPICAL_RECORD_BYTES),
+        };
         batches
             .iter()
             .try_for_each(|batch| self.apply_batch(batch, &mut pending))?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use waybill_memtable::Entry;
+use waybill_memtable::{Entry, Partition};
 
 use crate::SequenceNumber;
 use crate::key::KeyRange;
@@ -14,7 +14,32 @@ use crate::row_cache::TableCache;
 use crate::state::Edit;
 use crate::write::flush::OpenMemtable;
 
-pub(crate) struct ActiveLayer {
+/// A part of an insert that any thread can run.
+pub(super) enum InsertTask<'a> {
+    Memtable(Partition<'a>, &'a RangeTombstones),
+    Cache(&'a TableCache, &'a [Entry<'a>]),
+}
+
+impl InsertTask<'_> {
+    pub fn get_entry_count(&self) -> usize {
+        match self {
+            Self::Memtable(partition, _) => partition.get_entry_count(),
+            Self::Cache(_, entries) => entries.len(),
+        }
+    }
+
+    pub fn run(self) {
+        match self {
+            Self::Memtable(partition, range_tombstones) => partition.insert(&|entry| {
+                (range_tombstones.find_covering(entry.key))
+                    .is_some_and(|fragment| entry.sequence_number < fragment.sequence)
+            }),
+            Self::Cache(cache, entries) => cache.apply_writes(entries),
+        }
+    }
+}
+
+pub(super) struct ActiveLayer {
     pub memtable: OpenMemtable,
     cache: Arc<TableCache>,
     /// Includes the unpublished ones, which the slot does not have.
@@ -37,16 +62,21 @@ impl ActiveLayer {
         self.memtable.get_memory_bytes() + self.range_tombstones.get_memory_bytes()
     }
 
+    /// Returns independent tasks that insert `entries`, with up to `partition_count` for the memtable.
+    /// [`Self::finish_insert`] must follow them.
+    pub fn plan_insert<'a>(
+        &'a mut self,
+        entries: &'a [Entry<'a>],
+        partition_count: usize,
+    ) -> impl Iterator<Item = InsertTask<'a>> {
+        let partitions = self.memtable.writer.split_batch(entries, partition_count);
+        let range_tombstones = &self.range_tombstones;
+        (partitions.map(|partition| InsertTask::Memtable(partition, range_tombstones)))
+            .chain([InsertTask::Cache(&self.cache, entries)])
+    }
+
     /// Returns whether the range tombstones have changed.
-    pub fn insert_entries(&mut self, entries: &[Entry<'_>]) -> bool {
-        self.cache.apply_writes(entries);
-        let is_deleted = |entry: &Entry<'_>| {
-            (self.range_tombstones.find_covering(entry.key))
-                .is_some_and(|fragment| entry.sequence_number < fragment.sequence)
-        };
-        self.memtable
-            .writer
-            .insert_batch_over_deletions(entries, &is_deleted);
+    pub fn finish_insert(&mut self, entries: &[Entry<'_>]) -> bool {
         if let Some(entry) = entries.last() {
             self.last_entry_sequence = entry.sequence_number;
         }

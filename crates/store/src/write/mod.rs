@@ -10,7 +10,8 @@ mod checkpoint_backlog;
 mod coalescing;
 mod expiry;
 pub(crate) mod flush;
-mod parallel_insert;
+mod helper_threads;
+mod insert;
 pub(crate) mod publication;
 pub(crate) mod staging;
 
@@ -18,12 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use waybill_entry::EntryValue;
-use waybill_memtable::Entry;
 
 use self::active_layer::ActiveLayer;
 use self::checkpoint_backlog::CheckpointBacklog;
 use self::flush::OpenMemtable;
-use self::parallel_insert::{InsertThreads, is_worth_parallel_insert};
+use self::helper_threads::HelperThreads;
+use self::insert::group_by_table;
 use crate::row_cache::TableCache;
 use crate::state::Edit;
 use crate::{SequenceNumber, Store, TableId, TableOptions};
@@ -73,7 +74,7 @@ impl WriterTable {
 pub struct StoreWriter<S> {
     store: Arc<Store<S>>,
     tables: BTreeMap<TableId, WriterTable>,
-    insert_threads: InsertThreads,
+    helpers: HelperThreads,
     sequence: SequenceNumber,
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
     sequence_lsn: Option<u64>,
@@ -106,7 +107,7 @@ impl<S> StoreWriter<S> {
         Self {
             store,
             tables: tables.collect(),
-            insert_threads: InsertThreads::default(),
+            helpers: HelperThreads::default(),
             sequence: SequenceNumber::ZERO,
             sequence_lsn: None,
             prepared_sequence: SequenceNumber::ZERO,
@@ -148,12 +149,7 @@ impl<S> StoreWriter<S> {
     /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
     pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
         let batches = group_by_table(rows, |row| self.assign_sequence_number(row.commit_lsn));
-        if is_worth_parallel_insert(&batches) {
-            return self.insert_in_parallel(batches);
-        }
-        for (table, entries) in batches {
-            self.insert_entries(table, &entries);
-        }
+        self.insert_batches(&batches);
     }
 
     /// Deletes the rows of `table` with `from <= key < before` that earlier commits or committed
@@ -183,12 +179,6 @@ impl<S> StoreWriter<S> {
         self.sequence
     }
 
-    fn insert_entries(&mut self, table: TableId, entries: &[Entry<'_>]) {
-        if self.modify_active_layer(table, |layer| layer.insert_entries(entries)) {
-            self.range_deleted_tables.insert(table);
-        }
-    }
-
     fn add_range_tombstone(
         &mut self,
         table: TableId,
@@ -196,30 +186,33 @@ impl<S> StoreWriter<S> {
         before: &[u8],
         sequence: SequenceNumber,
     ) {
-        self.modify_active_layer(table, |layer| layer.delete_range(from, before, sequence));
+        let mut layer = self.take_active_layer(table);
+        layer.delete_range(from, before, sequence);
+        self.restore_active_layer(table, layer);
         self.range_deleted_tables.insert(table);
     }
 
-    fn modify_active_layer<T>(
-        &mut self,
-        id: TableId,
-        modify: impl FnOnce(&mut ActiveLayer) -> T,
-    ) -> T {
+    /// Removes the active layer of a table for a change, or creates it.
+    fn take_active_layer(&mut self, id: TableId) -> ActiveLayer {
         let Some(table) = self.tables.get_mut(&id) else {
             panic!("table {id} does not exist");
         };
-        let old_layer = table.active_layer.as_ref();
-        self.backlog.memory_bytes -= old_layer.map_or(0, ActiveLayer::get_memory_bytes);
-        let layer = table.active_layer.get_or_insert_with(|| {
-            let queue = &self.store.flush_queue;
-            let memtable =
-                queue.create_memtable(id, table.options.key_prefix, None, self.store.operator);
-            self.edits.push(Edit::AddLayer(memtable.slot.clone()));
-            ActiveLayer::new(memtable, table.cache.clone())
-        });
-        let result = modify(layer);
+        if let Some(layer) = table.active_layer.take() {
+            self.backlog.memory_bytes -= layer.get_memory_bytes();
+            return layer;
+        }
+        let (queue, key_prefix) = (&self.store.flush_queue, table.options.key_prefix);
+        let memtable = queue.create_memtable(id, key_prefix, None, self.store.operator);
+        self.edits.push(Edit::AddLayer(memtable.slot.clone()));
+        ActiveLayer::new(memtable, table.cache.clone())
+    }
+
+    fn restore_active_layer(&mut self, id: TableId, layer: ActiveLayer) {
         self.backlog.memory_bytes += layer.get_memory_bytes();
-        result
+        self.tables
+            .get_mut(&id)
+            .expect("the table exists")
+            .active_layer = Some(layer);
     }
 
     fn retire_active_layer(&mut self, id: TableId) {
@@ -230,21 +223,4 @@ impl<S> StoreWriter<S> {
             self.retired_memtables.push(layer.memtable);
         }
     }
-}
-
-/// Splits `rows` into one batch per table, because a memtable overlaps the cache misses of a batch.
-fn group_by_table<'a>(
-    rows: &[RowWrite<'a>],
-    mut assign_sequence_number: impl FnMut(&RowWrite<'a>) -> SequenceNumber,
-) -> BTreeMap<TableId, Vec<Entry<'a>>> {
-    let mut batches = BTreeMap::<_, Vec<_>>::new();
-    for row in rows {
-        batches.entry(row.table).or_default().push(Entry {
-            key: row.key,
-            version: row.version,
-            value: row.value,
-            sequence_number: assign_sequence_number(row),
-        });
-    }
-    batches
 }

@@ -246,7 +246,6 @@ impl<S> StoreWriter<S> {
             sequence_number: sequence,
             ..entry
         });
-        let entries: Vec<_> = entries.collect();
-        self.insert_entries(source.slot.table, &entries);
+        self.insert_batches(&[(source.slot.table, entries.collect())]);
     }
 }

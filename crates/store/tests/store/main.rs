@@ -6,4 +6,5 @@ mod expiry;
 mod faults;
 mod fixture;
 mod model;
+mod parallel_inserts;
 mod workload;

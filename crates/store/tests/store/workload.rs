@@ -158,6 +158,7 @@ impl Workload {
     pub fn new(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let options = StoreOptions {
+            insert_thread_count: 1,
             spare_bytes: [0, 64 << 10][seed as usize % 2],
             memory_limit_bytes: *[0, 1 << 20].choose(&mut random).unwrap(),
             checkpoint_bytes: random.random_range(1..200_000),
