@@ -1,24 +1,42 @@
 # Operands
 
-An import could only replace whole rows, so it erased concurrent updates. An update of four integers also logged a 161-byte text
-column again. Replay may not read the old row.
+## Problem
+
+An update of four integers logged, shipped, flushed and merged a 161-byte text column again. An import could only replace whole
+rows, so it erased concurrent updates. Replay may not read the old row, and a read must not pay for each update.
+
+## Options
 
 | Option | Assessment |
 |---|---|
-| Column groups | Not built. Something must choose the groups, and they cannot express insert-if-absent |
+| Column groups | Only a stand-in was timed, in which the generator used two tables: 337 bytes of log, and 0 to 25% more CPU per read. Something must choose the groups, and they cannot express insert-if-absent |
 | A plain patch per update | Not built. A cold read would visit every run that holds an update of the row |
-| Blind operands for imports | Built and in use. Memtables fold them on insert, and reads and merges in layer order |
-| A patch that is cumulative against a base row | Built in `903cdcd`. A lookup reads the newest patch and the base, and skips runs by their lowest version |
+| Blind operands for imports | In use. Memtables fold them on insert, and reads and merges in layer order |
+| **A patch that is cumulative against a base row** (c2c0204) | A lookup reads the newest patch and the base, and skips the runs between them by their lowest version |
 
-## Cumulative patches are not logged yet
+A patch must save 64 bytes and half of the row. A hash of the row's version makes some updates log the whole row anyway, so that the base of a hot
+row is in the memtable. Those add half of the patches' bytes.
 
-The commit after `903cdcd` takes them out of `commit/executor.rs`. With them, the engine tests, the process tests and the other simulation
-modes pass, but `old-disks` seed 82 does not converge: a restarted asynchronous primary waits for a follower that was a
-destroyed clone. Seeds 729 and 744 waited for a destroyed clone without patches, so shorter frames probably only change the schedule. That wait is
-unresolved, and comes first.
+## Measurements
 
-## Wrong guesses
+A primary and a follower on a machine with a load average of about 100, one 10 s run each, over 200,000 rows. Bytes repeat; CPU times vary by a fifth.
 
+| Load | Follower's log per commit, before | After | Primary's CPU per commit, µs | Follower's CPU per read, µs |
+|---|--:|--:|---|---|
+| Ledger, 40,000/s | 488 | 338 | 30.5, then 33.8 | |
+| Ledger, `--rows varied` | 490 | 350 | 38.5, then 41.8 | |
+| `--shape hot-column`, 20,000/s | 1,169 | 117 | 74, then 53 | 39, then 31 |
+| `--shape any-column` | 1,168 | 358 | 60, then 53 | 34, then 33 |
+| `--shape replace` | 1,171 | 1,160 | 44, then 43 | 30, then 30 |
+
+The estimate for the ledger was 325. It had neither the base version nor the renewals. The primary's CPU time rose by 3 µs in both ledger
+pairs, of which the sequencer had 0.3; the runs are too few to attribute the rest. With a different column each time, a patch grows until it is half of the row, and the next update logs a new base.
+
+## Failures and wrong guesses
+
+- Patches were written in 903cdcd and removed in 88782a9, because one seed of the simulation no longer converged. Shorter frames had only changed the schedule:
+  the wait for a destroyed clone occurred without them, too.
 - An operand may not precede a range delete of its own commit: the memtable has already folded it into the deleted row. The store's
   model test found this. The engine logs range deletes first.
 - The lowest version of a run must count overwritten entries. Otherwise a lookup skips the run in which the base was folded.
+- A stored row ends in a trailer that lists its patched columns. One path logged a row with it, which broke the feed (ad170da).
