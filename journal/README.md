@@ -8,6 +8,7 @@ current ones.
 |---|---|---|
 | Log | [Witness](witness.md) | How is a torn tail told from corruption? |
 | | [Log I/O](log-io.md) | How are segments written and read? |
+| | [Packed frames](frame-packing.md) | How does the log shrink while damage is still located exactly? |
 | | [Disk scheduling](disk-scheduling.md) | How does bulk I/O stay out of the way of a sync? |
 | | [Page faults](page-faults.md) | Why did one step take 8 ms of CPU time? |
 | | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
@@ -29,6 +30,7 @@ current ones.
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
 | | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |
+| | [Merge policy](merge-policy.md) | How is 2 TB written only four times, without slowing cold scans? |
 | Reads | [Warm read path](read-path.md) | Where does a cached read spend its time? |
 | | [Cold reads](cold-reads.md) | How do cache misses avoid delaying hits? |
 | | [Request shapes](shapes.md) | What is slow outside the ledger load? |

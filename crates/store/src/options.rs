@@ -39,7 +39,8 @@ pub struct StoreOptions {
     pub descriptor_limit: u64,
     /// The total length of the obsolete files that are kept for reuse while the store is busy.
     pub spare_bytes: u64,
-    /// Runs are merged once the result is this many times larger than the largest of them.
+    /// Runs are merged once the result is this many times larger than the largest of them. Long
+    /// runs need a multiple of it.
     pub merge_ratio: f64,
     /// The number of runs in a table at which compaction merges regardless of `merge_ratio`.
     pub max_run_count: usize,
@@ -61,8 +62,8 @@ impl StoreOptions {
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
-            merge_ratio: 3.5,
-            max_run_count: 32,
+            merge_ratio: 7.5,
+            max_run_count: 64,
             min_tombstone_span_length: 48,
         }
     }

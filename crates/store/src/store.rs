@@ -148,6 +148,7 @@ impl<S> Store<S> {
                 corruption: Arc::default(),
                 operator,
                 span_queue: span_queue.clone(),
+                may_have_merge: compactor.may_have_job.clone(),
             }),
             state: Mutex::new(state),
             manifest_lock: Mutex::default(),
@@ -324,6 +325,7 @@ impl<S> Store<S> {
             tables: state.table_views.clone(),
             corruption: old_view.corruption.clone(),
             span_queue: self.span_queue.clone(),
+            may_have_merge: old_view.may_have_merge.clone(),
         }));
         // Dropping `old_view` can close files, which must happen outside of the lock.
         drop(state);

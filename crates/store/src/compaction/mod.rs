@@ -7,6 +7,7 @@
 pub(crate) mod expiry;
 mod garbage;
 mod merge;
+pub(crate) mod read_cost;
 mod scheduler;
 pub(crate) mod tiering;
 
@@ -20,14 +21,14 @@ use crate::run::Run;
 use crate::run::directory::TableFile;
 use crate::{Checkpoint, Result, Store, WriteLoad};
 
-/// The backlog that causes no pressure, as a fraction of `max_run_count`: about one due merge.
-const REGULAR_BACKLOG_FRACTION: f64 = 0.125;
+/// The backlog that raises the pressure by 1.
+const BACKLOG_PER_PRESSURE: f64 = 32.0;
 
 #[derive(Default)]
 pub(crate) struct Compactor {
     scheduler: Mutex<Scheduler>,
-    /// Cleared while the scheduler is known to have no job, which makes polling cheap.
-    may_have_job: AtomicBool,
+    /// Cleared while the scheduler is known to have no job, which makes polling cheap. Views share it.
+    pub may_have_job: Arc<AtomicBool>,
     is_interrupted: AtomicBool,
     write_load: Mutex<WriteLoad>,
     expiry_lsn: AtomicU64,
@@ -111,11 +112,11 @@ impl<S> Store<S> {
         })
     }
 
-    /// Returns the part of [`Self::get_pressure`] that late merges cause. At 1, a table has so many
-    /// runs that a merge is due under any write load.
+    /// Returns the part of [`Self::get_pressure`] that late merges cause.
     pub fn get_merge_pressure(&self) -> f64 {
         let backlog = f64::from_bits(self.compactor.run_backlog.load(Ordering::Relaxed));
-        (backlog / self.options.max_run_count as f64 - REGULAR_BACKLOG_FRACTION).max(0.0)
+        // One due merge causes no pressure.
+        (backlog - self.options.merge_ratio.ceil()).max(0.0) / BACKLOG_PER_PRESSURE
     }
 
     /// Makes running and later compactions return early, for a shutdown.
@@ -142,8 +143,7 @@ impl<S> Store<S> {
         let scheduler = self.compactor.scheduler.lock();
         let checkpoint = self.get_checkpoint();
         let tables = checkpoint.tables.values();
-        let load = *self.compactor.write_load.lock();
-        let backlogs = tables.map(|table| scheduler.get_run_backlog(table, load, &self.options));
+        let backlogs = tables.map(|table| scheduler.get_run_backlog(table, &self.options));
         let backlog = backlogs.fold(0.0, f64::max).to_bits();
         self.compactor.run_backlog.store(backlog, Ordering::Relaxed);
         self.compactor.may_have_job.store(true, Ordering::Release);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::compaction::read_cost::get_surplus_read_bytes;
 use crate::compaction::tiering::{self, MAX_MERGE_INPUT_COUNT, TableState, WriteLoad};
 use crate::compaction::{expiry, garbage};
 use crate::options::get_batch_length;
@@ -81,37 +82,41 @@ impl Scheduler {
         }
     }
 
-    /// Returns how many more runs a lookup in `table` meets than it would once all due merges are
-    /// complete. Unlike the run count, that does not grow with the size of the table.
-    pub fn get_run_backlog(
-        &self,
-        table: &DurableTable,
-        write_load: WriteLoad,
-        options: &StoreOptions,
-    ) -> f64 {
-        let mut runs = self.get_intact_runs(table);
-        let table_state = TableState {
-            // The merges that only an idle node performs are never late.
-            write_load: write_load.max(WriteLoad::Moderate),
-            ..describe_table(table, runs, write_load, options)
-        };
-        let (mut run_count, mut lengths) = (count_runs(runs) as f64, Vec::new());
-        while let Some(first) = runs.first() {
-            let (group, older_runs) =
-                runs.split_at(runs.len().min(1 + first.record.merge_input_count));
+    /// Returns the weight of the runs that a lookup in `table` would no longer meet once all due
+    /// merges are complete. Unlike the run count, that does not grow with the size of the table.
+    pub fn get_run_backlog(&self, table: &DurableTable, options: &StoreOptions) -> f64 {
+        let runs = self.get_intact_runs(table);
+        let weigh = |length| tiering::get_backlog_weight(length, options);
+        let (mut weight, mut lengths, mut rest) = (0.0, Vec::new(), runs);
+        while let Some(first) = rest.first() {
+            let input_count = first.record.merge_input_count;
+            let is_same_staging = |run: &&Arc<Run>| {
+                run.record.origin == first.record.origin && run.record.merge_input_count == 0
+            };
+            let group_length = match input_count {
+                0 => rest.iter().take_while(is_same_staging).count(),
+                _ => rest.len().min(1 + input_count),
+            };
+            let group;
+            (group, rest) = rest.split_at(group_length);
             let length = sum_lengths(group);
             if let [output, inputs @ ..] = group
-                && !inputs.is_empty()
+                && input_count > 0
             {
                 // A key is in the output or in the inputs, so each step of a long merge counts.
                 let progress = output.totals.length as f64 / length.max(1) as f64;
-                run_count -= 1.0 + progress * (count_runs(inputs) - 1) as f64;
+                let input_weight = count_runs(inputs) as f64 * weigh(length / input_count as u64);
+                weight += progress * weigh(length) + (1.0 - progress) * input_weight;
+                lengths.push(length);
+            } else {
+                weight += count_runs(group) as f64 * weigh(length / group.len() as u64);
+                lengths.extend(group.iter().map(|run| run.totals.length));
             }
-            lengths.push(length);
-            runs = older_runs;
         }
-        let merged_count = tiering::count_runs_after_merges(lengths, table_state, options);
-        (run_count - merged_count as f64).max(0.0)
+        // The merges that only an idle node performs, or that scans pay for, are never late.
+        let table_state = describe_table(table, runs, WriteLoad::Busy, options);
+        let merged_lengths = tiering::list_runs_after_merges(lengths, table_state, options);
+        (weight - merged_lengths.into_iter().map(weigh).sum::<f64>()).max(0.0)
     }
 
     fn get_intact_runs<'a>(&self, table: &'a DurableTable) -> &'a [Arc<Run>] {
@@ -176,7 +181,13 @@ impl Scheduler {
                     .or_else(|| {
                         expiry::choose_merge(oldest_runs, sum_lengths(runs), table.expiry_lsn)
                     })
-                    .or_else(|| garbage::choose_merge(free_runs, is_bottom, options));
+                    .or_else(|| garbage::choose_merge(free_runs, is_bottom, options))
+                    .or_else(|| {
+                        let runs = free_runs.iter();
+                        let surplus: Vec<u64> =
+                            runs.map(|run| get_surplus_read_bytes(run)).collect();
+                        tiering::choose_paid_merge(&lengths, &surplus, table_state, options)
+                    });
                 jobs.extend(
                     range.map(|range| create_job(start + range.start..start + range.end, false)),
                 );

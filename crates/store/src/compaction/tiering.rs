@@ -2,7 +2,9 @@
 //!
 //! Adjacent runs are merged once their total is `merge_ratio` times the largest of them. Each
 //! rewrite thus moves a byte into a run that is that much larger, which bounds the write
-//! amplification by the logarithm of the table size. `journal/compaction.md` has the measurements.
+//! amplification by the logarithm of the table size. That ratio is high, and so leaves many runs.
+//! A much lower one applies where an idle disk makes the merge free, or cold scans have paid for it.
+//! `journal/merge-policy.md` has the measurements.
 
 use std::ops::Range;
 
@@ -15,23 +17,23 @@ pub(crate) const MAX_MERGE_INPUT_COUNT: usize = 64;
 /// of a large table.
 const IDLE_MERGE_RATIO: f64 = 1.25;
 const IDLE_FILES_PER_RUN: u64 = 4;
-/// Under heavy load, eight flushed runs are merged in place of four. Longer runs keep their ratio:
-/// they may be uncached, and each then costs a scan one disk read.
-const HEAVY_LOAD_RATIO_FACTOR: f64 = 2.1;
+/// Runs that have cost cold scans as many bytes as their merge writes are merged at this ratio.
+const PAID_MERGE_RATIO: f64 = 2.5;
+/// Longer runs are older, so fewer reads reach them, and their ratio is higher by the factor.
+const MAX_SHORT_RUN_FILE_COUNT: u64 = 16;
+const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
 /// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
 /// removed only once its newest row has expired.
 const EXPIRING_RUN_DIVISOR: u64 = 3;
 
-/// How much of the disk the commits need, which decides how eagerly runs are merged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// Whether commits need the disk, which decides how eagerly runs are merged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum WriteLoad {
     /// Compaction spends disk bandwidth on having few runs.
     Idle,
-    /// Neither idle nor heavy.
-    #[default]
-    Moderate,
     /// Compaction saves disk bandwidth, within the limit on the number of runs.
-    Heavy,
+    #[default]
+    Busy,
 }
 
 /// The state of a table, as far as it affects the policy.
@@ -44,16 +46,23 @@ pub(crate) struct TableState {
 }
 
 /// Adjacent runs that could be merged.
-#[derive(Default)]
 struct Candidate {
-    run_count: u64,
+    range: Range<usize>,
     total_bytes: u64,
     largest_bytes: u64,
 }
 
 impl Candidate {
+    fn new(start: usize) -> Self {
+        Self {
+            range: start..start,
+            total_bytes: 0,
+            largest_bytes: 0,
+        }
+    }
+
     fn add_run(&mut self, length: u64) {
-        self.run_count += 1;
+        self.range.end += 1;
         self.total_bytes += length;
         self.largest_bytes = self.largest_bytes.max(length);
     }
@@ -69,9 +78,7 @@ pub(crate) fn choose_merge(
     table: TableState,
     options: &StoreOptions,
 ) -> Option<Range<usize>> {
-    let max_bytes = table.expiring_bytes.map_or(u64::MAX, |bytes| {
-        (bytes / EXPIRING_RUN_DIVISOR).max(options.file_bytes / 2)
-    });
+    let max_bytes = get_max_merge_bytes(table, options);
     let is_due = |merge: &Candidate| {
         merge.total_bytes <= options.file_bytes / 64
             || (merge.has_ratio(get_required_ratio(merge, table, options))
@@ -82,50 +89,86 @@ pub(crate) fn choose_merge(
         return range;
     }
     // Any two runs satisfy the last ratio.
-    let mut ratios = [3.0, 2.0, 1.5, 1.0].into_iter();
+    let mut ratios = [12.0, 6.0, 3.0, 2.0, 1.5, 1.0].into_iter();
     ratios.find_map(|ratio| find_widest_range(lengths, |merge| merge.has_ratio(ratio)))
 }
 
+/// Returns the runs whose merge would write no more bytes than cold scans have read because they
+/// are separate. `surplus_read_bytes` is parallel to `lengths`.
+pub(crate) fn choose_paid_merge(
+    lengths: &[u64],
+    surplus_read_bytes: &[u64],
+    table: TableState,
+    options: &StoreOptions,
+) -> Option<Range<usize>> {
+    find_widest_range(lengths, |merge| {
+        // The newest of the runs must be read in any case.
+        let older_runs = merge.range.start + 1..merge.range.end;
+        merge.has_ratio(PAID_MERGE_RATIO)
+            && merge.total_bytes <= get_max_merge_bytes(table, options)
+            && merge.total_bytes <= surplus_read_bytes[older_runs].iter().sum()
+    })
+}
+
+fn get_max_merge_bytes(table: TableState, options: &StoreOptions) -> u64 {
+    table.expiring_bytes.map_or(u64::MAX, |bytes| {
+        (bytes / EXPIRING_RUN_DIVISOR).max(options.file_bytes / 2)
+    })
+}
+
 fn get_required_ratio(merge: &Candidate, table: TableState, options: &StoreOptions) -> f64 {
-    let idle_budget_bytes = (merge.run_count - 1) * IDLE_FILES_PER_RUN * options.file_bytes;
+    let idle_budget_bytes =
+        (merge.range.len() as u64 - 1) * IDLE_FILES_PER_RUN * options.file_bytes;
     match table.write_load {
         WriteLoad::Idle
             if table.expiring_bytes.is_none() && merge.total_bytes <= idle_budget_bytes =>
         {
             IDLE_MERGE_RATIO.min(options.merge_ratio)
         }
-        WriteLoad::Heavy
-            if !table.has_too_many_runs && merge.largest_bytes <= options.file_bytes / 2 =>
-        {
-            options.merge_ratio * HEAVY_LOAD_RATIO_FACTOR
+        _ if is_long_run(merge.largest_bytes, options) => {
+            LONG_RUN_RATIO_FACTOR * options.merge_ratio
         }
         _ => options.merge_ratio,
     }
 }
 
-/// Returns the number of runs that remain of `lengths` once no merge is due.
-pub(crate) fn count_runs_after_merges(
+fn is_long_run(length: u64, options: &StoreOptions) -> bool {
+    length > MAX_SHORT_RUN_FILE_COUNT * options.file_bytes
+}
+
+/// Returns how much a run counts in the merge backlog. A merge of long runs is wide and takes long,
+/// also if it is on time.
+pub(crate) fn get_backlog_weight(length: u64, options: &StoreOptions) -> f64 {
+    if is_long_run(length, options) {
+        0.125
+    } else {
+        1.0
+    }
+}
+
+/// Returns the lengths of the runs that remain of `lengths` once no merge is due.
+pub(crate) fn list_runs_after_merges(
     mut lengths: Vec<u64>,
     mut table: TableState,
     options: &StoreOptions,
-) -> usize {
+) -> Vec<u64> {
     while let Some(range) = choose_merge(&lengths, table, options) {
         let length = lengths[range.clone()].iter().sum();
         lengths.splice(range, [length]);
         table.has_too_many_runs &= lengths.len() >= options.max_run_count;
     }
-    lengths.len()
+    lengths
 }
 
 /// Returns the widest range that `is_due` accepts, among those that start at the newest possible
 /// run. One wide merge writes less than a cascade of narrow ones.
 fn find_widest_range(lengths: &[u64], is_due: impl Fn(&Candidate) -> bool) -> Option<Range<usize>> {
     (0..lengths.len()).find_map(|start| {
-        let (mut merge, mut range) = (Candidate::default(), None);
+        let (mut merge, mut range) = (Candidate::new(start), None);
         for &length in lengths[start..].iter().take(MAX_MERGE_INPUT_COUNT) {
             merge.add_run(length);
-            if merge.run_count > 1 && is_due(&merge) {
-                range = Some(start..start + merge.run_count as usize);
+            if merge.range.len() > 1 && is_due(&merge) {
+                range = Some(merge.range.clone());
             }
         }
         range
@@ -135,6 +178,8 @@ fn find_widest_range(lengths: &[u64], is_due: impl Fn(&Candidate) -> bool) -> Op
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const TABLE_BYTES: u64 = 2_000_000_000_000;
 
     #[derive(Debug)]
     struct Outcome {
@@ -168,7 +213,7 @@ mod tests {
             runs.retain(|(_, last)| live_flush_count.is_none_or(|count| last + count > flush));
             let write_load = match (flush + 1) % flushes_per_pause {
                 0 => WriteLoad::Idle,
-                _ => WriteLoad::Moderate,
+                _ => WriteLoad::Busy,
             };
             loop {
                 let lengths: Vec<u64> = runs.iter().map(|(length, _)| *length).collect();
@@ -202,23 +247,35 @@ mod tests {
     #[test]
     fn bounds_amplification_and_run_count_at_full_scale() {
         let default_ratio = StoreOptions::default().merge_ratio;
-        for ratio in [1.9, 2.5, 3.5, 4.5, 5.5, 7.5] {
-            let events = simulate(ratio, 40_000_000, 50_000, None, u64::MAX);
-            let commit_ids = simulate(ratio, 10_000_000, 10_000, Some(900), u64::MAX);
-            println!("{ratio} events, 2 TB: {events:.2?}\n{ratio} commit ids: {commit_ids:.2?}");
+        for ratio in [1.75, 3.5, 5.5, 7.5] {
+            for flush_bytes in [70_000_000, 200_000_000] {
+                let events = simulate(
+                    ratio,
+                    flush_bytes,
+                    TABLE_BYTES / flush_bytes,
+                    None,
+                    u64::MAX,
+                );
+                println!("{ratio}, 2 TB in flushes of {flush_bytes}: {events:.2?}");
+                if ratio == default_ratio {
+                    assert!(events.write_amplification < 4.0 && events.mean_run_count < 32.0);
+                }
+            }
+            let expiring = simulate(ratio, 10_000_000, 10_000, Some(900), u64::MAX);
+            println!("{ratio}, 9 GB that expire: {expiring:.2?}");
             if ratio == default_ratio {
-                assert!(events.write_amplification < 9.0 && events.mean_run_count < 16.0);
-                assert!(commit_ids.write_amplification < 5.0 && commit_ids.max_run_count < 24);
-                assert!(commit_ids.space_amplification < 1.5);
+                assert!(expiring.write_amplification < 4.0 && expiring.max_run_count < 40);
+                assert!(expiring.space_amplification < 1.5);
             }
         }
     }
 
     #[test]
     fn pauses_add_little_write_amplification_at_full_scale() {
-        let ratio = StoreOptions::default().merge_ratio;
-        for (flushes_per_pause, max_amplification) in [(1, 11.0), (50, 8.0), (1100, 8.0)] {
-            let outcome = simulate(ratio, 40_000_000, 50_000, None, flushes_per_pause);
+        let (ratio, flush_bytes) = (StoreOptions::default().merge_ratio, 70_000_000);
+        for (flushes_per_pause, max_amplification) in [(1, 7.5), (50, 5.0), (1100, 4.0)] {
+            let flush_count = TABLE_BYTES / flush_bytes;
+            let outcome = simulate(ratio, flush_bytes, flush_count, None, flushes_per_pause);
             println!("a pause every {flushes_per_pause} flushes, 2 TB: {outcome:.2?}");
             assert!(outcome.write_amplification < max_amplification);
         }
@@ -236,20 +293,27 @@ mod tests {
         };
         assert_eq!(choose(&[40, 40, 160, 640]), Some(0..4));
         assert_eq!(choose(&[40, 40, 160, 10_000, 10_000]), Some(0..3));
-        assert_eq!(choose(&[10_000; 3]), None);
-        assert_eq!(choose(&[10_000; 4]), Some(0..4));
+        assert_eq!(choose(&[10_000; 14]), None);
     }
 
     #[test]
-    fn heavy_load_defers_only_the_merges_of_short_runs() {
-        let table = TableState {
-            write_load: WriteLoad::Heavy,
-            ..TableState::default()
-        };
-        let choose = |lengths: &[u64]| choose_merge(lengths, table, &StoreOptions::default());
+    fn long_runs_need_a_higher_ratio_than_short_ones() {
+        let (table, options) = (TableState::default(), StoreOptions::default());
+        let choose = |lengths: &[u64]| choose_merge(lengths, table, &options);
         assert_eq!(choose(&[40_000_000; 7]), None);
         assert_eq!(choose(&[40_000_000; 8]), Some(0..8));
-        assert_eq!(choose(&[320_000_000; 4]), Some(0..4));
+        assert_eq!(choose(&[3_000_000_000; 29]), None);
+        assert_eq!(choose(&[3_000_000_000; 30]), Some(0..30));
+    }
+
+    #[test]
+    fn cold_scans_pay_only_for_merges_of_similar_runs_that_they_have_read() {
+        let (table, options) = (TableState::default(), StoreOptions::default());
+        let choose =
+            |surplus: [u64; 4]| choose_paid_merge(&[10, 10, 10, 1000], &surplus, table, &options);
+        assert_eq!(choose([1000, 14, 15, 0]), None);
+        assert_eq!(choose([0, 15, 15, 0]), Some(0..3));
+        assert_eq!(choose([0, 0, 0, 9000]), None);
     }
 
     #[test]

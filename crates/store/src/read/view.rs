@@ -1,6 +1,7 @@
 //! Immutable snapshots of all tables.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
@@ -9,6 +10,7 @@ use waybill_prefetch::interleave::{run_interleaved, run_to_completion};
 use waybill_sstable::{HashedKey, IoMode, KeyPrefix, ReadError};
 use waybill_vfs::StorageError;
 
+use crate::compaction::read_cost::record_cold_scan;
 use crate::key::{KeyRange, LookupKey};
 use crate::layer::{Layer, Row};
 use crate::read::iterator_options::{Access, IteratorOptions};
@@ -46,6 +48,8 @@ pub struct View<S> {
     pub(crate) corruption: Arc<OnceLock<StorageError>>,
     pub(crate) operator: &'static dyn MergeOperator,
     pub(crate) span_queue: Arc<SpanQueue>,
+    /// Set once cold scans may have paid for a merge.
+    pub(crate) may_have_merge: Arc<AtomicBool>,
 }
 
 impl<S> View<S> {
@@ -211,6 +215,11 @@ impl<S> View<S> {
             visit,
         )
         .await;
+        if let (Err(ReadError::WouldBlock), Some(prefix)) = (&result, &hashed_prefix)
+            && record_cold_scan(&table.layers, prefix)
+        {
+            self.may_have_merge.store(true, Ordering::Release);
+        }
         for span in result.inspect_err(|error| self.record_error(error))? {
             self.span_queue.push(SpanReport {
                 table: table.id,

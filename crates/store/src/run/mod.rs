@@ -9,6 +9,7 @@ mod spare_files;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use waybill_sstable::{ReadError, StoredValue};
@@ -44,6 +45,8 @@ pub(crate) struct Run {
     pub totals: RunTotals,
     /// For the id of a newer run, the keys of `record.key_sample` that it overwrites or deletes.
     pub shadow_masks: Mutex<BTreeMap<u64, u64>>,
+    /// The cold scans that have read both this run and a newer one.
+    pub surplus_read_count: AtomicU64,
 }
 
 impl Run {
@@ -87,6 +90,7 @@ impl Run {
             range_tombstones,
             totals,
             shadow_masks: Mutex::default(),
+            surplus_read_count: AtomicU64::new(0),
         })
     }
 

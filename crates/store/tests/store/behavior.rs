@@ -374,9 +374,8 @@ fn reads_keys_that_differ_only_after_16_bytes() {
 #[test]
 fn merge_pressure_counts_only_late_merges_and_falls_with_each_step() {
     let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
-    let max_run_count = fixture.options.max_run_count as u64;
     let mut pressures = Vec::new();
-    for run_index in 0..max_run_count + 8 {
+    for run_index in 0..40 {
         // The keys of all runs interleave, so that no file is merely moved.
         for index in 0..200 {
             fixture.lsn += 1;

@@ -1,6 +1,6 @@
 //! The effect of compaction on run counts, disk space and written bytes.
 
-use waybill_store::{IoMode, TableOptions};
+use waybill_store::{IoMode, ScanOptions, StoreOptions, TableOptions};
 
 use crate::fixture::*;
 
@@ -229,4 +229,39 @@ fn expired_runs_are_removed_and_live_rows_are_kept() {
     fixture.store.set_expiry_lsn(u64::MAX);
     fixture.run_compactions();
     assert!(fixture.list_sorted_files().is_empty());
+}
+
+#[test]
+fn cold_scans_pay_for_merging_the_runs_of_their_prefixes_and_cached_ones_do_not() {
+    let options = StoreOptions {
+        merge_ratio: 7.5,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    for run_index in 0..4 {
+        for prefix_index in 0..300 {
+            fixture.lsn += 1;
+            let key = format!("{prefix_index:03}/{run_index}");
+            fixture.write_row(TABLE, key.as_bytes(), Some(&[7; 100]));
+        }
+        fixture.publish();
+        checkpoint_and_compact(&mut fixture);
+    }
+    fixture.store.set_cache_bytes(0);
+    for (cache_miss_probability, expected_run_count) in [(0.0, 4), (1.0, 1)] {
+        (fixture.file_system).set_cache_miss_probability(cache_miss_probability);
+        for prefix_index in 0..300 {
+            let (lower, upper) = (format!("{prefix_index:03}/"), format!("{prefix_index:03}0"));
+            let scan = ScanOptions {
+                lower: lower.as_bytes(),
+                upper: Some(upper.as_bytes()),
+                ..ScanOptions::ALL
+            };
+            let result = scan_rows(&fixture.store.get_view(), TABLE, scan, IoMode::CacheOnly);
+            assert_eq!(result.is_ok(), cache_miss_probability == 0.0);
+        }
+        fixture.run_compactions();
+        assert_eq!(fixture.get_table_statistics().run_count, expected_run_count);
+    }
+    assert_matches_model(&fixture.store.get_view());
 }

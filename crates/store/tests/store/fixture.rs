@@ -34,6 +34,8 @@ pub fn create_options() -> StoreOptions {
     StoreOptions {
         file_bytes: 64 << 10,
         spare_bytes: 0,
+        // Four runs are merged.
+        merge_ratio: 3.5,
         ..StoreOptions::with_memory_limit(8 << 20)
     }
 }

@@ -197,10 +197,8 @@ impl Workload {
         match self.random.random_range(0..100) {
             0..18 => drop(store.run_flush()?),
             18..33 => drop(store.run_compaction()?),
-            33 => store.set_write_load(
-                [WriteLoad::Idle, WriteLoad::Moderate, WriteLoad::Heavy]
-                    [self.random.random_range(0..3)],
-            ),
+            33 => store
+                .set_write_load([WriteLoad::Idle, WriteLoad::Busy][self.random.random_range(0..2)]),
             _ => self.run_writer_step(),
         }
         Ok(())
