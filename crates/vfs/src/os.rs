@@ -4,13 +4,12 @@ use std::any::Any;
 use std::fs;
 use std::io;
 use std::num::NonZeroU64;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
-use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 
 use crate::cache_misses::read_or_record_miss;
@@ -131,21 +130,30 @@ impl FileSystem for OsFileSystem {
 
     fn get_file_identity(&self, path: &Path) -> io::Result<u128> {
         // Inode numbers are reused, so the birth time is included where it is recorded.
-        let metadata = fs::metadata(path)?;
-        let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
-        let birth_time_ns = birth_time
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default()
-            .as_nanos();
-        Ok(birth_time_ns << 64 | u128::from(metadata.ino()))
+        let status = get_status(CWD, path, StatxFlags::INO | StatxFlags::BTIME)?;
+        let birth_time_ns = match u128::try_from(status.stx_btime.tv_sec) {
+            Ok(seconds) if status.stx_mask & StatxFlags::BTIME.bits() != 0 => {
+                seconds * 1_000_000_000 + u128::from(status.stx_btime.tv_nsec)
+            }
+            _ => 0,
+        };
+        Ok(birth_time_ns << 64 | u128::from(status.stx_ino))
     }
+}
+
+/// Returns only `fields` of the file at `path`, or of `directory` itself if `path` is empty.
+///
+/// Since Linux 6.13, a query of the modification time makes the next write update the inode. Before
+/// each group of the log, that would add a disk request to its sync.
+fn get_status(directory: impl AsFd, path: &Path, fields: StatxFlags) -> io::Result<Statx> {
+    Ok(statx(directory, path, AtFlags::EMPTY_PATH, fields)?)
 }
 
 /// Refuses a file on a device whose sectors span several blocks. Writing one block would rewrite its
 /// synced neighbors, which a power loss could then tear.
 fn check_sector_size(file: &fs::File) -> io::Result<()> {
     // The field is 0 before Linux 6.1, and on a file system without direct I/O.
-    let status = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?;
+    let status = get_status(file, Path::new(""), StatxFlags::DIOALIGN)?;
     let sector_bytes = status.stx_dio_offset_align as usize;
     if sector_bytes <= BLOCK_SIZE_BYTES {
         return Ok(());
@@ -196,7 +204,7 @@ impl File for OsFile {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(get_status(&*self.file, Path::new(""), StatxFlags::SIZE)?.stx_size)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
