@@ -30,6 +30,7 @@ pub(crate) use self::role::Role;
 use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{ImportStager, Replayer};
+use crate::runtime::overlap::OverlapPolicy;
 use crate::{Database, DatabaseOptions};
 
 /// Frames that wait for the log writer.
@@ -54,6 +55,7 @@ pub(crate) struct Pipeline {
     pub submissions: Mutex<VecDeque<Submission>>,
     load_request: Mutex<Option<LoadRequest>>,
     pub appended: Mutex<AppendQueue>,
+    overlap_policy: Mutex<OverlapPolicy>,
     synced: Mutex<Vec<SyncedGroup>>,
     pub gate: Mutex<QuorumGate>,
     /// The write stage has taken them, and they are committed once they are witnessed.
@@ -105,6 +107,7 @@ impl Pipeline {
             load_request: Mutex::default(),
             read_set_budget: ReadSetBudget::new(options.get_memory_plan().get_read_set_bytes()),
             appended: Mutex::new(appended),
+            overlap_policy: Mutex::default(),
             synced: Mutex::default(),
             committed: Mutex::default(),
             group_end_lsns: Mutex::default(),

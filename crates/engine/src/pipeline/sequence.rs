@@ -103,10 +103,18 @@ impl Database {
         if first_lsn.is_some_and(|lsn| lsn <= self.get_applied_lsn()) {
             self.send_completions();
         }
-        result.is_inline = was_empty && appended_bytes <= MAX_INLINE_BYTES;
+        // Later commits would wait for both syncs of an inline one.
+        result.is_inline = was_empty
+            && appended_bytes <= MAX_INLINE_BYTES
+            && !pipeline.overlap_policy.lock().is_disk_slow();
         if result.has_worked && !result.is_inline {
             let pressure = self.store.get_pressure();
-            result.delay = get_sequencer_delay(appended_bytes, pressure, has_backlog);
+            result.delay = get_sequencer_delay(
+                appended_bytes,
+                pressure,
+                has_backlog,
+                self.get_group_interval(),
+            );
         }
         result
     }

@@ -1,7 +1,9 @@
-//! The witness stage: records which frames are synced, and which of them are committed.
+//! The witness stage: records which frames are synced, and which of them are committed. Several
+//! threads can run it at once.
 
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use waybill_vfs::StorageError;
 
 use crate::{Database, Stage, StepResult};
@@ -12,7 +14,11 @@ const QUORUM_RECORD_DELAY: Duration = Duration::from_millis(100);
 
 impl Database {
     pub(crate) fn run_witness(&self) -> Result<StepResult, StorageError> {
-        let (witness, recorded_at) = &mut *self.pipeline.witness.lock();
+        let mut state = self.pipeline.witness.lock();
+        let (witness, recorded_at) = &mut *state;
+        if !witness.can_begin_record() {
+            return Ok(StepResult::default());
+        }
         let groups = std::mem::take(&mut *self.pipeline.synced.lock());
         let (now, quorum_lsn) = (
             self.clock.get_monotonic_time(),
@@ -33,8 +39,19 @@ impl Database {
         if groups.is_empty() && !is_quorum_due() {
             return Ok(StepResult::default());
         }
+        let has_groups = !groups.is_empty();
+        let Some(write) = witness.begin_record(groups, quorum_lsn)? else {
+            return Ok(StepResult::default());
+        };
         *recorded_at = now;
-        let position = witness.record_with_quorum(&groups, quorum_lsn)?;
+        // A rewind waits for all groups to be durable, but only the lock excludes a quorum record.
+        let finished = if has_groups {
+            MutexGuard::unlocked(&mut state, || write.run())
+        } else {
+            write.run()
+        };
+        let (witness, _) = &mut *state;
+        let position = witness.finish_record(finished)?;
         self.durable_lsn.send_replace(position.lsn);
         let mut gate = self.pipeline.gate.lock();
         gate.record_stored_quorum(witness.get_quorum_lsn());
@@ -43,7 +60,7 @@ impl Database {
         if self.pipeline.release_frames(&mut gate) {
             result = result.with_wake_up(Stage::Apply);
         }
-        result.has_taken_input = !groups.is_empty();
+        result.has_taken_input = has_groups;
         Ok(result)
     }
 }

@@ -1,29 +1,56 @@
-//! The write stage: writes and syncs the appended frames as one group.
+//! The write stage: writes and syncs the appended frames as one group. Several threads can run it
+//! at once.
 
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
 use waybill_vfs::StorageError;
 
 use crate::runtime::policy::FOLLOWER_GROUP_INTERVAL;
 use crate::{Database, Stage, StepResult};
 
 impl Database {
+    /// Returns the time between the starts of groups, or `None` if they should not overlap.
+    pub(crate) fn get_group_interval(&self) -> Option<Duration> {
+        let interval = self.pipeline.overlap_policy.lock().get_group_interval();
+        interval.filter(|_| self.is_sync_awaited())
+    }
+
     pub(crate) fn run_write(&self) -> Result<StepResult, StorageError> {
-        let mut writer = self.pipeline.writer.lock();
-        let batches = std::mem::take(&mut self.pipeline.appended.lock().batches);
-        if batches.is_empty() {
+        let pipeline = &self.pipeline;
+        let mut writer = pipeline.writer.lock();
+        let mut appended = pipeline.appended.lock();
+        // The thread of a group in flight runs the next step once that has finished.
+        if appended.batches.is_empty() || !writer.can_begin_group(&appended.batches) {
             return Ok(StepResult::default());
         }
-        writer.set_deferrable(!self.is_sync_awaited());
+        let batches = std::mem::take(&mut appended.batches);
+        drop(appended);
+        let is_awaited = self.is_sync_awaited();
+        writer.set_deferrable(!is_awaited);
         let start_time = self.clock.get_monotonic_time();
         self.begin_replay(&batches);
-        let group = writer.write_group(&batches)?;
-        self.pipeline.synced.lock().push(group);
+        let write = writer.begin_group(&batches)?;
+        let io_start_time = self.clock.get_monotonic_time();
+        let finished = MutexGuard::unlocked(&mut writer, || write.run());
+        let groups = writer.finish_group(finished)?;
+        pipeline.synced.lock().extend(groups);
+        drop(writer);
+        let end_time = self.clock.get_monotonic_time();
+        if is_awaited
+            && pipeline
+                .overlap_policy
+                .lock()
+                .record_group(end_time - io_start_time)
+        {
+            self.signals.overlap_changes.notify_all();
+        }
         let mut result = StepResult::from_input(true).with_wake_up(Stage::Witness);
         if !self.pipeline.committed.lock().is_empty() {
             result = result.with_wake_up(Stage::Apply);
         }
-        if !self.is_sync_awaited() && self.has_pipeline_capacity() {
-            let write_time = self.clock.get_monotonic_time() - start_time;
-            result.delay = FOLLOWER_GROUP_INTERVAL.saturating_sub(write_time);
+        if !is_awaited && self.has_pipeline_capacity() {
+            result.delay = FOLLOWER_GROUP_INTERVAL.saturating_sub(end_time - start_time);
         }
         Ok(result)
     }

@@ -22,8 +22,14 @@ const UNPACED_PRESSURE: f64 = 0.25;
 const REGULAR_REPLAY_FRACTION: f64 = 0.75;
 
 /// Returns the pause after a sequencer step that logged `appended_bytes`. From a store `pressure`
-/// of 0.5, it slows admission, so that writes never hit a full stop.
-pub fn get_sequencer_delay(appended_bytes: u64, pressure: f64, has_backlog: bool) -> Duration {
+/// of 0.5, it slows admission, so that writes never hit a full stop. While groups overlap, each step
+/// becomes one, so the pause spaces them by `group_interval`.
+pub fn get_sequencer_delay(
+    appended_bytes: u64,
+    pressure: f64,
+    has_backlog: bool,
+    group_interval: Option<Duration>,
+) -> Duration {
     let excess = (2.0 * pressure - 1.0).clamp(0.0, 1.0);
     let slowdown = excess.powi(2) / (1.0 - excess).max(f64::EPSILON);
     let delay_seconds = slowdown * appended_bytes as f64 / THROTTLED_BYTES_PER_SECOND;
@@ -31,7 +37,7 @@ pub fn get_sequencer_delay(appended_bytes: u64, pressure: f64, has_backlog: bool
     if has_backlog {
         delay
     } else {
-        delay.max(SEQUENCER_POLL_INTERVAL)
+        delay.max(group_interval.unwrap_or(SEQUENCER_POLL_INTERVAL))
     }
 }
 
@@ -54,7 +60,7 @@ mod tests {
             (0.75, true, 5000),
             (1.0, true, 500_000),
         ] {
-            let delay = get_sequencer_delay(300_000, pressure, has_backlog);
+            let delay = get_sequencer_delay(300_000, pressure, has_backlog, None);
             assert_eq!(delay.as_micros(), expected_us, "pressure={pressure}");
         }
     }

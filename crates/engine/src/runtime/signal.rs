@@ -55,6 +55,8 @@ pub struct Signals {
     stages: [EventCount; Stage::ALL.len()],
     /// Ends the pause of the write stage, which new frames alone do not.
     pub sync_requests: EventCount,
+    /// Wakes the additional write and witness threads once groups may overlap.
+    pub overlap_changes: EventCount,
 }
 
 impl Signals {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use waybill_store::prepare_spare_page;
 use waybill_vfs::{StorageError, prioritize_bulk_requests, set_bulk_idle_ratio};
+use waybill_wal::MAX_WRITES_IN_FLIGHT;
 
 use super::policy::get_bulk_idle_ratio;
 use crate::ThreadClass::{Background, Foreground, Pipeline};
@@ -70,6 +71,10 @@ impl Database {
         for (name, count, class, stage, step) in groups {
             (0..count).for_each(|_| workers.spawn(name, class, stage, step));
         }
+        for _ in 1..MAX_WRITES_IN_FLIGHT {
+            workers.spawn_overlapping("write", Stage::Write);
+            workers.spawn_overlapping("witness", Stage::Witness);
+        }
         workers
     }
 }
@@ -87,35 +92,66 @@ impl Workers {
         database.store.interrupt();
         set_bulk_idle_ratio(None);
         database.signals.wake_stages(Stage::ALL);
+        database.signals.overlap_changes.notify_all();
         for thread in self.threads {
             thread.join().expect("a worker thread has panicked");
         }
         database.pipeline.abandon_requests();
     }
 
+    /// Starts a thread that runs `step` on `stage`, and waits for that stage's wake-ups.
     fn spawn(&mut self, name: &str, class: ThreadClass, stage: Stage, step: Step) {
-        let (database, is_stopping) = (self.database.clone(), self.is_stopping.clone());
-        let run = move || {
-            class.apply();
-            let signal = database.signals.get_event_count(stage);
+        self.spawn_thread(name, class, move |database, is_stopping| {
+            run_while(database, stage, step, || !is_stopping.load(SeqCst));
+        });
+    }
+
+    /// Starts a thread that runs `stage` beside its own thread while groups may overlap.
+    fn spawn_overlapping(&mut self, name: &str, stage: Stage) {
+        self.spawn_thread(name, Pipeline, move |database, is_stopping| {
+            let changes = &database.signals.overlap_changes;
             loop {
-                let seen_count = signal.get_count();
+                let seen_count = changes.get_count();
                 if is_stopping.load(SeqCst) {
                     return;
                 }
-                // The step has reported the error.
-                match step(&database, stage).unwrap_or(RETRY_DELAY) {
-                    Duration::ZERO => {}
-                    timeout => signal.wait_for_change(seen_count, timeout),
-                }
+                run_while(database, stage, run_step, || {
+                    !is_stopping.load(SeqCst) && database.get_group_interval().is_some()
+                });
+                // Input may be waiting for the write that this thread has just finished.
+                database.signals.wake_stage(stage);
+                changes.wait_for_change(seen_count, Duration::MAX);
             }
-        };
-        self.threads.push(
-            thread::Builder::new()
-                .name(name.into())
-                .spawn(run)
-                .expect("cannot start a thread"),
-        );
+        });
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        class: ThreadClass,
+        run: impl FnOnce(&Database, &AtomicBool) + Send + 'static,
+    ) {
+        let (database, is_stopping) = (self.database.clone(), self.is_stopping.clone());
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            class.apply();
+            run(&database, &is_stopping);
+        });
+        self.threads.push(thread.expect("cannot start a thread"));
+    }
+}
+
+fn run_while(database: &Database, stage: Stage, step: Step, condition: impl Fn() -> bool) {
+    let signal = database.signals.get_event_count(stage);
+    loop {
+        let seen_count = signal.get_count();
+        if !condition() {
+            return;
+        }
+        // The step has reported the error.
+        match step(database, stage).unwrap_or(RETRY_DELAY) {
+            Duration::ZERO => {}
+            timeout => signal.wait_for_change(seen_count, timeout),
+        }
     }
 }
 

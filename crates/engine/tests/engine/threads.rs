@@ -1,5 +1,6 @@
 //! The stages on their threads, with budgets so small that every queue is often full.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use waybill_engine::{Database, DatabaseOptions, Outcome, WriteRequest, compute_digest};
 
-use crate::harness::Primary;
+use crate::harness::{Pending, Primary};
 
 /// Detects a deadlock. A healthy run takes a few seconds on one core.
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(180);
@@ -106,6 +107,33 @@ fn clients_and_a_lagging_follower_complete_with_full_queues() {
             .map(|database| compute_digest(&database.get_view()).unwrap());
         assert_eq!(digests[0], digests[1]);
         workers.into_iter().for_each(|workers| workers.stop());
+    });
+}
+
+#[test]
+fn acknowledged_commits_survive_a_power_loss_on_a_slow_disk() {
+    run_with_deadlock_timeout(|| {
+        let primary = Primary::create();
+        primary.disk.delay_syncs("", Duration::from_millis(2));
+        let workers = primary.database.start_threads();
+        let mut pending = VecDeque::new();
+        let mut acknowledged_count = 0;
+        // A steady stream, of which more than one group is in flight.
+        while acknowledged_count < 2000 {
+            pending.push_back(primary.submit("COMMIT - INCR t count n 1"));
+            thread::sleep(Duration::from_micros(100));
+            while let Some(reply) = pending.front_mut().and_then(Pending::poll_reply) {
+                assert!(reply.parse::<u64>().is_ok(), "{reply}");
+                pending.pop_front();
+                acknowledged_count += 1;
+            }
+        }
+
+        let rows = primary.restart_after_power_loss().list_rows();
+
+        let count: usize = rows[0].strip_prefix("count=").unwrap().parse().unwrap();
+        assert!((acknowledged_count..=acknowledged_count + pending.len()).contains(&count));
+        workers.stop();
     });
 }
 
