@@ -83,6 +83,8 @@ pub(crate) fn may_follow(previous_lsn: Lsn, bytes: &[u8]) -> bool {
 pub(crate) struct Packer {
     compressor: Compressor,
     is_segment_empty: bool,
+    /// The payload bytes that may still be compressed. Later frames stay plain.
+    pub remaining_bytes: usize,
 }
 
 impl Packer {
@@ -90,6 +92,7 @@ impl Packer {
         Self {
             compressor: Compressor::new(WINDOW_BYTES),
             is_segment_empty: true,
+            remaining_bytes: usize::MAX,
         }
     }
 
@@ -119,9 +122,12 @@ impl Packer {
     /// Appends nothing and returns `false` unless `frame` can be packed, and is shorter then.
     #[inline]
     fn append_packed(&mut self, frame: &Frame<'_>, output: &mut Vec<u8>) -> bool {
-        if frame.kind != FrameKind::Commit || frame.payload.len() > MAX_PACKED_PAYLOAD_BYTES {
+        if frame.kind != FrameKind::Commit
+            || frame.payload.len() > MAX_PACKED_PAYLOAD_BYTES.min(self.remaining_bytes)
+        {
             return false;
         }
+        self.remaining_bytes -= frame.payload.len();
         let start = output.len();
         output.resize(start + frame.get_length() - 1, 0);
         let (header_bytes, block) = output[start..].split_at_mut(PACKED_HEADER_BYTES);

@@ -107,6 +107,11 @@ impl LogWriter {
         self.is_deferrable = is_deferrable;
     }
 
+    /// Packs only the next `payload_bytes` of frames, until it is called again.
+    pub fn limit_packing(&mut self, payload_bytes: usize) {
+        self.packer.remaining_bytes = payload_bytes;
+    }
+
     /// Writes and syncs `batches`, while no other group is in flight. See [`Self::begin_group`].
     pub fn write_group(&mut self, batches: &[FrameBatch]) -> Result<SyncedGroup> {
         let finished = self.begin_group(batches)?.run();

@@ -38,6 +38,23 @@ fn create_packed_log(frame_count: u64) -> (FaultFileSystem, TestLog, FrameBatch)
     (file_system, log, batch)
 }
 
+#[test]
+fn frames_beyond_the_packing_limit_stay_plain() -> Result {
+    let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+    let mut written_bytes = Vec::new();
+    for limit_bytes in [usize::MAX, 20_000, 0, usize::MAX] {
+        let initial_bytes = log.opened.log.get_written_bytes();
+        log.opened.writer.limit_packing(limit_bytes);
+        let group = log.write_batch(build_similar_frames(log.history.get_last(), 300))?;
+        log.opened.witness.record(&[group])?;
+        written_bytes.push(log.opened.log.get_written_bytes() - initial_bytes);
+    }
+    assert!(written_bytes[..3].is_sorted_by(|left, right| left < right));
+    assert!(written_bytes[3] < written_bytes[1]);
+    assert_eq!(log.recover(&file_system).opened.report.last.lsn, 1200);
+    Ok(())
+}
+
 fn salvage_after(salvager: &mut LogSalvager, log: &TestLog, lsn: Lsn) -> Lsn {
     let batch = salvager.read_after(log.history.get_position(lsn)).unwrap();
     let verified = FrameBatch::verify(batch.get_previous(), batch.as_bytes().clone());
