@@ -7,15 +7,15 @@
 //! All accesses are relaxed. The publication of a view orders the inserts that a reader must see.
 
 use std::array;
-use std::hint::black_box;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use waybill_prefetch::defer_prefetch;
 use waybill_wal::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::IdKey;
+use super::words::Words;
 
 const TAGS_PER_WORD: usize = 4;
 const WORDS_PER_BUCKET: usize = 8;
@@ -33,6 +33,7 @@ const CHECK_BITS: u32 = 6;
 /// The records of a generation begin at most this far above its first LSN.
 pub const MAX_LSN_OFFSET: u64 = u32::MAX as u64 >> CHECK_BITS;
 
+const LOCATORS_PER_WORD: usize = 2;
 const LOW_BIT_OF_EACH_TAG: u64 = 0x0001_0001_0001_0001;
 
 /// The tags of a bucket. They fill from the start, and 0 marks an empty slot.
@@ -40,6 +41,11 @@ const LOW_BIT_OF_EACH_TAG: u64 = 0x0001_0001_0001_0001;
 struct Bucket([u64; WORDS_PER_BUCKET]);
 
 impl Bucket {
+    #[inline]
+    fn load(words: &[AtomicU64; WORDS_PER_BUCKET]) -> Self {
+        Self(array::from_fn(|index| words[index].load(Relaxed)))
+    }
+
     #[inline]
     fn get_tag(&self, index: usize) -> u16 {
         (self.0[index / TAGS_PER_WORD] >> (index % TAGS_PER_WORD * 16)) as u16
@@ -64,17 +70,6 @@ impl Bucket {
             .map(|word| word ^ (LOW_BIT_OF_EACH_TAG * u64::from(tag)));
         let borrows = differences.map(|word| word.wrapping_sub(LOW_BIT_OF_EACH_TAG) & !word);
         borrows.iter().fold(0, |all, word| all | word) & (LOW_BIT_OF_EACH_TAG << 15) != 0
-    }
-}
-
-#[derive(Default)]
-#[repr(align(64))]
-struct SharedBucket([AtomicU64; WORDS_PER_BUCKET]);
-
-impl SharedBucket {
-    #[inline]
-    fn load(&self) -> Bucket {
-        Bucket(array::from_fn(|index| self.0[index].load(Relaxed)))
     }
 }
 
@@ -137,55 +132,58 @@ impl Probe {
     }
 }
 
-/// Returns `length` default values whose pages are all faulted in.
-fn allocate_resident<T: Default>(length: usize) -> Box<[T]> {
-    // Otherwise the compiler may request zeroed memory, which is mapped only on its first use.
-    let mut values = black_box(Vec::with_capacity(length));
-    values.resize_with(length, T::default);
-    values.into()
+fn encode_words(words: &[AtomicU64], output: &mut Vec<u8>) {
+    for word in words {
+        output.extend(word.load(Relaxed).to_le_bytes());
+    }
 }
 
-pub struct Tags(Box<[[SharedBucket; BUCKETS_PER_SEGMENT]]>);
+pub struct Tags(Words);
 
 impl Tags {
     pub fn new(segment_count: usize) -> Self {
-        Self(allocate_resident(segment_count))
+        Self(Words::new(
+            segment_count * SLOTS_PER_SEGMENT / TAGS_PER_WORD,
+        ))
     }
 
+    /// Includes the next bucket, which one probe in five needs.
     #[inline]
     pub fn prefetch(&self, probe: &Probe) {
-        defer_prefetch(&self.0[probe.segment_index][probe.bucket_index]);
+        let buckets = &self.get_segments()[probe.segment_index][probe.bucket_index..];
+        defer_prefetch(&buckets[..buckets.len().min(2)]);
     }
 
     /// Returns the indexes, within the probe's segment, of the slots with its tag.
     #[inline]
     pub fn find_slots(&self, probe: &Probe) -> Vec<usize> {
-        let segment = &self.0[probe.segment_index];
-        probe.find_slots(|index| segment[index].load())
+        let segment = &self.get_segments()[probe.segment_index];
+        probe.find_slots(|index| Bucket::load(&segment[index]))
     }
 
     pub fn encode_segment(&self, segment_index: usize, output: &mut Vec<u8>) {
-        let words = self.0[segment_index]
-            .iter()
-            .flat_map(|bucket| bucket.load().0);
-        words.for_each(|word| output.extend(word.to_le_bytes()));
+        encode_words(self.get_segments()[segment_index].as_flattened(), output);
     }
 
     pub fn decode_segment(&mut self, segment_index: usize, segment: &[u8; SEGMENT_TAG_BYTES]) {
-        let words = self.0[segment_index]
-            .iter_mut()
-            .flat_map(|bucket| &mut bucket.0);
-        for (word, bytes) in words.zip(segment.as_chunks().0) {
-            *word.get_mut() = u64::from_le_bytes(*bytes);
+        let words = self.get_segments()[segment_index].as_flattened();
+        for (word, bytes) in words.iter().zip(segment.as_chunks().0) {
+            word.store(u64::from_le_bytes(*bytes), Relaxed);
         }
+    }
+
+    #[inline]
+    fn get_segments(&self) -> &[[[AtomicU64; WORDS_PER_BUCKET]; BUCKETS_PER_SEGMENT]] {
+        self.0.as_chunks().0.as_chunks().0
     }
 }
 
-pub struct Locators(Box<[AtomicU32]>);
+pub struct Locators(Words);
 
 impl Locators {
     pub fn get_locator(&self, segment_index: usize, slot_index: usize) -> u32 {
-        self.get_segment(segment_index)[slot_index].load(Relaxed)
+        let word = self.get_segment(segment_index)[slot_index / LOCATORS_PER_WORD].load(Relaxed);
+        (word >> (slot_index % LOCATORS_PER_WORD * 32)) as u32
     }
 
     pub fn get_stored_locator(segment: &[u8; SEGMENT_LOCATOR_BYTES], slot_index: usize) -> u32 {
@@ -193,15 +191,26 @@ impl Locators {
     }
 
     pub fn encode_segment(&self, segment_index: usize, output: &mut Vec<u8>) {
-        for locator in self.get_segment(segment_index) {
-            output.extend(locator.load(Relaxed).to_le_bytes());
-        }
+        encode_words(self.get_segment(segment_index), output);
     }
 
     #[inline]
-    fn get_segment(&self, segment_index: usize) -> &[AtomicU32] {
-        &self.0[segment_index * SLOTS_PER_SEGMENT..][..SLOTS_PER_SEGMENT]
+    fn get_segment(
+        &self,
+        segment_index: usize,
+    ) -> &[AtomicU64; SLOTS_PER_SEGMENT / LOCATORS_PER_WORD] {
+        &self.0.as_chunks().0[segment_index]
     }
+}
+
+/// Sets the field at `index`, which must be 0, in `words` with `fields_per_word` fields each.
+#[inline]
+fn set_field(words: &[AtomicU64], fields_per_word: usize, index: usize, value: u64) {
+    let (word, field_bits) = (&words[index / fields_per_word], 64 / fields_per_word);
+    word.store(
+        word.load(Relaxed) | value << (index % fields_per_word * field_bits),
+        Relaxed,
+    );
 }
 
 /// A whole table in memory.
@@ -213,7 +222,7 @@ pub struct Slots {
 
 impl Slots {
     pub fn new(segment_count: usize) -> Self {
-        let locators = allocate_resident(segment_count * SLOTS_PER_SEGMENT);
+        let locators = Words::new(segment_count * SLOTS_PER_SEGMENT / LOCATORS_PER_WORD);
         Self {
             tags: Arc::new(Tags::new(segment_count)),
             locators: Arc::new(Locators(locators)),
@@ -225,7 +234,7 @@ impl Slots {
     }
 
     pub fn get_segment_count(&self) -> usize {
-        self.tags.0.len()
+        self.tags.get_segments().len()
     }
 
     /// Defers the prefetches for a later [`Self::insert`].
@@ -233,7 +242,10 @@ impl Slots {
     pub fn prefetch(&self, probe: &Probe) {
         self.tags.prefetch(probe);
         let locators = self.locators.get_segment(probe.segment_index);
-        defer_prefetch(&locators[probe.bucket_index * SLOTS_PER_BUCKET..][..SLOTS_PER_BUCKET]);
+        let buckets = locators
+            .as_chunks::<{ SLOTS_PER_BUCKET / LOCATORS_PER_WORD }>()
+            .0;
+        defer_prefetch(&buckets[probe.bucket_index]);
     }
 
     /// Returns `false` if the probe's segment is full. Only one thread may insert.
@@ -241,18 +253,19 @@ impl Slots {
     pub fn insert(&self, probe: &Probe, lsn_offset: u64) -> bool {
         debug_assert!(lsn_offset <= MAX_LSN_OFFSET);
         for bucket_index in probe.iter_bucket_indexes() {
-            let shared_bucket = &self.tags.0[probe.segment_index][bucket_index];
-            let bucket = shared_bucket.load();
+            let tags = &self.tags.get_segments()[probe.segment_index][bucket_index];
+            let bucket = Bucket::load(tags);
             if bucket.is_full() {
                 continue;
             }
             let index = bucket.count_tags();
-            let locators = self.locators.get_segment(probe.segment_index);
-            let locator = (lsn_offset as u32) << CHECK_BITS | probe.check;
-            locators[bucket_index * SLOTS_PER_BUCKET + index].store(locator, Relaxed);
-            let (word_index, shift) = (index / TAGS_PER_WORD, index % TAGS_PER_WORD * 16);
-            let word = bucket.0[word_index] | u64::from(probe.tag) << shift;
-            shared_bucket.0[word_index].store(word, Relaxed);
+            set_field(
+                self.locators.get_segment(probe.segment_index),
+                LOCATORS_PER_WORD,
+                bucket_index * SLOTS_PER_BUCKET + index,
+                lsn_offset << CHECK_BITS | u64::from(probe.check),
+            );
+            set_field(tags, TAGS_PER_WORD, index, probe.tag.into());
             return true;
         }
         false

@@ -18,6 +18,7 @@ mod index;
 mod record;
 #[cfg(test)]
 mod tests;
+mod words;
 mod writer;
 
 use std::sync::Arc;
