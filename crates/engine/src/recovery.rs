@@ -121,6 +121,7 @@ pub(crate) fn recover(
         store,
     };
     replay_log(&mut recovered, replay_after, options)?;
+    recovered.store.warm_up();
     Ok(recovered)
 }
 

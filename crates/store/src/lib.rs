@@ -25,6 +25,7 @@ mod run;
 mod scrub;
 mod state;
 mod store;
+mod warm_up;
 mod write;
 
 pub use checkpoint::{

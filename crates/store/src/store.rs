@@ -24,6 +24,7 @@ use crate::run::Run;
 use crate::run::directory::{Directory, parse_file_name};
 use crate::scrub::ScrubPass;
 use crate::state::{DurableTable, DurableTables, State};
+use crate::warm_up::ColdFiles;
 use crate::write::flush::{FlushQueue, QueuedBytes};
 use crate::write::staging::StagingContext;
 use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, TableId, View};
@@ -87,6 +88,7 @@ pub struct Store<S> {
     pub(crate) flush_queue: FlushQueue,
     pub(crate) stagings: StagingContext,
     pub(crate) compactor: Compactor,
+    pub(crate) cold_files: ColdFiles,
     pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) row_cache: Arc<RowCache>,
     /// Replaces `options.checkpoint_bytes`.
@@ -133,7 +135,8 @@ impl<S> Store<S> {
             }),
             &row_cache,
         );
-        let compactor = Compactor::new(&state.durable);
+        let compactor = Compactor::default();
+        let cold_files = ColdFiles::new(&state.durable);
         let span_queue = Arc::new(SpanQueue::new(options.min_tombstone_span_length));
         let store = Arc::new(Self {
             checkpoint_bytes: options.checkpoint_bytes.into(),
@@ -155,6 +158,7 @@ impl<S> Store<S> {
             flush_queue: FlushQueue::default(),
             stagings: StagingContext::default(),
             compactor,
+            cold_files,
             span_queue,
             row_cache,
             unsealed_bytes: AtomicU64::new(0),

@@ -11,15 +11,14 @@ pub(crate) mod read_cost;
 mod scheduler;
 pub(crate) mod tiering;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
 use crate::compaction::scheduler::{Conditions, Job, Scheduler};
 use crate::run::Run;
-use crate::run::directory::TableFile;
-use crate::{Checkpoint, Result, Store, WriteLoad};
+use crate::{Result, Store, WriteLoad};
 
 /// The backlog that raises the pressure by 1.
 const BACKLOG_PER_PRESSURE: f64 = 32.0;
@@ -35,34 +34,11 @@ pub(crate) struct Compactor {
     /// The largest [`Scheduler::get_run_backlog`] of any table, as the bits of an `f64`.
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
-    /// The files from before the store was opened whose filter and index are not yet loaded.
-    cold_files: Mutex<Vec<Weak<TableFile>>>,
 }
 
 impl Compactor {
-    pub fn new(checkpoint: &Checkpoint) -> Self {
-        let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
-        let mut files: Vec<_> = runs.flat_map(|run| &run.files).collect();
-        files.sort_by_key(|file| file.record.number);
-        Self {
-            cold_files: Mutex::new(files.into_iter().map(Arc::downgrade).collect()),
-            ..Self::default()
-        }
-    }
-
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)
-    }
-
-    /// Loads the index and the filter of the newest cold file. Returns whether there was one.
-    fn load_cold_file(&self) -> Result<bool> {
-        let Some(file) = self.cold_files.lock().pop() else {
-            return Ok(false);
-        };
-        if let Some(file) = file.upgrade() {
-            file.sstable.load_index_and_filter()?;
-        }
-        Ok(true)
     }
 }
 
@@ -78,10 +54,12 @@ impl<S> Store<S> {
             if self.is_interrupted() {
                 return Ok(false);
             }
+            if self.cold_files.load_next_file()? {
+                return Ok(true);
+            }
             let is_idle = *self.compactor.write_load.lock() == WriteLoad::Idle;
             let spare_budget_bytes = if is_idle { 0 } else { self.options.spare_bytes };
-            let has_worked = self.compactor.load_cold_file()?
-                | self.directory.remove_excess_spare(spare_budget_bytes)?;
+            let has_worked = self.directory.remove_excess_spare(spare_budget_bytes)?;
             let jobs = self.claim_jobs()?;
             if jobs.is_empty() {
                 return Ok(has_worked);

@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface, on the fault-injecting file system.
 
 mod behavior;
+mod caches;
 mod compaction;
 mod expiry;
 mod faults;

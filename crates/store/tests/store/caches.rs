@@ -1,0 +1,147 @@
+//! Which reads need no disk. The page cache of these tests has no page.
+
+use std::ops::Range;
+
+use waybill_store::{EntryValue, IoMode, RowWrite, ScanOptions, StoreOptions};
+
+use crate::fixture::*;
+
+const PREFIX_COUNT: u64 = 1000;
+
+fn format_event_key(prefix_index: u64, lsn: u64) -> Vec<u8> {
+    format!("{prefix_index:05}/{lsn:05}").into_bytes()
+}
+
+/// Commits a row and an event for each index.
+fn write_events(fixture: &mut Fixture, indexes: Range<u64>) {
+    fixture.lsn += 1;
+    for index in indexes {
+        let value = [fixture.lsn as u8; 100];
+        fixture.write_row(TABLE, format!("{index:05}").as_bytes(), Some(&value));
+        fixture.write_row(TABLE, &format_event_key(index, fixture.lsn), Some(&value));
+    }
+    fixture.publish();
+}
+
+fn create_cold_store() -> Fixture {
+    let options = StoreOptions {
+        staging_copy_bytes: 0,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    for _ in 0..4 {
+        write_events(&mut fixture, 0..PREFIX_COUNT);
+        fixture.complete_checkpoint();
+    }
+    fixture.file_system.set_cache_miss_probability(1.0);
+    fixture
+}
+
+/// Checks the row and the three newest events of each index. Returns the number of row cache hits.
+fn read_events(fixture: &Fixture, indexes: Range<u64>, mode: IoMode) -> u64 {
+    let count_hits = || fixture.store.get_statistics().row_cache.hit_count;
+    let (view, initial_hit_count) = (fixture.store.get_view(), count_hits());
+    for index in indexes {
+        let [key, lower, upper] = ["", "/", "0"].map(|end| format!("{index:05}{end}").into_bytes());
+        let row = view.get(TABLE, &key, mode).unwrap().unwrap();
+        assert_eq!(row.get_value(), fixture.model[&TABLE][&key].1);
+        let scan = ScanOptions {
+            lower: &lower,
+            upper: Some(&upper),
+            is_reverse: true,
+            limit: 3,
+        };
+        let events = fixture.model[&TABLE]
+            .range(lower.clone()..upper.clone())
+            .rev();
+        let events = events.map(|(key, (version, value))| (key.clone(), *version, value.clone()));
+        let expected = Vec::from_iter(events.take(3));
+        assert_eq!(scan_rows(&view, TABLE, scan, mode).unwrap(), expected);
+    }
+    count_hits() - initial_hit_count
+}
+
+#[test]
+fn cached_rows_survive_writes_flushes_and_merges() {
+    let mut fixture = create_cold_store();
+    assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 0);
+    for _ in 0..5 {
+        write_events(&mut fixture, 0..PREFIX_COUNT);
+        fixture.complete_checkpoint();
+        fixture.run_compactions();
+        assert_eq!(read_events(&fixture, 0..100, IoMode::CacheOnly), 200);
+    }
+}
+
+#[test]
+fn bulk_changes_invalidate_only_the_entries_that_they_affect() {
+    let mut fixture = create_cold_store();
+    write_events(&mut fixture, 0..PREFIX_COUNT);
+    fixture.complete_checkpoint();
+    read_events(&fixture, 0..100, IoMode::Blocking);
+
+    fixture.lsn += 1;
+    let key = format_event_key(7, fixture.lsn);
+    let row = RowWrite {
+        table: TABLE,
+        key: &key,
+        value: EntryValue::Put(b"imported"),
+        version: fixture.lsn,
+        commit_lsn: 0,
+    };
+    let mut staging = fixture.store.begin_staging();
+    fixture.store.stage_rows(&mut staging, &[row]);
+    fixture.writer.commit_staging(staging, fixture.lsn);
+    fixture.apply_to_model(&row);
+    fixture.publish();
+    assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 199);
+
+    fixture.lsn += 1;
+    fixture.delete_range(TABLE, b"00008/", b"00009");
+    fixture.delete_range(TABLE, b"00020/", b"000200");
+    fixture.expire_rows(TABLE, 2);
+    fixture.publish();
+    assert_eq!(read_events(&fixture, 0..100, IoMode::Blocking), 198);
+}
+
+#[test]
+fn rows_that_are_read_once_do_not_displace_hot_ones() {
+    let fixture = create_cold_store();
+    fixture.store.set_cache_bytes(256 << 10);
+    for start in (0..PREFIX_COUNT).step_by(100) {
+        read_events(&fixture, start..start + 100, IoMode::Blocking);
+        assert_eq!(read_events(&fixture, 0..20, IoMode::CacheOnly), 40);
+    }
+    let statistics = fixture.store.get_statistics().row_cache;
+    assert!(
+        statistics.used_bytes.abs_diff(statistics.capacity_bytes) < statistics.capacity_bytes / 10
+    );
+
+    fixture.store.set_cache_bytes(0);
+    assert_eq!(read_events(&fixture, 0..20, IoMode::Blocking), 0);
+}
+
+#[test]
+fn entry_that_is_only_written_is_removed() {
+    let mut fixture = create_cold_store();
+    read_events(&fixture, 0..2, IoMode::Blocking);
+    (0..100).for_each(|_| write_events(&mut fixture, 0..1));
+    assert_eq!(read_events(&fixture, 0..1, IoMode::Blocking), 0);
+    assert_eq!(read_events(&fixture, 1..2, IoMode::CacheOnly), 2);
+}
+
+#[test]
+fn warm_up_loads_the_filters() {
+    let fixture = create_cold_store();
+    let fixture = fixture.reopen(fixture.file_system.simulate_kill()).unwrap();
+    fixture.file_system.set_cache_miss_probability(1.0);
+    let count_blocked_lookups = || {
+        let view = fixture.store.get_view();
+        let keys = (0..PREFIX_COUNT).map(|index| format_event_key(index, 0));
+        keys.filter(|key| view.get(TABLE, key, IoMode::CacheOnly).is_err())
+            .count()
+    };
+    assert!(count_blocked_lookups() > 900);
+    fixture.store.warm_up();
+    assert!(count_blocked_lookups() < 100);
+}
