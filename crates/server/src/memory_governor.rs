@@ -62,7 +62,8 @@ pub async fn govern_memory(node: &Node, plan: MemoryPlan, release_free_heap: fn(
     let mut heap_release_time = Instant::now();
     loop {
         let mut usage = measure_usage();
-        if usage == Usage::High {
+        // After a burst, the spare pages would keep the caches from regrowing.
+        if usage == Usage::High || (usage == Usage::Regular && cache_scale < 1.0) {
             release_spare_pages(plan.get_page_reserve_bytes());
         }
         if usage == Usage::High || heap_release_time.elapsed() >= release_interval {

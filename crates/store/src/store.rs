@@ -29,8 +29,9 @@ use crate::write::flush::{FlushQueue, QueuedBytes};
 use crate::write::staging::StagingContext;
 use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, TableId, View};
 
-/// Blocks keep this fraction of the caches, for range scans and the filters that are not pinned.
-const MIN_BLOCK_SHARE_DIVISOR: u64 = 8;
+/// Blocks get this fraction of the caches, for range scans and the filters that are not pinned. They
+/// do not borrow what rows leave, because the heap would keep most of it afterwards.
+const BLOCK_SHARE_DIVISOR: u64 = 8;
 
 /// Counters since the store was opened, and its current shape.
 #[derive(Clone, Debug, Default)]
@@ -227,13 +228,19 @@ impl<S> Store<S> {
         self.checkpoint_bytes.load(Ordering::Relaxed)
     }
 
-    /// Limits the caches to `bytes`. Indexes and filters come first, then rows, and blocks get what the
-    /// rows do not use. Call this periodically, because those shares change.
+    /// Limits the caches to `bytes`. Indexes and filters come first, so call this periodically.
     pub fn set_cache_bytes(&self, bytes: u64) {
         let block_cache = &self.directory.cache;
         let unpinned_bytes = bytes.saturating_sub(block_cache.get_pinned_bytes());
-        (self.row_cache).set_capacity(unpinned_bytes - unpinned_bytes / MIN_BLOCK_SHARE_DIVISOR);
-        block_cache.set_limit(bytes.saturating_sub(self.row_cache.get_statistics().used_bytes));
+        let row_bytes = unpinned_bytes - unpinned_bytes / BLOCK_SHARE_DIVISOR;
+        self.row_cache.set_capacity(row_bytes);
+        block_cache.set_limit(bytes - row_bytes);
+    }
+
+    /// Evicts `fraction` of the cached rows so that the allocator can return their memory to the kernel.
+    /// A lower [limit](Self::set_cache_bytes) alone frees memory only for reuse.
+    pub fn release_cache_memory(&self, fraction: f64) {
+        self.row_cache.evict_pages(fraction);
     }
 
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at

@@ -10,6 +10,7 @@
 mod change_log;
 mod entry;
 mod key_filter;
+mod page_eviction;
 mod reads;
 mod set;
 mod set_table;
@@ -88,6 +89,11 @@ impl RowCache {
     /// Evicts entries until they fit.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.sets.set_capacity(capacity_bytes);
+    }
+
+    /// See [`SetTable::evict_pages`].
+    pub fn evict_pages(&self, fraction: f64) {
+        self.sets.evict_pages(fraction);
     }
 
     pub fn get_statistics(&self) -> RowCacheStatistics {

@@ -66,6 +66,11 @@ impl Set {
         self.entries[way].as_ref().expect("the way has an entry")
     }
 
+    /// Returns the entry in `way`, if there is one, with its use count.
+    pub fn get_usage(&self, way: usize) -> Option<(&CacheEntry, u8)> {
+        Some((self.entries[way].as_ref()?, self.use_counts[way]))
+    }
+
     #[inline]
     pub fn record_write(&mut self, sequence: SequenceNumber) {
         self.write_sequence = self.write_sequence.max(sequence);

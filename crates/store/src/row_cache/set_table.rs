@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
 
 use super::entry::{CacheEntry, EntryKey};
-use super::set::Set;
+use super::set::{Set, WAY_COUNT};
 
 const SETS_PER_SEGMENT: usize = 256;
 /// The table grows above this mean. The sets that are split last have up to twice as many.
@@ -94,6 +94,21 @@ impl SetTable {
             set.age_entries(|entry| self.record_removal(&entry));
         }
         !has_excess()
+    }
+
+    /// Calls `is_retained` with each entry and its use count, and removes those that it rejects.
+    pub fn retain_entries(&self, mut is_retained: impl FnMut(&CacheEntry, u8) -> bool) {
+        for index in 0..self.set_count.load(Acquire) {
+            let set = self.get_set(index).0.lock();
+            let mut guard = SetGuard { set, table: self };
+            for way in 0..WAY_COUNT {
+                if (guard.set.get_usage(way))
+                    .is_some_and(|(entry, count)| !is_retained(entry, count))
+                {
+                    guard.remove_entry(way);
+                }
+            }
+        }
     }
 
     /// Defers the prefetch for a later [`Self::lock_set`].
