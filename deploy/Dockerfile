@@ -3,6 +3,7 @@
 FROM rust:1.95-slim-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock README.md ./
+COPY .cargo .cargo
 COPY crates crates
 RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo build --release --locked --package waybill-db
 
