@@ -172,10 +172,12 @@ impl Database {
 
     /// Limits the caches to `scale`, from 0 to 1, of their share of the memory.
     pub fn set_cache_scale(&self, scale: f64) {
-        let mut cache_scale = self.background.cache_scale.lock();
-        if scale < *cache_scale {
-            self.store.release_cache_memory(1.0 - scale / *cache_scale);
+        let previous_scale = *self.background.cache_scale.lock();
+        if scale < previous_scale {
+            self.store
+                .release_cache_memory(1.0 - scale / previous_scale);
         }
+        let mut cache_scale = self.background.cache_scale.lock();
         *cache_scale = scale;
         self.divide_memory(&cache_scale);
     }

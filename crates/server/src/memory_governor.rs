@@ -8,6 +8,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use tokio::task::spawn_blocking;
 use waybill_engine::MemoryPlan;
 use waybill_replication::Node;
 use waybill_store::release_spare_pages;
@@ -73,7 +74,9 @@ pub async fn govern_memory(node: &Node, plan: MemoryPlan, release_free_heap: fn(
         }
         cache_scale = get_next_cache_scale(cache_scale, usage);
         if let Some(database) = node.get_database() {
-            database.set_cache_scale(cache_scale);
+            // Shrinking visits every entry of the row cache.
+            let task = spawn_blocking(move || database.set_cache_scale(cache_scale));
+            task.await.expect("resizing the caches has panicked");
         }
         tokio::time::sleep(if usage != Usage::Low {
             BUSY_INTERVAL

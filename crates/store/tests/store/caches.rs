@@ -122,6 +122,20 @@ fn rows_that_are_read_once_do_not_displace_hot_ones() {
 }
 
 #[test]
+fn releasing_memory_evicts_the_entries_of_some_pages() {
+    let fixture = create_cold_store();
+    read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking);
+    fixture.store.release_cache_memory(0.5);
+    let hit_count = read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking);
+    assert!(
+        (1..2 * PREFIX_COUNT).contains(&hit_count),
+        "hit_count={hit_count}"
+    );
+    fixture.store.release_cache_memory(1.0);
+    assert_eq!(read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking), 0);
+}
+
+#[test]
 fn entry_that_is_only_written_is_removed() {
     let mut fixture = create_cold_store();
     read_events(&fixture, 0..2, IoMode::Blocking);
