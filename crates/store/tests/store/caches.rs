@@ -25,7 +25,8 @@ fn write_events(fixture: &mut Fixture, indexes: Range<u64>) {
 
 fn create_cold_store() -> Fixture {
     let options = StoreOptions {
-        staging_copy_bytes: 0,
+        // Every import spills, so that its rows are not copied like those of a commit.
+        staging_bytes: 0,
         ..create_options()
     };
     let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
