@@ -473,3 +473,10 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Cause:** the relay switched to a seed of its own while it sent one. The sender opened the old files by path, outside the file system that a switch revokes.
 - **Fix (541b57a):** it uses its database's file system, so the stream ends with a transient error.
 - **Test:** `seed_from_a_replaced_database_ends_without_a_report_of_damage`.
+
+## A merge revived an expired row
+
+- **Symptom:** a re-seeded follower's digest differed at the same LSN. It showed a column that `TABLE.EXPIRE` had deleted, below two merging imports.
+- **Cause:** the layers were operand, marker, operand, marker, expired row, and a merge took the first three. It looked the row up on its own, so the lower marker never reached the lower operand. A restart between two imports is enough for a second marker.
+- **Fix:** the merge folds each older run into its operand, with that run's marker.
+- **Test:** `merge_across_one_expiry_marker_honors_a_marker_below_its_inputs`. The model tests had never built these layers.

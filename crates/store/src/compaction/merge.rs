@@ -3,21 +3,19 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use waybill_prefetch::interleave::run_to_completion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::compaction::scheduler::Job;
 use crate::compaction::{expiry, garbage};
 use crate::key::{KeyRange, LookupKey};
-use crate::layer::{Layer, Row};
+use crate::layer::Layer;
 use crate::read::iterator_options::IteratorOptions;
 use crate::read::layer_iterator::IteratorEntry;
-use crate::read::lookup::find_entry;
 use crate::read::merging_iterator::MergingIterator;
 use crate::run::Run;
 use crate::run::builder::RunBuilder;
 use crate::run::directory::TableFile;
-use crate::{FoldedEntry, IoMode, ReadError, Result, SequenceNumber, Store, StoreOptions};
+use crate::{FoldedEntry, IoMode, ReadError, Result, Store, StoreOptions};
 
 const CACHE_SAMPLE_COUNT: usize = 16;
 
@@ -123,23 +121,19 @@ impl<S> Store<S> {
             folded.finish(self.operator);
             return Ok(());
         }
-        let layers: Vec<_> = job.older_runs.iter().cloned().map(Layer::Run).collect();
-        let key = LookupKey::new(job.options.key_prefix, key);
-        let lookup = find_entry(
-            &layers,
-            key,
-            SequenceNumber::MAX,
-            IoMode::Blocking,
-            self.operator,
-        );
-        let entry = run_to_completion(lookup).map_err(ReadError::into_storage_error)?;
-        let row = entry.and_then(|entry| Row::from_entry(entry, self.operator));
-        let version = row.as_ref().map_or(0, Row::get_version);
-        folded.add_older(
-            self.operator,
-            version,
-            row.as_ref().map(Row::get_value).into(),
-        );
+        // The markers of the older runs apply to `folded` too, so their row is not looked up alone.
+        let lookup_key = LookupKey::new(job.options.key_prefix, key);
+        for run in &job.older_runs {
+            folded.add_expiry(self.operator, run.get_expiry_lsn(key));
+            let entry = run.get(&lookup_key, IoMode::Blocking);
+            if let Some(entry) = entry.map_err(ReadError::into_storage_error)? {
+                folded.add_older(self.operator, entry.get_version(), entry.get_value());
+            }
+            if !folded.get_value().is_operand() || is_deleting(run) {
+                break;
+            }
+        }
+        folded.finish(self.operator);
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The disk space and the written bytes of tables whose rows expire.
 
-use waybill_store::EntryValue;
+use waybill_store::{EntryValue, RowWrite};
 
 use crate::compaction::{checkpoint_and_compact, scatter_indexes};
 use crate::fixture::*;
@@ -71,4 +71,43 @@ fn expiry_of_a_part_of_one_run_frees_its_space() {
     checkpoint_and_compact(&mut fixture);
     assert!(fixture.file_system.get_used_bytes() < full_bytes / 2);
     fixture.recover(fixture.file_system.simulate_power_loss());
+}
+
+fn import_operands(fixture: &mut Fixture, indexes: impl IntoIterator<Item = u64>) {
+    fixture.lsn += 1;
+    let keys: Vec<_> = indexes.into_iter().map(format_key).collect();
+    let rows = keys.iter().map(|key| RowWrite {
+        table: TABLE,
+        key,
+        value: EntryValue::Merge(&b"+"[..]),
+        version: fixture.lsn,
+        commit_lsn: fixture.lsn,
+    });
+    let (rows, mut staging) = (rows.collect::<Vec<_>>(), fixture.store.begin_staging());
+    fixture.store.stage_rows(&mut staging, &rows);
+    fixture.writer.commit_staging(staging, fixture.lsn);
+    rows.iter().for_each(|row| fixture.apply_to_model(row));
+    fixture.publish();
+}
+
+#[test]
+fn merge_across_one_expiry_marker_honors_a_marker_below_its_inputs() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..1);
+    let expiry_lsn = fixture.lsn + 1;
+    // Too few of the versions expire for a merge to remove the first row.
+    (0..20).for_each(|round| fixture.put_rows(round * 1000 + 1..=(round + 1) * 1000));
+    checkpoint_and_compact(&mut fixture);
+    fixture.expire_rows(TABLE, expiry_lsn);
+    // This long run keeps the first marker out of the later merge.
+    import_operands(&mut fixture, 1..20_000);
+    checkpoint_and_compact(&mut fixture);
+    for _ in 0..4 {
+        import_operands(&mut fixture, 0..1);
+        checkpoint_and_compact(&mut fixture);
+        // The first import after a restart adds a marker again.
+        fixture = fixture.recover(fixture.file_system.simulate_power_loss());
+    }
+    assert_eq!(fixture.model[&TABLE][&format_key(0)].1, b"++++");
+    assert_matches_model(&fixture.store.get_view());
 }
