@@ -141,7 +141,12 @@ impl FailureDetector {
         let search_time = now - self.searching_since.unwrap_or(now);
         let interval = match primary {
             None if is_election_possible => {
-                (timings.send_interval + search_time / 8).min(timings.reconnect_interval)
+                // Calls to a silent node stay open until their timeout.
+                let max_interval = match survey.is_complete() {
+                    true => timings.reconnect_interval,
+                    false => timings.fallback_delay,
+                };
+                (timings.send_interval + search_time / 8).min(max_interval)
             }
             _ => timings.fallback_delay,
         };
