@@ -3,13 +3,11 @@
 //! A primary that resigns steps down and tells the voters, which then hold an ordinary election.
 //! A wrong decision therefore costs only time.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 use waybill_engine::{Database, DiskLevel};
-use waybill_wal::Lsn;
 
 use super::disk_probe::DiskProbe;
 use super::quorum::{Standing, find_standing};
@@ -50,16 +48,9 @@ struct Pause {
 
 /// The connected voters that have disk space.
 struct Successors {
-    /// By descending durable LSN.
     voters: Vec<FollowerProgress>,
     /// How many can elect one of themselves and commit without this node. At most `voters.len()`.
     required_count: usize,
-}
-
-impl Successors {
-    fn get_durable_lsn(&self) -> Lsn {
-        self.voters[self.required_count - 1].report.durable_lsn
-    }
 }
 
 impl Handover {
@@ -90,15 +81,14 @@ impl Handover {
         is_serving: bool,
         survey: &mut Survey,
     ) -> Option<ResignationCause> {
-        let successors = self.node.find_successors(now);
         self.sync_monitor.record_positions(
             now,
             self.database.get_appended_position().lsn,
             self.database.get_log().get_durable_position().lsn,
-            successors.as_ref().map(Successors::get_durable_lsn),
         );
-        if let Some(successors) = successors.filter(|_| is_serving && self.pause.is_none())
-            && let Some(cause) = self.find_resignation_cause(now, &successors, survey)
+        if is_serving
+            && self.pause.is_none()
+            && let Some(cause) = self.find_resignation_cause(now, survey)
         {
             self.pause_writes(now).resignation = Some(cause);
         }
@@ -108,19 +98,30 @@ impl Handover {
     fn find_resignation_cause(
         &mut self,
         now: Duration,
-        successors: &Successors,
         survey: &mut Survey,
     ) -> Option<ResignationCause> {
-        let timeout = self.node.options.timings.election_timeout;
-        if self.node.shared.lock().is_stopping {
-            return Some(ResignationCause::Shutdown);
-        }
-        if self.database.get_disk_level() > DiskLevel::Normal {
-            return Some(ResignationCause::LowDisk);
-        }
-        if !self.sync_monitor.is_slow() || now < self.started_at + MIN_TENURE_FACTOR * timeout {
+        let min_tenure = MIN_TENURE_FACTOR * self.node.options.timings.election_timeout;
+        let cause = if self.node.shared.lock().is_stopping {
+            ResignationCause::Shutdown
+        } else if self.database.get_disk_level() > DiskLevel::Normal {
+            ResignationCause::LowDisk
+        } else if self.sync_monitor.is_slow() && now >= self.started_at + min_tenure {
+            ResignationCause::SlowDisk
+        } else {
             return None;
-        }
+        };
+        let successors = self.node.find_successors(now)?;
+        (cause != ResignationCause::SlowDisk || self.probe_successors(now, &successors, survey))
+            .then_some(cause)
+    }
+
+    /// Starts a probe of their disks if one is due, and returns whether enough have passed it.
+    fn probe_successors(
+        &mut self,
+        now: Duration,
+        successors: &Successors,
+        survey: &mut Survey,
+    ) -> bool {
         let peers = successors.voters.iter().map(|voter| &voter.peer);
         if self.disk_probe.start_if_due(now) {
             tracing::warn!("syncs are slow; probing the disks of the other voters");
@@ -128,7 +129,7 @@ impl Handover {
             survey.ask_nodes(now, Action::ProbeDisk, addresses.collect());
         }
         let fast_peers = peers.filter(|peer| self.disk_probe.has_passed(now, peer.node_id));
-        (fast_peers.count() >= successors.required_count).then_some(ResignationCause::SlowDisk)
+        fast_peers.count() >= successors.required_count
     }
 
     fn pause_writes(&mut self, now: Duration) -> &mut Pause {
@@ -196,7 +197,6 @@ impl NodeState {
         };
         let mut voters = tracker.list_live_followers(now, self.options.timings.election_timeout);
         voters.retain(is_healthy_voter);
-        voters.sort_by_key(|voter| Reverse(voter.report.durable_lsn));
         let required_count = (membership.sync_follower_count + 1).max(membership.voters.len() / 2);
         (voters.len() >= required_count).then_some(Successors {
             voters,
