@@ -27,7 +27,8 @@ A follower that has stopped reading, because its own pipeline is full, gets no h
 
 **A killed primary is slower than it looks on an idle node.** There the pause is 54 to 101 ms. Under load it was 260 to 284 ms, although the
 election took only about 50 ms: the followers' connections closed about 170 ms after the signal. The likely cause is that the kernel frees
-the memory of a process before it closes its sockets. The timeout for silence bounds that for a larger process.
+the memory of a process before it closes its sockets. After some minutes of load the process was larger, the pause was about 400 ms, and only the
+timeout for silence bounded it. A second process that shares the address space would let the sockets close first; that was not tried.
 
 ## Resigning
 
@@ -49,10 +50,8 @@ disks cross the threshold many seconds apart anyway. Without the wait there are 
 ## Telling a slow disk from a high load
 
 Followers get frames only after the primary has synced them, so they are idle whether their disks are good or equally bad. The
-primary therefore times each slow group again on its followers. That alone was wrong twice.
-
-**It was too strict.** The first rule needed 750 ms of groups that the followers synced four times as fast, and one other group reset it. Two
-trials resigned after 1.5 and 5.6 s. A trace of the primary's positions, in which nobody resigned, gave these times per group:
+first design therefore timed each slow group again on the followers. It needed 750 ms of groups that they synced four times as fast, and one other
+group reset the count. Two trials resigned after 1.5 and 5.6 s. A trace of the primary's positions, in which nobody resigned, gave these times per group:
 
 | Limit | Primary, ms | Followers, ms |
 |---|---|---|
@@ -62,11 +61,8 @@ trials resigned after 1.5 and 5.6 s. A trace of the primary's positions, in whic
 | The same, later | 32 to 506 | 34 to 241 |
 | All nodes at 200 operations/s | 84 to 102 | 4 to 21 or 77 to 99, for seconds each |
 
-A group of 100 ms that took the followers 26 ms discarded all evidence. Now each group adds its time less three times the followers'.
-Replayed on the trace, that fires after 1.2 to 1.4 s in all four trials.
-
-**It cannot be right.** The first and third rows are the same. A follower syncs fewer and larger groups, so under a common limit only the
-primary is slow, and its successor would be too. The first rule had passed that test by luck.
+**No such rule can be right,** because the first and third rows are the same. A follower syncs fewer and larger groups, so under a common limit
+only the primary is slow, and its successor would be too. The first rule had passed that test by luck.
 
 | Option | Problem |
 |---|---|
@@ -74,9 +70,12 @@ primary is slow, and its successor would be too. The first rule had passed that 
 | Hand over once, and stay if the successor is slow too | Aborts imports for nothing, and the next primary must learn that it is the second |
 | **The voters write 8 MiB with 32 syncs, and must answer in 250 ms** | Chosen. It loads disks that may be too slow already, so it runs only on suspicion and backs off to once in 48 s |
 
-With the probe as evidence, one sync of 1.5 s also suffices. Before, a hung disk cost 4.2 to 4.7 s.
+The comparison stayed at first, as the trigger of the probe: each group added its time less three times the followers'. Replayed on the trace,
+that fired after 1.2 to 1.4 s. On the next set of VMs, whose commits took longer, it took 1.3 to 5.8 s: the rule had been fitted to one network. With the
+probe deciding, it was not needed at all, and was deleted. The trigger is now 750 ms of the primary's own slow syncs, or one of 1.5 s. The primary
+resigns only during a slow sync, or a stall that all disks shared would end with a passed probe and a needless hand-over.
 
-Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms are not compared.
+Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms never count as slow.
 
 ## Readiness without a primary
 
