@@ -42,6 +42,8 @@ Each file trains its own symbols on its first 32 KiB, and is compressed if that 
 
 We keep it on, because the disk limits a cluster before its cores do, and the row cache serves hot rows without decoding them.
 
+A plain decoding loop in safe Rust, in place of the library's unrolled one, did not help: ten events took 1,689 to 1,849 ns against 1,554 to 1,760.
+
 Merges decode and encode every value again. Sharing one symbol table between the files of a table would let them copy the codes, but needs a rule for retraining
 and a way through the merging iterator. That was not built.
 

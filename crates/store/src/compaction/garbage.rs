@@ -108,7 +108,7 @@ fn estimate_garbage_bytes(inputs: &[Arc<Run>], is_bottom: bool) -> f64 {
 }
 
 /// Returns each file of `inputs` with its run, and whether a merge can take it over unchanged. Files
-/// below `min_length` are never movable, so that they are combined.
+/// that are [small](TableFile::is_small) for `min_length` are never movable.
 pub(crate) fn classify_files(
     inputs: &[Arc<Run>],
     is_bottom: bool,
@@ -122,7 +122,7 @@ pub(crate) fn classify_files(
             let has_rows = |other: &Arc<Run>| other.find_file(first_key, last_key).is_some();
             let hides_rows =
                 |other: &Arc<Run>| other.range_tombstones.overlaps(first_key, last_key);
-            let must_rewrite = file.get_length() < min_length
+            let must_rewrite = file.is_small(min_length)
                 || run.is_trimmed(first_key)
                 || (is_bottom && file.record.info.tombstone_count > 0)
                 || (is_above_expiry && file.record.operand_count > 0)

@@ -16,7 +16,7 @@ use crate::run::directory::{Directory, FileGuard, TableFile};
 /// The approximate size of a stored entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 12;
 /// Bounds the key hashes that the builder of a file holds for its filter.
-const MAX_FILE_ENTRY_COUNT: u64 = 2 << 20;
+pub(crate) const MAX_FILE_ENTRY_COUNT: u64 = 2 << 20;
 
 struct FileBuilder {
     sstable: SstableBuilder,

@@ -15,6 +15,7 @@ use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
 use crate::Result;
 use crate::manifest::FileRecord;
+use crate::run::builder::MAX_FILE_ENTRY_COUNT;
 use crate::run::spare_files::SpareFiles;
 
 /// Fewer files are opened without helper threads, and so deterministically.
@@ -70,6 +71,12 @@ impl TableFile {
 
     pub fn get_length(&self) -> u64 {
         self.record.info.length
+    }
+
+    /// Returns whether the file should be combined with others. One with many entries is not, even
+    /// below `min_length`, because the result could not be much longer.
+    pub fn is_small(&self, min_length: u64) -> bool {
+        self.get_length() < min_length && self.record.info.entry_count < MAX_FILE_ENTRY_COUNT / 4
     }
 }
 

@@ -1,6 +1,8 @@
 //! The effect of compaction on run counts, disk space and written bytes.
 
-use waybill_store::{IoMode, ScanOptions, StoreOptions, TableOptions};
+use waybill_store::{
+    EntryValue, IoMode, RowWrite, ScanOptions, StoreOptions, TableOptions, WriteLoad,
+};
 
 use crate::fixture::*;
 
@@ -264,4 +266,28 @@ fn cold_scans_pay_for_merging_the_runs_of_their_prefixes_and_cached_ones_do_not(
         assert_eq!(fixture.get_table_statistics().run_count, expected_run_count);
     }
     assert_matches_model(&fixture.store.get_view());
+}
+
+#[test]
+fn short_files_with_many_entries_are_moved() {
+    const ROW_COUNT: u64 = 1 << 19;
+    let mut fixture = Fixture::with_table(StoreOptions::with_memory_limit(2 << 30), TABLE_OPTIONS);
+    for run_index in 0..2 {
+        fixture.lsn += 1;
+        for index in run_index * ROW_COUNT..(run_index + 1) * ROW_COUNT {
+            // Bypasses the model, which would take most of the time.
+            fixture.writer.write_rows(&[RowWrite {
+                table: TABLE,
+                key: &index.to_be_bytes(),
+                value: EntryValue::Put(b""),
+                version: fixture.lsn,
+                commit_lsn: fixture.lsn,
+            }]);
+        }
+        fixture.complete_checkpoint();
+    }
+    fixture.store.set_write_load(WriteLoad::Idle);
+    fixture.run_compactions();
+    assert_eq!(fixture.get_table_statistics().run_count, 1);
+    assert_eq!(fixture.store.get_statistics().compacted_bytes, 0);
 }
