@@ -107,3 +107,17 @@ Reverse scans then took 2.03, 2.23 and 3.24 reads. A third of all histories cros
 | Shipments and events in one tree | Not built. It would save one more read, but needs a declared relation between tables |
 
 What remains is one read per run, which only merges remove.
+
+### A whole node
+
+A node in a cgroup of 520 MB, with `waybill bench --shipments 1500000 --history-events 10 --read-skew 0 --commit-rate 0`, at 5,000 reads/s for 15 s. That preload spreads each history
+over the whole load. `perf stat -e block:block_bio_queue` counted the node's read requests. One run each, beside other jobs:
+
+| Build | Table files | Most runs of a table | Disk reads per tracking read |
+|---|--:|--:|--:|
+| `2bc7889` | 2.74 GB | 4 | 3.34 |
+| These changes (`ee515b5`) | 2.25 GB | 4 | 3.34 |
+| Also the merge policy of `7a40ef7`, after a minute of cold reads | 2.23 GB | 2 | 2.17 |
+
+The second row gains nothing. Histories that are split over four runs rarely cross a block boundary, and the builds divide their memory differently, which we did not separate.
+**The target of 2 is missed:** even with one run, false positives of the filters bring the count to 2.03.
