@@ -146,7 +146,7 @@ impl RowSlot {
 /// Returns `hash` for a [`HashTable`], which takes the bucket from the low bits and a tag from the
 /// high ones.
 #[inline]
-pub(super) fn widen_hash(hash: u32) -> u64 {
+fn widen_hash(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
@@ -255,6 +255,16 @@ impl CommitBatch {
         prefetch_start(&self.rows);
         prefetch_start(&self.operations);
         prefetch_start(&self.arena);
+    }
+
+    /// Returns the first rows and ids of the batch, as many as the CPU cache should load at once.
+    #[inline]
+    pub(super) fn list_first_slots(&self) -> impl Iterator<Item = &RowSlot> + Clone {
+        let ids = self.commits.iter().filter_map(|commit| commit.id.as_ref());
+        self.rows
+            .iter()
+            .take(128)
+            .chain(ids.take(32).map(|id| &id.row))
     }
 
     /// Returns the ids of the imports that the batch publishes.

@@ -13,6 +13,7 @@ mod completion;
 mod executor;
 mod imports;
 mod prefetch;
+mod recent_rows;
 mod recent_writes;
 mod sequencer;
 mod speculation;

@@ -5,23 +5,21 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use rangemap::RangeMap;
 use waybill_protocol::Error;
 use waybill_store::{EntryValue, FoldedEntry, IoMode, StagedView, TableId};
 use waybill_wal::Lsn;
 
-use super::batch::{RowSlot, widen_hash};
+use super::batch::{RowDemand, RowSlot};
+use super::recent_rows::{RecentRows, RowKey, RowWrite};
 use crate::convert_storage_error;
 use crate::format::operand::RowMerger;
 
-/// Bounds the time that clearing a generation takes, and the cache footprint of its index.
-const MAX_RETAINED_ROW_COUNT: usize = 50_000;
+/// Far below what [`RecentRows`] can address.
+const MAX_BUDGET_BYTES: usize = 2 << 30;
 
 /// The pin that prefetches hold. The sequencer replaces it and waits for the old one's release.
 pub(crate) type PrefetchPins = ArcSwap<()>;
@@ -40,27 +38,10 @@ impl ExpiryLsns {
     }
 }
 
-/// An element of a generation's index. It holds the hash, so that a probe rarely reads another row.
-#[derive(Clone, Copy)]
-struct IndexEntry {
-    hash: u32,
-    row_index: u32,
-}
-
-struct RecentRow {
-    table: TableId,
-    key: Range<usize>,
-    image: Option<(Lsn, Range<usize>)>,
-    commit_lsn: Lsn,
-}
-
 /// The writes of consecutive commits.
 #[derive(Default)]
 struct Generation {
-    rows: Vec<RecentRow>,
-    /// Finds a row in `rows` by its hash.
-    row_indexes: HashTable<IndexEntry>,
-    arena: Vec<u8>,
+    rows: RecentRows,
     /// The LSN of the last range delete that covers each key.
     deleted_ranges: RangeMap<(TableId, Vec<u8>), Lsn>,
     deleted_range_bytes: usize,
@@ -85,10 +66,9 @@ impl Generation {
         }
         // Within one commit, the import is below the range deletes, which are below the rows.
         let (mut newest_lsn, mut newest) = (prefetch_lsn, None);
-        if let Some(row) = self.find_row_write(slot, key, prefetch_lsn) {
-            let image = row.image.clone();
-            let image = image.map(|(version, value)| (version, self.arena[value].into()));
-            (newest_lsn, newest) = (row.commit_lsn, Some(image));
+        if let Some(write) = self.find_row_write(slot, key, prefetch_lsn) {
+            let image = write.image.map(|(version, value)| (version, value.into()));
+            (newest_lsn, newest) = (write.commit_lsn, Some(image));
         }
         if !self.deleted_ranges.is_empty()
             && let Some(&lsn) = self.deleted_ranges.get(&(slot.table, key.to_vec()))
@@ -109,41 +89,37 @@ impl Generation {
 
     /// Returns the last write of a row, if that is after `prefetch_lsn`.
     #[inline]
-    fn find_row_write(&self, slot: &RowSlot, key: &[u8], prefetch_lsn: Lsn) -> Option<&RecentRow> {
+    fn find_row_write(
+        &self,
+        slot: &RowSlot,
+        key: &[u8],
+        prefetch_lsn: Lsn,
+    ) -> Option<RowWrite<'_>> {
         if self.last_lsn <= prefetch_lsn {
             return None;
         }
-        let is_same = |entry: &IndexEntry| entry.refers_to(slot, key, &self.rows, &self.arena);
-        let entry = self.row_indexes.find(widen_hash(slot.hash), is_same)?;
-        Some(&self.rows[entry.row_index as usize]).filter(|row| row.commit_lsn > prefetch_lsn)
+        let write = self.rows.find_write(create_row_key(slot, key));
+        write.filter(|write| write.commit_lsn > prefetch_lsn)
     }
 
     fn get_size_bytes(&self) -> usize {
-        self.arena.len() + self.rows.len() * size_of::<RecentRow>() + self.deleted_range_bytes
+        self.rows.get_size_bytes() + self.deleted_range_bytes
     }
 
-    /// Keeps the memory that a burst needs, because page faults would slow the sequencer just when
-    /// it is behind. Releases what a large commit left beyond `retained_bytes`.
     fn clear(&mut self, retained_bytes: usize) {
-        let row_count = (retained_bytes / 2 / size_of::<RecentRow>()).min(MAX_RETAINED_ROW_COUNT);
-        self.rows.clear();
-        self.rows.shrink_to(2 * row_count);
-        self.row_indexes.clear();
-        self.row_indexes
-            .shrink_to(row_count, |_| unreachable!("the table is empty"));
-        self.arena.clear();
-        self.arena.shrink_to(retained_bytes);
+        self.rows.clear(retained_bytes);
         self.deleted_ranges.clear();
         self.deleted_range_bytes = 0;
         self.imports.clear();
     }
 }
 
-impl IndexEntry {
-    #[inline]
-    fn refers_to(self, slot: &RowSlot, key: &[u8], rows: &[RecentRow], arena: &[u8]) -> bool {
-        let row = &rows[self.row_index as usize];
-        self.hash == slot.hash && row.table == slot.table && arena[row.key.clone()] == *key
+#[inline]
+fn create_row_key<'a>(slot: &RowSlot, key: &'a [u8]) -> RowKey<'a> {
+    RowKey {
+        hash: slot.hash,
+        table: slot.table,
+        key,
     }
 }
 
@@ -201,13 +177,29 @@ impl RecentWrites {
             floor_lsn,
             bulk_change_lsn: floor_lsn,
             retired_pin: None,
-            budget_bytes,
+            budget_bytes: budget_bytes.min(MAX_BUDGET_BYTES),
         }
     }
 
     /// Returns whether all writes after `prefetch_lsn` are retained.
     pub fn can_reconcile(&self, prefetch_lsn: Lsn) -> bool {
         prefetch_lsn >= self.floor_lsn
+    }
+
+    /// Starts loading what the lookups and writes of `slots` will read, so that the misses overlap.
+    #[inline]
+    pub fn prefetch_lines<'a>(&self, slots: impl Iterator<Item = &'a RowSlot> + Clone) {
+        let generations = [&self.current.rows, &self.previous.rows];
+        for slot in slots.clone() {
+            generations
+                .iter()
+                .for_each(|rows| rows.prefetch_bucket(slot.hash));
+        }
+        for slot in slots.filter(|slot| slot.demand == RowDemand::Value) {
+            generations
+                .iter()
+                .for_each(|rows| rows.prefetch_record(slot.hash));
+        }
     }
 
     /// Returns whether the commits after `prefetch_lsn` have done nothing but write single rows.
@@ -268,44 +260,11 @@ impl RecentWrites {
         image: Option<(Lsn, &[u8])>,
         commit_lsn: Lsn,
     ) {
-        let Generation {
-            rows,
-            row_indexes,
-            arena,
-            last_lsn,
-            ..
-        } = &mut self.current;
-        *last_lsn = commit_lsn;
-        let entry = row_indexes.entry(
-            widen_hash(slot.hash),
-            |entry| entry.refers_to(slot, key, rows, arena),
-            |entry| widen_hash(entry.hash),
-        );
-        let mut append_bytes = |bytes: &[u8]| {
-            arena.extend_from_slice(bytes);
-            arena.len() - bytes.len()..arena.len()
-        };
-        let image = image.map(|(version, value)| (version, append_bytes(value)));
-        match entry {
-            Entry::Occupied(entry) => {
-                let row = &mut rows[entry.get().row_index as usize];
-                (row.image, row.commit_lsn) = (image, commit_lsn);
-            }
-            Entry::Vacant(entry) => {
-                let row_index =
-                    u32::try_from(rows.len()).expect("the pipeline's budget bounds the rows");
-                entry.insert(IndexEntry {
-                    hash: slot.hash,
-                    row_index,
-                });
-                rows.push(RecentRow {
-                    table: slot.table,
-                    key: append_bytes(key),
-                    image,
-                    commit_lsn,
-                });
-            }
-        }
+        self.current.last_lsn = commit_lsn;
+        let write = RowWrite { commit_lsn, image };
+        self.current
+            .rows
+            .insert_write(create_row_key(slot, key), write);
     }
 
     pub fn record_range_delete(

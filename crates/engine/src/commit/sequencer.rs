@@ -316,6 +316,7 @@ impl Sequencer {
     ) {
         let read_set = batch.read_set.as_ref().expect("the batch is loaded");
         let work_limit = self.get_work_bytes() + TURN_BYTES;
+        self.recent_writes.prefetch_lines(batch.list_first_slots());
         for commit in &batch.commits[outcomes.len()..read_set.end_commit_index] {
             outcomes.push(self.sequence_commit(input, batch, read_set.lsn, commit));
             if self.get_work_bytes() >= work_limit {
