@@ -10,7 +10,7 @@ mod tls;
 
 use std::any::Any;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,16 +27,15 @@ pub trait Stream: Any + AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: Any + AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// Makes the current runtime poll the socket of an accepted `stream`. Otherwise each of its events
-/// first wakes the runtime that accepted it, and waits while that one is busy. Returns the
-/// new descriptor of the socket; the old one is closed.
-pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<RawFd> {
+/// first wakes the runtime that accepted it, and waits while that one is busy.
+pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<()> {
     let stream: &mut dyn Any = stream;
     let socket = match stream.downcast_mut::<tls::AcceptedStream>() {
         Some(tls_stream) => tls_stream.get_mut().0.get_mut(),
         None => stream.downcast_mut().ok_or(io::ErrorKind::Unsupported)?,
     };
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(socket.as_raw_fd())
+    Ok(())
 }
 
 /// A password, certificate or key cannot be loaded. The message never quotes a secret.

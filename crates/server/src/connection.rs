@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
+use waybill_engine::CompletionQueue;
 use waybill_net::MAX_PASSWORD_BYTES;
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Error, ErrorCode, Parsed, RequestParser};
@@ -27,6 +28,7 @@ pub async fn serve_connection(
     socket: TcpStream,
     mut slot: Slot,
     context: &Arc<ServerContext>,
+    completion_queue: CompletionQueue,
 ) -> io::Result<()> {
     let deadline = Instant::now() + context.options.security.auth_timeout;
     let transport = timeout_at(
@@ -34,7 +36,7 @@ pub async fn serve_connection(
         Transport::accept(socket, context, slot.client.clone()),
     )
     .await??;
-    let mut session = Session::new(context, transport, &mut slot);
+    let mut session = Session::new(context, transport, &mut slot, completion_queue);
     let disposition = run_session(&mut session, deadline).await?;
     session.end_turn().await?;
     session.transport.flush().await?;

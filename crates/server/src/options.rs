@@ -88,7 +88,7 @@ pub struct ServeOptions {
     /// Maximum number of client connections. It is lowered to fit the limit on open files
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     pub max_connections: usize,
-    /// The most threads that serve connections [default: the number of cores, at most 8]
+    /// Threads that serve connections [default: the number of cores, at most 8]
     #[arg(long, value_name = "COUNT")]
     pub io_threads: Option<NonZeroUsize>,
     /// TLS and passwords
