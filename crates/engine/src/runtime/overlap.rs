@@ -13,8 +13,10 @@ use waybill_wal::MAX_WRITES_IN_FLIGHT;
 const MIN_SLOW_WRITE_TIME: Duration = Duration::from_micros(600);
 /// The mode is chosen again after this many groups.
 const WINDOW_LENGTH: usize = 32;
-/// One window in this many measures the mode that was last found to be worse.
-const PROBE_PERIOD: u32 = 64;
+/// One window in this many measures the mode that was last found to be worse. A serial window lasts
+/// four times as long as an overlapped one. Either probe thus delays under 1% of the commits.
+const OVERLAPPED_PROBE_PERIOD: u32 = 64;
+const SERIAL_PROBE_PERIOD: u32 = 512;
 /// The latency of a commit is about 2.6 write times without overlap, and 2.15 with it.
 const MAX_OVERLAPPED_TIME_RATIO: f64 = 1.2;
 
@@ -66,7 +68,11 @@ impl OverlapPolicy {
         }
         let is_overlap_better =
             self.overlapped_time <= self.serial_time.mul_f64(MAX_OVERLAPPED_TIME_RATIO);
-        let is_probe = self.window_count.is_multiple_of(PROBE_PERIOD);
+        let is_probe = self.window_count.is_multiple_of(if is_overlap_better {
+            SERIAL_PROBE_PERIOD
+        } else {
+            OVERLAPPED_PROBE_PERIOD
+        });
         self.is_overlapping = self.is_disk_slow && is_overlap_better != is_probe;
         self.is_overlapping
     }
@@ -78,7 +84,7 @@ mod tests {
 
     /// Returns the percentage of overlapped groups on a disk with these write times in microseconds.
     fn measure_overlap(policy: &mut OverlapPolicy, serial_us: u64, overlapped_us: u64) -> usize {
-        let group_count = 20 * WINDOW_LENGTH * PROBE_PERIOD as usize;
+        let group_count = 20 * WINDOW_LENGTH * SERIAL_PROBE_PERIOD as usize;
         let is_overlapped = |index: &usize| {
             let is_overlapped = policy.get_group_interval().is_some();
             let time_us = if is_overlapped {
