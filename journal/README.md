@@ -10,11 +10,13 @@ current ones.
 | | [Log I/O](log-io.md) | How are segments written and read? |
 | | [Packed frames](frame-packing.md) | How does the log shrink while damage is still located exactly? |
 | | [Disk scheduling](disk-scheduling.md) | How does bulk I/O stay out of the way of a sync? |
+| | [Slow disks](slow-disks.md) | How does a commit wait for little more than its two syncs? |
 | | [Page faults](page-faults.md) | Why did one step take 8 ms of CPU time? |
 | | [Restart](restart.md) | Why did a restart at peak load take 4 s? |
 | | [Log retention](log-retention.md) | How does a 60 s backlog resume at any rate, on a bounded disk? |
 | Commits | [Single-command protocol](single-command-protocol.md) | Why is a transaction one command with an id? |
 | | [Commit path](commit-path.md) | How are commits serialized without locks or disk reads? |
+| | [Serial stage](serial-stage.md) | What does a commit cost the primary, and what must be serial? |
 | | [Commit ids](commit-ids.md) | How is a repeated id found without a row for each? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
