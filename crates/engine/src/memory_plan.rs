@@ -129,7 +129,7 @@ mod tests {
 
     #[test]
     fn caches_get_most_of_a_large_limit_and_a_share_of_the_smallest() {
-        for (limit_mib, min_percent) in [(512, 20), (1024, 40), (4096, 50), (256 << 10, 75)] {
+        for (limit_mib, min_percent) in [(512, 20), (1024, 40), (4096, 55), (256 << 10, 75)] {
             let plan = MemoryPlan::new(limit_mib * MIB);
             let cache_mib = plan.get_cache_bytes(plan.get_memtable_bytes(1.0), 0) / MIB;
             assert!(

@@ -55,7 +55,7 @@ impl StoreOptions {
         let staging_bytes = (memory_limit_bytes / 10).min(384 * MIB);
         Self {
             memory_limit_bytes,
-            checkpoint_bytes: (memory_limit_bytes / 10).min(320 * MIB),
+            checkpoint_bytes: (memory_limit_bytes / 10).min(192 * MIB),
             staging_bytes,
             staging_copy_bytes: (staging_bytes / 8).min(MIB),
             insert_thread_count: 1,
