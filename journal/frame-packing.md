@@ -46,6 +46,8 @@ A primary and a follower at 40,000 commits/s, one 10 s run each. The primary's f
 The follower's write thread took about 0.8 µs more per commit, and the primary's 1.5 to 2.3 µs, under a load average of 100. Import chunks stay plain: at these speeds, compressing
 one admitted slice would delay the next group by most of a millisecond.
 
+On a fast disk that time limited a lone primary's peak rate. Since cd86cf1, a group that replies wait for packs only its start, so a primary's log approaches 340 bytes per commit at peak.
+
 ## What it cost
 
 - **A check of the payload alone is not enough.** A flipped offset can point at equal bytes in another frame, and then decodes to the right payload. The damage would stay unreported, so the check covers the stored bytes too.

@@ -21,6 +21,18 @@ Simulated for 2 TB, with merges that take no time. Each cell has the write ampli
 The first four means cover the second terabyte, and the last two the whole load. We first built the fifth row. It left a table of 2 GB in 29 runs, where every read meets all of them. The
 last row is lazy only in old data.
 
+### The simulation against a real store
+
+A store with files of 256 KiB took flushes of 148 kB, which is 70 MB scaled by 1/500, through all three levels of merges.
+
+| Flushes | Simulated: amplification; runs | Real |
+|--:|---|---|
+| 501 | 2.88; 15 | 2.78; 15 |
+| 1,501 | 2.93; 26 | 2.83; 26 |
+| 2,200 | 3.71; 12 | 3.56; 12 |
+
+No byte is merged a fourth time before 57,000 flushes. A node under a bulk load merges more runs at once than the simulation does: 1.7 GB in flushes of about 2 MB gave 2.7.
+
 ## Cold scans pay for merges
 
 A primary looks up keys, which filters answer, and a follower whose reads hit the row cache opens no run. Neither gains from few runs. So the ratio is high by default, and a prefix scan that must wait
@@ -39,6 +51,28 @@ One node in a cgroup of 600 MB, 1.2 million shipments with histories (1.9 GB), a
 | Most runs after each 10 s | 20, 11, 10, 9, 11, 11 | 26, 30, 25, 13, 14, 16 |
 
 **The cost** is that merges which were saved are made when cold scans begin. Here the reads took 20 s longer to reach their rate.
+
+## Bytes per commit
+
+40 million commits did not fit the disk, so we scaled them by 1/12: 3.4 million commits on 167,000 shipments, without imports. A memory limit of 512 MiB gives a twelfth of a primary's memtables,
+and 730 MiB a twelfth of a follower's. One run each.
+
+| Log + flushes + merges | Primary | Follower | Five nodes |
+|---|---|---|--:|
+| Ratio 3.5 | 244 + 262 + 445 | 245 + 253 + 321 | 4,230 |
+| Lazy | 237 + 262 + 282 | 237 + 250 + 221 | **3,610** |
+
+The policy saves 13%; the logs differ by padding. **The target of 3.2 kB is missed.** An import each minute at 150,000 commits/s adds an estimated 350 bytes. The largest remaining step that we know is
+[Zstandard blocks](frame-packing.md) in the followers' logs, at about 200.
+
+## Larger checkpoints
+
+The commit "Take larger checkpoints" raises memtables from 192 to 305 MiB under the default limit, and a follower's from about 420 to 530. The next commit removes it.
+
+- The two columns above differ by 73 bytes for 2.2 times the memtable. That scales to about 3% of the total here, where we had expected 22% from checkpoints of 4 million commits. Those need 1.4 GB for each of two generations.
+  Two unscaled runs of 5 and 6 million commits showed no gain.
+- The caches lose 226 of 2,371 MiB.
+- After `SIGKILL` at peak load, `benchmarks/restart.sh` gave 2.0 s for 312 MB of log and 3.2 s for 517 MB, under a load average above 100. With 192 MiB, on a later build, it gave 1.0 to 1.5 s for 196 to 350 MB.
 
 ## Wrong guess
 
