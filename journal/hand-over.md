@@ -45,7 +45,8 @@ The primary first holds back new writes and lets those in flight finish, so afte
   votes, which lets 5 voters with k = 1 hand over while one is down.
 
 A low disk first had to last 1.5 s, so that disks which fill together would cause no hand-over. Commits were refused meanwhile, and such
-disks cross the threshold many seconds apart anyway. Without the wait there are a few needless hand-overs at most, as each leaves fewer voters with room.
+disks cross the threshold many seconds apart anyway. Without the wait such disks cause a few needless hand-overs:
+three in as many minutes, while the free space of all nodes hovered around the reserve under load.
 
 ## Telling a slow disk from a high load
 
@@ -82,6 +83,31 @@ Followers whose disks cannot pass the probe even when healthy never get the role
 Every follower's lag grows while the primary is down, so a load balancer lost all of them after 5 s. Ignoring the lag of a follower without
 an upstream would keep one that is cut off. So the lag stops counting only while its surveys show that a majority of the voters has no
 primary. A follower that was far behind before stays out. A lone follower cannot tell the two cases apart, and still leaves.
+
+## Measurements
+
+[The manual](../docs/failover.md#figures) has the table. It comes from three clusters, with `--window-ms 500`, 1,000,000 shipments and events 6 to 34 s
+apart. A trial's figure is the slowest request until the next event, or for 12 s, so it includes imports and the return of the node. The slow
+disks and the column for 70,000 commits/s ran the final trigger; the other rows ran `e50329b`.
+
+| Goal | Result at 40,000 commits/s |
+|---|---|
+| A killed primary costs 300 ms | **Missed:** 386 to 531 ms |
+| A frozen or cut-off one, 600 ms | Met in 10 of 10 freezes and 7 of 10 partitions |
+| SIGTERM, 100 ms | **Missed:** 100 to 215 ms. About 40 ms pass from the resignation until the successor serves. The rest includes the drain, the generator's search and its 300 new connections |
+| A slow disk, p99 back in 3 s | Met in 9 of 10. With the comparison as the trigger, in 1 of 10 |
+| A bad follower, no read above 100 ms | Met in 32 of 33 |
+| Commit p99 is unchanged by a re-seed | **Missed:** about 15 ms before, and 25 to 150 ms for some seconds |
+
+The primary stayed while all disks were limited to 10 MiB/s, 20 MiB/s or 200 operations/s, for 15 to 30 s each. It asked for seven probes in
+the 65 s of those three runs with the final trigger.
+
+**The peak of one node is not the cluster's.** The second rate was first 150,000 commits/s, 80% of the first primary's peak. Other nodes of that cluster
+managed about 85,000 as the primary, so the backlog grew to 34 s. The election knows nothing about processors.
+
+**Needless elections.** A closed loop with imports, 1% packet loss and 10 ms of jitter on each node, and one voter 80 ms away, ran at 147,000 commits/s
+without an election or a probe. After 13 minutes it had filled the disks, and the primary resigned for that. The distant voter could not receive the log
+at that rate, and started a new re-seed about every 70 s.
 
 ## Tests
 
