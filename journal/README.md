@@ -23,7 +23,7 @@ current ones.
 | | [Import pacing](import-pacing.md) | How fast may an import run beside commits? |
 | Storage | [State store](state-store.md) | Our own files or RocksDB? |
 | | [Operands](operands.md) | How does a write change some columns without a read? |
-| | [Row cache](row-cache.md) | How could rows and prefixes be cached? |
+| | [Row cache](row-cache.md) | How are rows and prefixes cached, excess reads refused, and a start made warm? |
 | | [Memtable index](overlay-index.md) | Which ordered map holds recent writes? |
 | | [Table format](table-format.md) | How are files, filters and the block cache laid out? |
 | | [Packed entries](packed-entries.md) | How do keys, versions, filters and indexes get smaller? |

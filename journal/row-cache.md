@@ -1,10 +1,131 @@
-# Row and prefix cache: design only, nothing built or measured
+# Row cache, read overload and warm start
 
-- Entry: one Arc<[u8]> with the query (key, or bounds + direction + limit within a prefix), its folded rows, a "complete" flag, the sequence of its last write and the sequence up to which it is validated. Scans need a `limit` parameter so that appended entries can be trimmed. Cache no absent rows (ids, new event keys).
-- Table: 256-byte sets (lock, last write sequence, 12 tags and use counts in one prefetchable line), CLOCK per shard. A fill is refused if the set's write sequence is above the reader's view. Row entries hash by key, scan entries by prefix; per-table flags spare the writer both probes.
-- Imports, cross-prefix range deletes and expiry: a bounded per-table list of bulk changes (range, or a Bloom filter of the staged prefixes), checked lazily on a hit. Stamping the whole table would empty the cache at every import; probing at the commit would stall apply.
-- Way A: write_rows updates entries. Cheapest reads; an estimated 1 to 2 µs per commit on apply.
-- Way B: flush_slot updates entries, oldest slot first; reads merge the layers newer than the entry. Entries must lie on memtable boundaries, because a memtable's operand is cumulative. TableView needs each layer's last sequence. No cost on apply.
-- Memory: at a 4 GiB limit the block cache gets about 260 MB; worst-case reservations take the rest. Let the governor set capacity = 75% of the limit minus the recent peak of all other memory.
-- Overload: ColdReader::operation_permits and blocking_read_permits queue without a deadline. Refuse READs (not prefetches) with TRYAGAIN under an adaptive concurrency limit.
-- Tests: simulation/src/cached_reads.rs and check_cached_results in the store's tests use the result cache's API; make them repeat ordinary reads against the model. The checker's repeating reader fits as is. Three mutation patches need new targets.
+## The problem
+
+With 12 GB of data in 1,300 MiB, a follower's disk reads rose to 40,000/s within four minutes, for 37,500 tracking reads/s. It then fell
+44 s behind its load. Memory held 4 KiB pages where the job needs a shipment and its newest events, and each merge moved the hot rows to
+cold pages. [The result cache](read-path.md#the-result-cache) could not help: a write invalidated its entry, and it had 1/64 of the limit.
+
+## The design (eb348a0)
+
+An entry is a row, or the first rows of a prefix in one direction. The writer applies each write to it.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When may a reader fill? | If its view includes the last write to the entry's set | A stamp per shard: a cold read holds its view for a millisecond, in which most shards are written |
+| Imports | A Bloom filter of the staged keys, checked when an entry is next used | Probing a million keys at the commit would stall replay. Invalidating the table would empty the cache at every import |
+| Is an entry checked against a range delete? | It counts the changes that it has passed | Its sequence number. A commit's rows and its range delete share one, so the updated entry would look checked |
+| The index | Linear hashing over sets of 256 bytes | A fixed table for small rows is 4% of the capacity, resident from the start |
+| Rows that a lookup finds in a memtable | Not cached | A hot counter would cost an update per commit, and its entry would mostly be newer than the reader's view |
+| Scans with other bounds | Not cached | Paging through a large prefix would fill one set, all of which each write must check |
+
+## With data beyond memory
+
+Five 8-core VMs, `--shipments 56000000 --mix recent`, 40,000 commits/s with imports, `--memory-limit 1GiB` in a cgroup of 1,300 MiB. Each follower
+served 37,500 reads/s to a generator on its own VM. Two followers of one primary ran with and without the cache; without it, blocks got its
+memory. 2bc7889 ran on two more VMs, and started with 14 GB in place of 12. **One run each.**
+
+| Disk reads per tracking read, in minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | Windows with read p99 within 10 ms |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2bc7889 | 0.22 | 0.58 | 0.97 | 1.11 | 1.06 | 1.08 | | | | | Saturated, with a p99 of 44 s at the end |
+| Without the row cache | 0.20 | 0.38 | 0.61 | 0.65 | 0.92 | 1.04 | 1.23 | 1.45 | 1.29 | 0.84 | 60 of 60 |
+| With it | 0.14 | 0.27 | 0.43 | 0.47 | 0.62 | 0.75 | 0.89 | 1.04 | 0.97 | 0.66 | 60 of 60 |
+
+The figures divide the device's reads, those of merges included, by 37,500, so they understate the saturated node. **The cache alone saves 22 to 33%,
+and the target of 0.35 is missed.** The other two followers are void: their hosts withheld up to two cores.
+
+The cause is size. The cache had about 165 MB and hit 71%. These runs lack the last change of [Returning memory](#returning-memory), but a void follower with it had no more. Commit ids took 84 MB; memtables, imports, filters, log buffers and the heap's
+slack took the rest. These costs are nearly fixed, so a larger node should do better, but we have not measured one.
+
+The primary gained nothing visible: 6,000 to 15,000 disk reads/s, against 7,500 to 10,400 for 2bc7889. With four followers and its generator on the same VM, it
+passed 3 of 60 windows; their median commit p99 was 20 ms. The worst was 17 s, and we did not find why. 2bc7889 had one follower, and kept commit p99 within 10 ms in 30 of 41, so the two are not comparable.
+
+### A better policy would not help
+
+A model of the sets, with 16 million reads of that mix. Figures are the share of misses; with drift, 1,000 shipments per second become the most popular.
+
+| Policy | 120,000 shipments | With drift | 400,000 shipments | With drift |
+|---|---|---|---|---|
+| The most popular ones, as a bound | 19.9% | | 11.5% | |
+| Admit every miss | 25.8% | 25.6% | 15.6% | 15.8% |
+| **Admit the second miss** | 21.7% | 25.5% | 12.9% | 16.1% |
+| Admit the third miss | 20.7% | 27.8% | 13.2% | 18.6% |
+| Second miss, and use counts of up to 15 in steps of 3 | 20.8% | 25.2% | 12.9% | 16.0% |
+
+Direct I/O was not built. Moving 176 MiB from the page cache to the limit gave the row cache 40 MB, and no fewer disk reads, though on a void VM.
+
+## Returning memory
+
+The first version lost its cache at the first import and never regained it. One follower with `--memory-limit 768MiB`, 60,000 reads/s, 20,000 commits/s and an
+import every 20 to 25 s, in single runs on a busy machine. Each row includes those above it.
+
+| Change | Capacity of 210 MB that was left between the imports |
+|---|---|
+| None | 32 |
+| Shrinking evicts whole heap pages, the least used first | 62 to 77 |
+| Blocks no longer borrow what rows leave | 51. No gain was shown, but the split is simpler |
+| The governor also releases spare memtable pages while the caches are shrunk | 121 to 188 |
+| mimalloc without its 4 MiB pages | 175 to 208 |
+
+We first blamed the entries' fragmentation, but the process stayed as large with no entry at all. A dump of the heap showed 150 MB of buffers of 64 to 512 KiB
+in 350 MB of pages. `cargo install --git` ignores `.cargo/config.toml`, and so lacks the last row.
+
+## With data in memory
+
+Two followers of one primary ran eb348a0 and its parent, which has the result cache, at the same time on a busy machine. 2 million shipments; µs per read in four runs.
+
+| Load per follower | Threads | Row cache | Result cache |
+|---|---|---|---|
+| 37,500 reads/s beside 40,000 commits/s | I/O | 12.1, 19.9, 22.2, 11.4 | 12.9, 22.3, 24.2, 13.1 |
+| | Apply and insert | 5.2, 4.0, 4.0, 3.6 | 3.6, 2.7, 2.8, 2.2 |
+| | All | 21.9, 26.0, 28.6, 17.3 | 21.1, 28.9, 29.4, 17.9 |
+| 200,000 skewed reads/s | I/O | 5.5, 10.1, 6.2, 4.1 | 5.4, 10.4, 6.3, 4.1 |
+| 200,000 uniform reads/s | I/O | 7.1, 9.9, 6.3, 5.4 | 8.1, 10.4, 7.2, 5.5 |
+
+The result cache no longer pays, and is removed. Reads beside commits cost 6 to 13% less, and replay costs about 1.3 µs more per commit, so the sum hardly changes.
+**The target of 15 µs per read is missed**: most of a read at this rate is still its own wake-up. The effect on the peak commit rate was not measured.
+
+### Updating at the write, or at the flush
+
+The alternative updates entries when a memtable is flushed, and merges the memtables into every hit. We built a prototype that is right only for the ledger's writes,
+so it was not committed. Three followers of one primary ran the variants at once: 300,000 shipments with 10 events each, at a target of 40,000 commits/s and 37,500 reads/s
+per follower. The machine was saturated and reached neither, so only the differences count. Figures are µs per read in three runs.
+
+| Threads | At the write | At the flush | No row cache |
+|---|---|---|---|
+| I/O | 23.2, 22.1, 18.5 | 24.5, 22.9, 20.8 | 24.5, 23.1, 21.3 |
+| Apply and insert | 9.9, 11.4, 8.9 | 6.5, 7.4, 6.0 | 6.4, 7.5, 6.1 |
+| Flush | 1.3, 1.8, 1.6 | 2.6, 2.4, 3.2 | 1.4, 2.1, 1.7 |
+| Sum | 34.4, 35.3, 29.0 | 33.6, 32.7, 30.0 | 32.3, 32.7, 29.1 |
+
+The sums differ by no more than the runs do. Updating at the flush spares replay, but a hit then saves a reader almost nothing. It also needs flushes in order, and entries on
+memtable boundaries for operands. So updates stay at the write, as a task of their own beside the memtable's inserts. If replay becomes the limit, this is the first thing to revisit.
+
+## Overload (d0c619d)
+
+Cold reads queued without a limit. A fixed timeout would fail reads at every stall of the disk, and only after they had waited. So a node
+limits the pending cold reads by Little's law, and only once the queue has stood for 0.5 s.
+
+A follower with 20 GB and a disk capped at 15,000 requests/s got 28,000 uniform reads/s beside 20,000 commits/s, for 90 s. It served 14,200/s, with a p50 of 7.6 ms and
+a **p99 of 83 ms, where the target is 50**. We suspect that the cap pauses the disk for tens of milliseconds, and did not verify that. Lag was at most 28 ms in six samples.
+The runs rose from 14 to 18, so the run is too short to show that they level off.
+
+Reads that saturate the cores are not refused, because they wait in the sockets. One of the void followers reached a p99 of 9 s in that way.
+
+## Warm start
+
+Indexes and filters were loaded one file per merge step, so for seconds a read missed them in every run. Recovery now loads them. After `SIGKILL` and
+with the table files evicted from the page cache, under the load above, in one restart each on different VMs:
+
+| | Serving after | Read p99 in the first four seconds, ms |
+|---|---|---|
+| 2bc7889, 20 GB | 1.4 s | 611, 1,085, 1,327, 1,370 |
+| Now, 14 GB | 2.0 s | 6.8, 5.5, 6.4, 4.5 |
+| Now, on a VM that lost up to two cores to its host | 2.6 s | 367, 460, 426, 194 |
+
+The row cache starts empty. Saving its hottest keys would only move the same disk reads before the first request, so we did not build that.
+
+## Tests
+
+The simulation repeats a few reads in current and old views, and catches five planted bugs, which are the patches in `scripts/mutation-tests/` with `cache` in their names.
+`waybill-checker faults --seed 1` caught the two that we tried on it: the stale row, and the prefix that outlives its range delete.
