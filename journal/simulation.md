@@ -123,6 +123,8 @@ changes with the code.
 | `cut-at-quorum-lsn` | `Durability` |
 | `publish-before-witness` | `WitnessedBeforeExposure` |
 | `commit-with-too-few-syncs` | `NoFalseError`, and `commit_waits_for_the_last_of_its_followers` |
+| `keep-window-across-segments` | `NoFalseError` |
+| `skip-packed-frame-check` | `DamageDetected`, `NoFalseError` |
 | `replay-uncommitted-frames` | `FollowerPrefix`, and `recovery_replays_no_frame_that_lacks_its_quorum` |
 | `vote-for-shorter-log` | `Durability`, and `vote_goes_only_to_a_log_that_is_at_least_as_advanced` |
 

@@ -42,6 +42,7 @@ trap 'rm -rf "$copy"' EXIT
 cp -r Cargo.toml Cargo.lock crates "$copy"
 cd "$copy"
 git init --quiet
+git add --all
 
 run_tests() {
     cargo test --locked --package waybill-simulation --test seeds "$@" >output.log 2>&1
@@ -77,5 +78,5 @@ for name in "${names[@]}"; do
         exit_with_output "the tests fail with $name.patch, but no check reports a violation"
     check_directed_test "$name" FAILED || exit_with_output "the directed test misses $name.patch"
     printf '%-32s caught by %s\n' "$name" "$checks"
-    apply_patch "$name" --reverse
+    git checkout --quiet -- crates
 done
