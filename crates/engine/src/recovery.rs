@@ -3,10 +3,9 @@
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 use std::sync::{Arc, LazyLock, mpsc};
-use std::time::Duration;
 use std::{iter, thread};
 
-use waybill_store::{Store, create_store, prepare_spare_page, read_checkpoint};
+use waybill_store::{Store, create_store, read_checkpoint};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::{
     CursorError, DatabaseId, FrameBatch, LogCursor, LogPosition, Lsn, OpenedLog, create_log,
@@ -26,9 +25,8 @@ pub const STORE_DIRECTORY_NAME: &str = "store";
 
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
 const READ_AHEAD_BATCH_COUNT: usize = 4;
-/// A shorter log is replayed without helper threads, and so deterministically.
+/// A shorter log is read on the thread that replays it, and so deterministically.
 const MIN_PARALLEL_REPLAY_BYTES: u64 = 16 << 20;
-const MAX_PAGE_THREAD_COUNT: usize = 6;
 
 /// Creates the log and the store of an empty database in `directory`.
 pub fn create_database(
@@ -171,9 +169,7 @@ fn replay_log(
         thread::scope(|scope| {
             scope.spawn(|| LazyLock::force(&file_removal));
             scope.spawn(move || { batches }.try_for_each(|batch| sender.send(batch)));
-            run_with_page_supply(options.get_memory_plan().get_page_reserve_bytes(), || {
-                receiver.into_iter().try_for_each(&mut replay_batch)
-            })
+            receiver.into_iter().try_for_each(&mut replay_batch)
         })?;
     }
     file_removal.clone()?;
@@ -213,25 +209,5 @@ fn read_batches(
             CursorError::Storage(error) => error,
             CursorError::Truncated => unreachable!("nothing truncates the log during recovery"),
         }))
-    })
-}
-
-/// Runs `task` while other threads fault in the memory of its memtables. In a new process on a
-/// virtual machine, those faults can take twice as long as the replay itself.
-fn run_with_page_supply<T>(reserve_bytes: usize, task: impl FnOnce() -> T) -> T {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    thread::scope(|scope| {
-        let task_guard = Arc::new(());
-        for _ in 0..(core_count / 2).min(MAX_PAGE_THREAD_COUNT) {
-            let task_guard = Arc::downgrade(&task_guard);
-            scope.spawn(move || {
-                while task_guard.strong_count() > 0 {
-                    if !prepare_spare_page(reserve_bytes) {
-                        thread::sleep(Duration::from_millis(1));
-                    }
-                }
-            });
-        }
-        task()
     })
 }
