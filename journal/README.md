@@ -19,6 +19,8 @@ current ones.
 | | [Serial stage](serial-stage.md) | What does a commit cost the primary, and what must be serial? |
 | | [Commit ids](commit-ids.md) | How is a repeated id found without a row for each? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
+| | [Parallel apply](parallel-apply.md) | How does replay keep up, and stay out of a commit's latency? |
+| | [Read-your-writes](read-your-writes.md) | When does a follower sync? |
 | | [Chain staging](chain-staging.md) | Where does an import wait for its commit? |
 | | [Import pacing](import-pacing.md) | How fast may an import run beside commits? |
 | Storage | [State store](state-store.md) | Our own files or RocksDB? |

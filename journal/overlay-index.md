@@ -86,7 +86,7 @@ commit, median (worst), at a load average of 40:
 
 A second memtable run gave 2,081, 1,856 and 2,375. A group is only 200 µs of work, and waking threads
 on a busy machine costs as much as they save. Apply stays serial. An idle machine was not measured
-and would favor threads more. One thread is slower here than the sum above; the five tables now
+and would favor threads more, as [a later round](parallel-apply.md) found. One thread is slower here than the sum above; the five tables now
 share its cache, and this is elapsed time.
 
 ## What each part gains

@@ -34,4 +34,4 @@ only if the lock is free and the log still lists the segment.
 
 ## Not done
 
-The bulk pacer is still process-wide. Staging no longer needs the store's writer, but still runs on the apply thread.
+The bulk pacer is still process-wide.

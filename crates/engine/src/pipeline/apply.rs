@@ -14,7 +14,6 @@ use waybill_wal::{FRAME_HEADER_BYTES, FrameBatch, Lsn, MAX_PAYLOAD_BYTES};
 
 use super::publish::ReplayedStep;
 use crate::replay::Replayer;
-use crate::runtime::policy::MAX_INLINE_BYTES;
 use crate::{Database, DiskLevel, Stage, StepResult, View};
 
 /// The frames of one step. A backlog is published, and its replies are released, in parts of this size.
@@ -49,7 +48,7 @@ impl Applier {
         ReplayedStep {
             last_lsn,
             commit_id_expiry_lsn,
-            frame_bytes: count_frame_bytes(batches),
+            frame_bytes: batches.iter().map(|batch| batch.get_length() as u64).sum(),
             view_senders: reached_requests.map(|request| request.1).collect(),
             publication: if begins_checkpoint {
                 self.replayer.prepare_checkpoint()
@@ -86,19 +85,14 @@ impl Database {
         Ok(receiver)
     }
 
-    /// Lets the apply stage begin with a group that is about to be written. If the group is too small
-    /// to pay for a wake-up, that is left to the end of the write.
-    pub(super) fn begin_replay(&self, group: &[FrameBatch]) {
+    /// Lets the apply stage take a group that is about to be written. The caller wakes it after the write.
+    pub(super) fn offer_group(&self, group: &[FrameBatch]) {
         let pipeline = &self.pipeline;
         let end_lsn = group.last().map(|batch| batch.get_last().lsn);
         pipeline.group_end_lsns.lock().extend(end_lsn);
         let mut gate = pipeline.gate.lock();
         gate.hold(group.iter().filter(|batch| !batch.is_empty()).cloned());
-        let has_released = pipeline.release_frames(&mut gate);
-        drop(gate);
-        if has_released && count_frame_bytes(group) > MAX_INLINE_BYTES {
-            self.signals.wake_stage(Stage::Apply);
-        }
+        pipeline.release_frames(&mut gate);
     }
 
     pub(crate) fn run_apply(&self) -> Result<StepResult, StorageError> {
@@ -184,8 +178,4 @@ impl Database {
         let mut lsns = [&durable_lsn].into_iter().chain(&*end_lsns).copied();
         lsns.find(|&lsn| lsn > replayed_lsn).unwrap_or(replayed_lsn)
     }
-}
-
-fn count_frame_bytes(batches: &[FrameBatch]) -> u64 {
-    batches.iter().map(|batch| batch.get_length() as u64).sum()
 }

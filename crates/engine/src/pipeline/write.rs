@@ -34,7 +34,7 @@ impl Database {
             usize::MAX
         });
         let start_time = self.clock.get_monotonic_time();
-        self.begin_replay(&batches);
+        self.offer_group(&batches);
         let write = writer.begin_group(&batches)?;
         let io_start_time = self.clock.get_monotonic_time();
         let finished = MutexGuard::unlocked(&mut writer, || write.run());
