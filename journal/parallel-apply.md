@@ -43,8 +43,9 @@ replay would have to stop until everything is witnessed. A step ends with its gr
 Alone, this shows no gain at 300,000 commits/s (the second row above, which also lacks the old threads). We kept it because the helpers' gain was measured on top of it,
 and because it takes the replies off the apply thread. It was not measured apart at lower rates.
 
-**Wrong guess:** waking the apply thread at the start of a write would cut latency. It changed nothing, and is removed. Under load the thread is awake
-from the previous group and takes the next one anyway. At a low rate, the witness hides the replay.
+**Wrong guess:** waking the apply thread at the start of a write would cut latency. On the primary it changed nothing, and is removed. Under load the thread is awake
+from the previous group and takes the next one anyway. At a low rate, the witness hides the replay. An asynchronous follower, whose thread sleeps between large groups, keeps
+the wake-up, with which all its figures were measured.
 
 ## Dividing one table
 
@@ -56,8 +57,9 @@ from the previous group and takes the next one anyway. At a low rate, the witnes
 
 Nodes are never merged, so a leaf's lower bound stays one. Each batch is cut at the bounds nearest to the quantiles of 32 of its keys. A partition owns its leaves
 and a lane of the arena, and descends the branches as a reader does. It builds the halves of a full leaf without a lock, and takes one only to put them into the parent.
-Ascending keys all go to the last leaf and do not spread, but they cost half as much. The ledger's tables are of equal size and are rarely divided, so
-**the gain for one busy table is not measured**, only its correctness. Miri was not available for the new concurrent tests.
+Ascending keys all go to the last leaf and do not spread, but they cost half as much. The ledger's tables are of equal size and are rarely divided.
+With `--shape replace`, which writes one table, the apply thread took 0.83 and 0.90 µs per commit against 1.36 and 1.32 without helpers. That was on an overloaded machine,
+where the runs with helpers reached lower rates (50,000 and 46,000 against 53,000 and 64,000 commits/s), so **a gain in throughput is not shown**. Miri was not available for the new concurrent tests.
 
 ## The threads
 

@@ -92,7 +92,12 @@ impl Database {
         pipeline.group_end_lsns.lock().extend(end_lsn);
         let mut gate = pipeline.gate.lock();
         gate.hold(group.iter().filter(|batch| !batch.is_empty()).cloned());
-        pipeline.release_frames(&mut gate);
+        let has_released = pipeline.release_frames(&mut gate);
+        drop(gate);
+        // After the pause of an asynchronous follower, the thread sleeps and the group is large.
+        if has_released && !self.is_sync_awaited() {
+            self.signals.wake_stage(Stage::Apply);
+        }
     }
 
     pub(crate) fn run_apply(&self) -> Result<StepResult, StorageError> {
