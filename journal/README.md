@@ -31,6 +31,7 @@ current ones.
 | | [Packed entries](packed-entries.md) | How do keys, versions, filters and indexes get smaller? |
 | | [Memory plan](memory-plan.md) | How do the caches get most of the limit? |
 | | [Table compression](table-compression.md) | Which codec shrinks text without slowing lookups? |
+| | [Cliffs](store-cliffs.md) | What made many tables and a replaced prefix slow? |
 | | [Back-pressure](back-pressure.md) | Why did commits stop for 0.5 s at peak? |
 | | [Expiry](expiry.md) | How do old rows disappear equally on all nodes? |
 | | [Compaction](compaction.md) | Which runs are merged, and what does that cost reads? |

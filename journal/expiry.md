@@ -37,3 +37,23 @@ The first version of that lookup ignored the range tombstones among the merge's 
 
 An expired run can also hold the base of a live patch. Files count their operands; if a newer run has any, the expired runs are
 filtered against it instead of being removed unread.
+
+## Disk use
+
+The oldest run is removed only once its newest row has expired, so the table holds up to one run of expired rows. With runs of up to a third of the table that is
+1.5 times the live rows, before the 13% that the file format adds to these rows and the spare files.
+
+`retention.py age --value-bytes 900 --rate 40000` for 60 s at `--memory-limit 512MiB`, one run each. The sizes are the peaks of the last 20 to 30 s, over the live keys and values.
+
+| Largest run | Live, MB | Table files | The directory, with spares and merges | Write amplification |
+|---|--:|--:|--:|--:|
+| A third | 302 | 1.65 | 1.71 | 2.0 |
+| A fifth | 302 | 1.19 | 1.41 | 1.1 |
+| A fifth | 550 | 1.37 | 1.44 | 1.9 |
+| **A sixth, and a ratio of 2.5 near that size** | 302 | 1.40 | 1.44 | 2.0 |
+| **The same** | 550 | 1.37 | 1.39 | 2.0 |
+
+A lower limit alone leaves runs unmerged where the regular ratio would exceed it: up to 54 in the policy's simulation of 9 GB. With the lower ratio there are at most 27,
+for a write amplification of 3.1 in place of 2.9.
+
+**A false alarm.** The script's first run reported a missing row. It had expired `BEFORE` the LSN of the oldest live commit, whose rows are in earlier frames and so have lower versions.

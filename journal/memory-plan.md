@@ -29,3 +29,12 @@ These are computed from the shares.
 
 Other budgets gave the simulation other schedules, and one seed found a step of the sequencer that had input without a wake-up. The commit of an import waits until the import
 is staged. It was admitted again in every step, and moved to the backlog once its prefetch had become too old, which depends on no event. It now stays deferred.
+
+## Peak memory
+
+The ledger load with one follower, 40,000 commits/s, 40,000 reads/s and an import every 20 s, for 40 s, with the row cache:
+
+| Limit, MiB | Primary | Follower |
+|--:|--:|--:|
+| 512 | 423 | 408 |
+| 1,024 | 811 | 856 |

@@ -24,7 +24,9 @@ const MAX_SHORT_RUN_FILE_COUNT: u64 = 16;
 const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
 /// The size limit of a merge in a table that expires, as a divisor of the table's size. A run is
 /// removed only once its newest row has expired.
-const EXPIRING_RUN_DIVISOR: u64 = 3;
+const EXPIRING_RUN_DIVISOR: u64 = 6;
+/// A merge that nearly reaches that limit needs only this ratio, because no wider one is allowed.
+const FINAL_MERGE_RATIO: f64 = 2.5;
 
 /// Whether commits need the disk, which decides how eagerly runs are merged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,8 +82,9 @@ pub(crate) fn choose_merge(
 ) -> Option<Range<usize>> {
     let max_bytes = get_max_merge_bytes(table, options);
     let is_due = |merge: &Candidate| {
+        let is_final = merge.total_bytes >= max_bytes / 4 * 3 && merge.has_ratio(FINAL_MERGE_RATIO);
         merge.total_bytes <= options.file_bytes / 64
-            || (merge.has_ratio(get_required_ratio(merge, table, options))
+            || ((is_final || merge.has_ratio(get_required_ratio(merge, table, options)))
                 && merge.total_bytes <= max_bytes)
     };
     let range = find_widest_range(lengths, is_due);

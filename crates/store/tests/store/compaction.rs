@@ -221,9 +221,10 @@ fn expired_runs_are_removed_and_live_rows_are_kept() {
         let statistics = fixture.get_table_statistics();
         match round <= 40 {
             true => live_bytes = statistics.file_bytes,
-            false => assert!(statistics.file_bytes < live_bytes * 3 / 2),
+            false => assert!(statistics.file_bytes < live_bytes * 6 / 5),
         }
-        assert!(statistics.run_count <= 16);
+        // The first merge needs three runs that together are at most a sixth of the table.
+        assert!(statistics.run_count < 3 * 6);
         let mut rows = scan_table(&fixture.store.get_view(), TABLE).unwrap();
         rows.retain(|(_, version, _)| *version >= expiry_lsn);
         assert_eq!(rows.len() as u64, (round + 1).min(41) * 200);
