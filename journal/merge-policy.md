@@ -78,3 +78,9 @@ The commit "Take larger checkpoints" raises memtables from 192 to 305 MiB under 
 
 That the pressure could simply scale with the new limit of 64 runs. Merges then stayed paced through a bulk load, which ended with 136 and 80 runs in two tries. With the earlier slope it ended with 32 and 29.
 A merge of 30 long runs would in turn have throttled commits for hours although it is on time, so a long run counts as an eighth.
+
+## Starved tables
+
+With writes across 4,000 tables, a commit stalled for 26 to 48 s, and we suspected the new ratio. But tables that small are merged after every flush, whatever the ratio. The merge with the least input went first, which
+was that of a table with two runs. Tables with many runs waited until their backlog stopped the writer, and then all of them had to be merged. Ordering by input per removed run gave a slowest commit of 3.3 s in place of 26,
+and 8.5 MB/s in place of 4.4, in one run each. The stall is still too long.

@@ -55,7 +55,8 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Claims the jobs for one step. Those with the least input go first, so that a large merge never delays a small one.
+    /// Claims the jobs for one step. Those with the least input per removed run go first, so that a
+    /// large merge never delays a small one, and the small tables with the most runs do not starve.
     pub fn claim_jobs(
         &mut self,
         tables: &DurableTables,
@@ -65,7 +66,7 @@ impl Scheduler {
         let tables = tables.iter();
         let jobs = tables.flat_map(|(&id, table)| self.list_jobs(id, table, conditions, options));
         let mut jobs = Vec::from_iter(jobs);
-        jobs.sort_by_cached_key(Job::get_input_bytes);
+        jobs.sort_by_cached_key(|job| job.get_input_bytes() / (job.runs.len() as u64 - 1).max(1));
         let sizes = jobs.iter().map(Job::get_input_bytes);
         jobs.truncate(get_batch_length(sizes, options.get_batch_bytes()));
         let runs = jobs.iter().flat_map(|job| &job.runs);
