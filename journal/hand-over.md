@@ -88,7 +88,8 @@ primary. A follower that was far behind before stays out. A lone follower cannot
 
 [The manual](../docs/failover.md#figures) has the table. It comes from three clusters, with `--window-ms 500`, 1,000,000 shipments and events 6 to 34 s
 apart. A trial's figure is the slowest request until the next event, or for 12 s, so it includes imports and the return of the node. The slow
-disks and the column for 70,000 commits/s ran the final trigger; the other rows ran `e50329b`.
+disks, the follower that is cut off and the column for 70,000 commits/s ran the final trigger; the other rows ran `e50329b`. The run that cut off
+the primary was ended early, and so has no check of its answers.
 
 | Goal | Result at 40,000 commits/s |
 |---|---|
