@@ -108,7 +108,8 @@ managed about 85,000 as the primary, so the backlog grew to 34 s. The election k
 
 **Needless elections.** A closed loop with imports, 1% packet loss and 10 ms of jitter on each node, and one voter 80 ms away, ran at 147,000 commits/s
 without an election or a probe. After 13 minutes it had filled the disks, and the primary resigned for that. The distant voter could not receive the log
-at that rate, and started a new re-seed about every 70 s.
+at that rate, and started a new re-seed about every 70 s. A second run, with the final trigger and `--shape any-column`, had neither in 16 minutes
+at 181,000 commits/s.
 
 ## Tests
 
