@@ -644,3 +644,39 @@ Two cases lost their coverage in these tests:
 
 The eight faults (181,641 commits), all default failover faults and 96 random faults (160,108 commits) gave no violation.
 Of all 44 reproductions, 42 pass, and the two above fail as described. `old-disks` still stops at seed 220.
+
+## Check of the row cache, patches and packed files
+
+### Runs at 1200c03
+
+| Run, on release builds | Size | Result |
+|---|---|---|
+| `faults --seed 1700 --scale 0.15` | 135 faults, 328,343 commits | No violation |
+| `failover --seed 1700`, k = 0 and k = 2; `chain-crash` | 32 kinds of fault; 418,273 commits in all | No violation |
+| Three separate machines, k = 0, 512 MiB | 3 power losses of all and 2 of one; 1.1 million commits | No violation |
+| Five separate machines, k = 2, 512 MiB | 5 power losses of all and 2 of one, 8 partitions; 1.2 million commits | No violation |
+| A second model: updates, merging imports, expiry, range deletes, resent ids, and an upgrade and a backup from 2bc7889 | 4 runs, 1.2 million commits | No violation |
+
+The first two rows also passed at e50329b and ee93ce5, and at ee93ce5 with 4 ms added to each sync.
+
+### Findings
+
+The second model mixes `TABLE.EXPIRE` with merging imports and updates of large rows, over tens of thousands of keys.
+It found two defects that the checker and the simulation had missed. Both also reproduce on one node, without a fault.
+
+- **A merge [revived an expired row](bugs.md#a-merge-revived-an-expired-row)** in 3 of 8 runs. cebf8f1 fixes it.
+- **A live row loses the columns of its base,** in 1 of about 20 later runs, and still at 1200c03. Update a large row, expire, import `PUTIFABSENT` for it,
+  and let those runs merge. Then expire up to the update, let the oldest run merge, update again and restart. By reading: the first merge writes
+  a whole row, the second purges the base, and the lookup of the next patch skips the whole row's run, whose `min_version` is above the base.
+- **A rolled-back asynchronous primary still misses a new follower** if the only follower that its disk knows was removed and returns, has an empty
+  disk, or has moved and left its address to the new one. It reuses an LSN, and both halt once the new follower connects. Promise 6 does not state this limit.
+- `old-disks` seeds 6000689 and 6001144, of 2,000 at cebf8f1, make no progress, because a lost node id stays a voter.
+
+### Review of changed tests
+
+No check of data was weakened. Three changes check less of availability:
+
+- **A run that waits for a lost node** (4ae2aa6, e881458) ends before its final convergence check. The condition matches status messages, and does not
+  compute whether a quorum remains. The tests allow 5% of their seeds to end so, and 11 of 2,000 did.
+- **Clones** (a2f8483) get no accompanying faults if the command line has k = 0, even after k was raised.
+- **The rolling restart** (1f92678) no longer requires that a killed synchronous primary wins again. Its count of commits and its term are as exact as before.
