@@ -655,7 +655,7 @@ Of all 44 reproductions, 42 pass, and the two above fail as described. `old-disk
 | `failover --seed 1700`, k = 0 and k = 2; `chain-crash` | 32 kinds of fault; 418,273 commits in all | No violation |
 | Three separate machines, k = 0, 512 MiB | 3 power losses of all and 2 of one; 1.1 million commits | No violation |
 | Five separate machines, k = 2, 512 MiB | 5 power losses of all and 2 of one, 8 partitions; 1.2 million commits | No violation |
-| A second model: updates, merging imports, expiry, range deletes, resent ids, and an upgrade and a backup from 2bc7889 | 4 runs, 1.2 million commits | No violation |
+| A second model: updates, merging imports, expiry, range deletes, resent ids, and an upgrade and a backup from 2bc7889 | 6 runs, 2.1 million commits | No violation |
 
 The first two rows also passed at e50329b and ee93ce5, and at ee93ce5 with 4 ms added to each sync.
 
@@ -664,8 +664,8 @@ The first two rows also passed at e50329b and ee93ce5, and at ee93ce5 with 4 ms 
 The second model mixes `TABLE.EXPIRE` with merging imports and updates of large rows, over tens of thousands of keys.
 It found two defects that the checker and the simulation had missed. Both also reproduce on one node, without a fault.
 
-- **A merge [revived an expired row](bugs.md#a-merge-revived-an-expired-row)** in 3 of 8 runs. cebf8f1 fixes it.
-- **A live row loses the columns of its base,** in 1 of about 20 later runs, and still at 1200c03. Update a large row, expire, import `PUTIFABSENT` for it,
+- **A merge [revived an expired row](bugs.md#a-merge-revived-an-expired-row)** in 3 of 9 runs. cebf8f1 fixes it.
+- **A live row loses the columns of its base,** in 1 of 22 later runs, and still at 1200c03. Update a large row, expire, import `PUTIFABSENT` for it,
   and let those runs merge. Then expire up to the update, let the oldest run merge, update again and restart. By reading: the first merge writes
   a whole row, the second purges the base, and the lookup of the next patch skips the whole row's run, whose `min_version` is above the base.
 - **A rolled-back asynchronous primary still misses a new follower** if the only follower that its disk knows was removed and returns, has an empty
