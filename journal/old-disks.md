@@ -78,6 +78,10 @@ The cost is that it waits while all earlier ones are down, unless it has the add
 | Each member has a stream from the primary | The only member was a leaf whose relay waited for that leaf: 3 of 1,600 seeds | The primary also sends the set in its calls |
 | Such a leaf could be kept from returning to its relay | It also gets there by a restart | Removed again |
 
+An independent check still hid a follower from an old disk that knew only one member, which the operator had since removed or replaced at its
+address, and then started again. That member truthfully reports that it knows no other. Making a member that has moved wait for its old address
+would close the second case, but then each restart of a cluster with changing addresses would need the override. Both remain, as a stated limit.
+
 ## Clusters that rightly wait
 
 About 1% of the `old-disks` seeds (15 of 1,600), 1 of 1,500 `failover` seeds and none of 1,500 `transitions` seeds end with a cluster that needs an
