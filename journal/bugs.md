@@ -480,3 +480,16 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Cause:** the layers were operand, marker, operand, marker, expired row, and a merge took the first three. It looked the row up on its own, so the lower marker never reached the lower operand. A restart between two imports is enough for a second marker.
 - **Fix:** the merge folds each older run into its operand, with that run's marker.
 - **Test:** `merge_across_one_expiry_marker_honors_a_marker_below_its_inputs`. The model tests had never built these layers.
+
+## A patch lost its row after an expiry
+
+- **Symptom:** a live row had only the columns of its last update, on one node and without a fault. An independent model hit it in 1 of 22 runs.
+- **Cause:** a merge across an expiry marker completed a patch into a whole row, so the bottom merge purged the expired base. The next patch still named that base, and its lookup skipped every run with later versions only.
+- **Fix:** a lookup skips no run that has a marker.
+- **Test:** `patch_finds_the_row_that_a_merge_completed_before_its_base_was_purged`. The store's model test has no operator with base versions, so it cannot find this kind.
+
+## A restart or a switchover took an extra term
+
+- **Symptom:** the rolling restart ended in a later term in 17 of 96 runs on a busy machine.
+- **Causes:** a voter did not wait for a better one that was already a candidate, so the vote split. And a paused primary learned the term of a switchover from a survey before the ballot arrived, and then could not vote in it.
+- **Fix (8064964):** voters without a pre-vote count in the order of candidates, and a paused primary ignores the terms of followers. The test then failed in 1 of 120 runs, because another voter had rightly replaced the killed primary. It now allows that, and passed 120 of 120.

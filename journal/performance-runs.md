@@ -145,3 +145,27 @@ benchmarks/peers/compare.py /var/tmp/comparison --systems waybill --label baseli
 
 [benchmarks/peers](../benchmarks/peers/README.md) defines the figures and the peers' settings.
 [comparison.csv](data/comparison.csv) has every run.
+
+## Format version 2, the row cache and the new pipeline
+
+`compare.py`, five nodes on one disk, three alternating runs of 2bc7889 and b132da4, in the order in which they ran. Both got the same generators.
+The host withheld at most 0.7% of the CPU time in the ledger loads of 2bc7889. In those of b132da4 at 100,000/s it withheld 2.5, 5.3 and 8.5%, and at
+150,000/s 0.1, 2.2 and 7.6%. That may be chance, or more wake-ups of idle CPUs; it was not investigated.
+
+| Figure | 2bc7889 | b132da4 |
+|---|---|---|
+| Worst window's commit p99 at 40,000/s, ms | 6.2, 5.9, 7.0 | 6.6, 10.1, 8.2 |
+| At 100,000/s | 6.4, 13.9, 18.0 | 10.2, 13.5, 16.0 |
+| At 150,000/s | 1,030, 72, 1,300 | 7.7, 20.1, 462 |
+| Bytes per commit at 100,000/s | 6,810, 6,440, 6,690 | 3,650, 3,610, 3,600 |
+| Primary's CPU per commit there, µs | 39.5, 39.4, 44.2 | 43.7, 44.6, 41.1 |
+| Peak with 16 in flight, thousands/s | 382, 380, 340 | 409, 336, 340 |
+| Peak with 1 in flight | 128, 120, 103 | 128, 109, 111 |
+| Peak reads | 1,651, 1,508, 1,266 | 1,418, 1,054, 1,146 |
+| Follower's CPU per read there, µs | 9.0, 9.6, 10.6 | 11.6, 14.5, 13.1 |
+| Import beside 40,000/s, s | 4.5, 2.3, 3.7 | 2.5, 3.0, 3.0 |
+| Idle median, ms; two durable writes alone | 1.09, 1.32, 1.48; 0.41, 0.52, 0.69 | 1.55, 1.92, 1.81; 0.62, 0.76, 0.72 |
+
+The bytes fell by 46%, and 150,000/s no longer falls behind on a quiet host. The rest is no gain: a read in memory costs about 30% more CPU, and a commit at
+peak 25% more. Likely causes, none of them measured alone here: a hit in the row cache still encodes the reply, which the result cache had stored; and
+speculation and the insert threads spend CPU time to shorten the serial stages.

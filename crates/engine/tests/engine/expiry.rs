@@ -2,7 +2,7 @@
 
 use waybill_engine::Stage;
 
-use crate::harness::Primary;
+use crate::harness::{Primary, generate_puts};
 
 #[test]
 fn age_is_that_of_the_last_write_also_after_a_restart() {
@@ -84,4 +84,36 @@ fn invalid_expiry_deletes_nothing() {
         assert!(reply.starts_with(expected), "{reply}");
     }
     assert_eq!(primary.list_rows(), ["a=1"]);
+}
+
+#[test]
+fn patch_finds_the_row_that_a_merge_completed_before_its_base_was_purged() {
+    let primary = Primary::create();
+    let write_run = |prefix: &str, row_count| {
+        primary.commit(&format!("COMMIT - {}", generate_puts(prefix, row_count)));
+        primary.take_checkpoint();
+    };
+    let text = "x".repeat(2000);
+    let base_lsn = primary.commit(&format!("COMMIT - PUT t a 2 n 0 s {text}"));
+    // A long run keeps the base out of the merge across the marker.
+    for index in 0..64 {
+        primary.commit(&format!(
+            "COMMIT - {}",
+            generate_puts(&format!("long{index}/"), 900)
+        ));
+    }
+    primary.take_checkpoint();
+    let patch_lsn = primary.commit("COMMIT - INCR t a n 1");
+    primary.take_checkpoint();
+    primary.commit(&format!("TABLE.EXPIRE - t BEFORE {base_lsn}"));
+    let import_id = primary.stage_import("PUTIFABSENT t a 0");
+    primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    (0..16).for_each(|index| write_run(&format!("short{index}/"), 1));
+    primary.commit(&format!("TABLE.EXPIRE - t BEFORE {patch_lsn}"));
+    primary.take_checkpoint();
+    primary.commit("COMMIT - INCR t a n 1");
+
+    let primary = primary.restart_after_power_loss();
+    primary.commit(&format!("COMMIT - REQUIRE t a s EQ {text} INCR t a n 1"));
+    assert_eq!(primary.list_rows()[0], format!("a=3,{text}"));
 }
