@@ -6,9 +6,9 @@ At a fixed 100,000 commits/s a commit cost the primary 43 µs, three times its c
 with cores idle, and logging [patches](operands.md) had added to its work. The targets were 20 µs in total, under 1 µs in the sequencer,
 and 1.6 times the peak of `2bc7889`. **All three were missed.**
 
-The figures are from two sessions on quiet 32-core hosts: a primary without followers, on the disk, three alternating runs of 2 to 3 s each,
+The figures are from two series on quiet 32-core hosts: a primary without followers, on the disk, three alternating runs of 2 to 3 s each,
 with each mechanism behind a temporary switch. `benchmarks/measure-costs.py` gives the CPU time of each thread. Runs that short leave out merges.
-The second session, which is meant unless the first is named, also had the standing helper threads of the apply stage.
+The second series, which is meant unless the first is named, also had the standing helper threads of the apply stage.
 
 ## The peak
 
@@ -31,7 +31,7 @@ change since the prefetch discards the speculation. A property test compares the
 
 Hashing stayed in the sequencer: it is 2% of that thread, and the hashed header holds the commit's time.
 
-**Wrong guess:** we expected execution to be most of the sequencer's time. In the first session, with 200,000 shipments, speculation gained
+**Wrong guess:** we expected execution to be most of the sequencer's time. In the first series, with 200,000 shipments, speculation gained
 nothing at the peak (1.74, 1.69, 1.79 µs against 2.72, 1.75, 1.80). Over half of what remained was cache misses in the recent writes, whose
 lookup read five places in turn. One bucket array and contiguous records, prefetched for a whole batch, cut the sequencer from 2.49, 2.28
 and 2.22 µs to 1.77, 1.73 and 1.72 (alternating, on a busy machine). Still untried: keeping the batch alive instead of copying its rows into that table.
@@ -58,7 +58,7 @@ cores the same load costs far less, so this figure overstates what a node needs.
 makes the next write store a new one, and ext4 without a journal then writes the inode in every sync. In a C loop, a durable write took
 391 and 250 µs alone, 506 and 336 after `stat`, and 366 and 275 after a `statx` that asks for no such time.
 
-**One wake-up per I/O thread and group** gave 43.8, 38.8 and 40.5 µs against 42.3, 48.3 and 48.6 (first session). The ranges overlap.
+**One wake-up per I/O thread and group** gave 43.8, 38.8 and 40.5 µs against 42.3, 48.3 and 48.6 (first series). The ranges overlap.
 
 **Fewer active I/O threads.** f27fe11 moves connections between the runtimes of the threads as the load changes; 5adfe67 removes it.
 Aiming at 45% utilization gained nothing. Aiming at 65% gave the figures above, and cut a follower's CPU time per read from 60 to 54 µs at 200,000 commits/s.
@@ -69,7 +69,7 @@ It then adds a thread only above 92%, so a closed loop that starts after a quiet
 
 ## Mechanisms that were turned off
 
-From the first session. None was deleted.
+From the first series. None was deleted.
 
 | Off | Result | Verdict |
 |---|---|---|
@@ -81,7 +81,7 @@ From the first session. None was deleted.
 
 ## Isolation
 
-Commit p99 in ms, first session:
+Commit p99 in ms, first series:
 
 | Beside | Commits/s | p99 |
 |---|---|---|

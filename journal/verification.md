@@ -668,6 +668,7 @@ It found two defects that the checker and the simulation had missed. Both also r
 - **A live row loses the columns of its base,** in 1 of 22 later runs, and still at 1200c03. Update a large row, expire, import `PUTIFABSENT` for it,
   and let those runs merge. Then expire up to the update, let the oldest run merge, update again and restart. By reading: the first merge writes
   a whole row, the second purges the base, and the lookup of the next patch skips the whole row's run, whose `min_version` is above the base.
+  [That is fixed](bugs.md#a-patch-lost-its-row-after-an-expiry), and six further runs of the model, with 1.65 million commits, found nothing.
 - **A rolled-back asynchronous primary still misses a new follower** if the only follower that its disk knows was removed and returns, has an empty
   disk, or has moved and left its address to the new one. It reuses an LSN, and both halt once the new follower connects. Promise 6 now states this limit.
 - `old-disks` seeds 6000689 and 6001144, of 2,000 at cebf8f1, make no progress, because a lost node id stays a voter.
