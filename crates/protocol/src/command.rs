@@ -135,6 +135,7 @@ pub enum Command<'a> {
     },
     RemoveMember {
         name: &'a [u8],
+        is_lost: bool,
     },
     SetSyncFollowers {
         count: u8,
@@ -269,6 +270,7 @@ impl<'a> Command<'a> {
             },
             b"CLUSTER.REMOVE" => Self::RemoveMember {
                 name: arguments.take_bytes("node")?,
+                is_lost: arguments.take_if_keyword("LOST"),
             },
             b"CLUSTER.SYNC" => Self::SetSyncFollowers {
                 count: arguments.take_number("count")?,

@@ -79,14 +79,20 @@ fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
 }
 
 /// Returns for whom `follower` waits, unless an earlier follower has stored a set that names it.
-fn describe_announcement_wait(record: &NodeRecord, follower: &Peer) -> Option<String> {
-    record.unannounced_ids.contains(&follower.node_id).then(|| {
+/// A synchronous primary needs no set while a member can vote, as its old disk must be elected.
+fn describe_announcement_wait(
+    database: &Database,
+    record: &NodeRecord,
+    follower: &Peer,
+) -> Option<String> {
+    let needs_set = !database.is_synchronous() || record.is_standalone;
+    (needs_set && record.unannounced_ids.contains(&follower.node_id)).then(|| {
         let members = record.list_announced_followers();
         let addresses: Vec<&str> = members.map(|peer| &*peer.address).collect();
         format!(
             "the primary accepts a new follower once one of {} has recorded it, so that an old \
-             disk of the primary cannot overlook it; run `waybill member remove` for those that \
-             are lost",
+             disk of the primary cannot overlook it; run `waybill member remove --lost` for those \
+             whose disks never run again",
             addresses.join(", ")
         )
     })
@@ -218,8 +224,8 @@ impl NodeState {
                     record.add_follower(follower);
                 }
             })?;
-            if !source.database.is_synchronous()
-                && let Some(wait) = describe_announcement_wait(&self.get_record(), follower)
+            if let Some(wait) =
+                describe_announcement_wait(&source.database, &self.get_record(), follower)
             {
                 return postpone(&wait);
             }
@@ -347,7 +353,8 @@ impl NodeState {
         });
         self.try_update_record(|record| {
             if is_primary && record.role == Role::Primary {
-                record.may_be_outdated = true;
+                (record.may_be_outdated, record.has_refused_service) = (true, true);
+                record.is_standalone = false;
                 record.add_follower(follower);
             }
         });

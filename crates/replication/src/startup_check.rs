@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use waybill_engine::Database;
 
-use crate::node_file::NodeRecord;
+use crate::node_file::{NodeRecord, Resumption};
 use crate::node_state::Phase;
 use crate::protocol::{FollowerSet, MemberState, Process, find_epoch_end};
 use crate::{NodeId, NodeState, Peer};
@@ -29,6 +29,13 @@ pub(crate) struct StartupCheck {
     reports: BTreeMap<NodeId, (Peer, Process)>,
     /// The addresses at which a node without the database has answered.
     lost_addresses: BTreeSet<String>,
+    /// The addresses that have answered or refused a call. No process is paused there.
+    probed_addresses: BTreeSet<String>,
+    /// Whether the members of `followers` were all removed and had stopped.
+    is_standalone: bool,
+    /// Whether this disk is known to be old or a copy. A lost follower may then have been the only
+    /// one that knew of a later member, so its replacement does not answer for it.
+    is_suspect: bool,
     /// Whether no follower has confirmed a directory that is known to be a copy, and so may have
     /// been taken before the first follower connected.
     is_unconfirmed_copy: bool,
@@ -45,12 +52,13 @@ impl StartupCheck {
     /// Records that `peer` holds no frame that the primary lacks, and last received `followers`.
     pub fn record_report(&mut self, peer: &Peer, process: Process, followers: &FollowerSet) {
         self.reports.insert(peer.node_id, (peer.clone(), process));
-        if followers.primary_id != Some(self.node_id) {
-            return;
-        }
-        self.is_unconfirmed_copy = false;
-        if followers.get_rank() > self.followers.get_rank() {
-            self.followers.clone_from(followers);
+        self.is_unconfirmed_copy &= followers.primary_id != Some(self.node_id);
+        self.adopt_followers(followers);
+    }
+
+    fn adopt_followers(&mut self, followers: &FollowerSet) {
+        if followers.primary_id == Some(self.node_id) && self.followers.adopt_if_later(followers) {
+            (self.is_standalone, self.is_suspect) = (false, true);
         }
     }
 
@@ -70,12 +78,22 @@ impl StartupCheck {
     }
 
     /// Returns the followers that have not reported. One that has lost its disk has a new node id,
-    /// and is recognized by its address.
+    /// and is recognized by its address. One that has moved may have left its address to a later
+    /// member, so that address must answer or refuse connections.
     pub fn list_unreported(&self) -> Vec<Peer> {
-        let has_reported = |member: &Peer| {
-            let mut peers = self.reports.values().map(|(peer, _)| peer);
-            peers.any(|peer| peer.node_id == member.node_id || peer.address == member.address)
-                || self.lost_addresses.contains(&member.address)
+        let is_replaced = |member: &Peer| {
+            let peers = self.reports.values().map(|(peer, _)| peer);
+            let mut replacements = peers.filter(|peer| self.followers.is_replacement(peer, member));
+            match self.is_suspect {
+                true => replacements.any(|peer| self.followers.contains(peer.node_id)),
+                false => {
+                    replacements.next().is_some() || self.lost_addresses.contains(&member.address)
+                }
+            }
+        };
+        let has_reported = |member: &Peer| match self.reports.get(&member.node_id) {
+            Some((peer, _)) => peer == member || self.probed_addresses.contains(&member.address),
+            None => self.is_standalone || is_replaced(member),
         };
         let members = self.followers.peers.iter();
         members
@@ -163,7 +181,7 @@ impl NodeState {
         // The wait overlaps recovery, during which followers connect but cannot be judged.
         let deadline =
             (self.opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
-        let has_followers = !record.followers.peers.is_empty();
+        let has_followers = !(record.followers.peers.is_empty() || record.is_standalone);
         let memberships = self.get_memberships();
         let logged =
             (memberships.last()).and_then(|last| last.membership.find_voter(record.node_id));
@@ -172,6 +190,10 @@ impl NodeState {
             followers: record.followers.clone(),
             reports: BTreeMap::new(),
             lost_addresses: BTreeSet::new(),
+            probed_addresses: [self.options.advertise_address.clone()].into(),
+            is_standalone: record.is_standalone,
+            is_suspect: (record.may_be_outdated && !record.has_refused_service)
+                || record.resumption == Some(Resumption::LostFrames),
             is_unconfirmed_copy: record.may_be_outdated && !has_followers,
             previous_address: (logged.map(|peer| peer.address.clone()))
                 .filter(|address| has_followers && *address != self.options.advertise_address),
@@ -184,6 +206,7 @@ impl NodeState {
     pub(crate) fn record_startup_answer(&self, database: &Database, state: &MemberState) {
         let end_lsn = find_epoch_end(&database.get_epochs(), state.epoch_id)
             .map(|end_lsn| end_lsn.min(database.get_appended_position().lsn));
+        self.update_startup_check(|check| check.adopt_followers(&state.followers));
         // A live primary is another process on this node's disk.
         if state.log.is_some_and(|log| Some(log.lsn) <= end_lsn) && !state.has_live_primary {
             self.update_startup_check(|check| {
@@ -198,6 +221,7 @@ impl NodeState {
             check
                 .previous_address
                 .take_if(|previous| previous == address);
+            check.probed_addresses.insert(address.to_owned());
         });
     }
 

@@ -159,7 +159,7 @@ impl Supervisor {
                     Ok(Message::Close(CloseReason::MissingDatabase(_))) => {
                         self.node
                             .update_startup_check(|check| check.record_lost_disk(&call.address));
-                        self.node.drop_emptied_follower(&call.address);
+                        self.node.drop_lost_follower(&call.address);
                         false
                     }
                     Ok(_) => false,
@@ -335,10 +335,8 @@ impl Supervisor {
             }
             (Action::PauseWrites, _) => return,
             (Action::StoreFollowers(followers), _) => self.node.try_update_record(|record| {
-                if record.role == Role::Follower
-                    && followers.get_rank() > record.followers.get_rank()
-                {
-                    record.followers = followers;
+                if record.role == Role::Follower {
+                    record.followers.adopt_if_later(&followers);
                 }
             }),
             (Action::Vote(ballot), role_state) if ballot.term > self.node.get_record().term => {

@@ -18,6 +18,8 @@ pub enum AdminCommand {
     AddVoter(String),
     /// Removes the voter with this address or node id.
     RemoveVoter(String),
+    /// As [`Self::RemoveVoter`], and declares that the node's disk never runs again.
+    RemoveLostNode(String),
     /// Changes the number of followers that must sync a commit.
     SetSyncFollowerCount(usize),
 }

@@ -115,7 +115,7 @@ pub fn confirm_processes(membership: &mut Membership, followers: &[LiveFollower]
 }
 
 /// Returns the membership that `command` asks for, or why it is refused. A removal may also name a
-/// member of `follower_set` that has no vote.
+/// member of `follower_set` that has no vote. The removed node is the last of `removed_ids`.
 pub fn plan_command(
     current: &Membership,
     command: &AdminCommand,
@@ -124,6 +124,7 @@ pub fn plan_command(
 ) -> Result<Membership, String> {
     let has_name =
         |peer: &Peer, name: &str| peer.address == name || peer.node_id.to_string() == name;
+    let is_loss = matches!(command, AdminCommand::RemoveLostNode(_));
     let mut next = current.clone();
     match command {
         AdminCommand::AddVoter(name) => {
@@ -158,7 +159,7 @@ pub fn plan_command(
             next.removed_ids.retain(|&node_id| node_id != peer.node_id);
             next.voters.push(peer.clone());
         }
-        AdminCommand::RemoveVoter(name) => {
+        AdminCommand::RemoveVoter(name) | AdminCommand::RemoveLostNode(name) => {
             let mut peers = current.voters.iter().chain(follower_set);
             let node_id = (peers.find(|peer| has_name(peer, name)))
                 .ok_or_else(|| format!("{name} is not a voter or a known follower"))?
@@ -166,7 +167,13 @@ pub fn plan_command(
             if node_id == current.primary_id {
                 return Err(format!("{name} is the primary; promote another node first"));
             }
+            if is_loss && is_live(followers, node_id) {
+                return Err(format!(
+                    "{name} is streaming from this primary, so it is not lost"
+                ));
+            }
             next.voters.retain(|voter| voter.node_id != node_id);
+            next.removed_ids.retain(|&removed_id| removed_id != node_id);
             if next.removed_ids.len() == MAX_REMOVED_COUNT {
                 next.removed_ids.remove(0);
             }
@@ -176,7 +183,8 @@ pub fn plan_command(
         AdminCommand::Promote(_) => unreachable!("a promotion changes no membership"),
     }
     confirm_processes(&mut next, followers);
-    if !can_commit(&next, followers) {
+    // New voters may be waiting for the removal of a lost follower that has no vote.
+    if !(can_commit(&next, followers) || (is_loss && next.voters == current.voters)) {
         return Err(format!(
             "commits would wait for {} followers, but only {} voting followers would be connected",
             next.sync_follower_count,

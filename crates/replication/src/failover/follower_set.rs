@@ -7,7 +7,8 @@
 //! disk therefore leads, through the sets that its members have stored, to every announced member.
 //!
 //! An absent follower leaves the set, so that it blocks no later restart. That needs another
-//! follower which holds all its frames, and which will tell an old disk of later members.
+//! follower which holds all its frames, and which will tell an old disk of later members. So
+//! the last member stays, also without a vote, until its disk is replaced or declared lost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use waybill_engine::Database;
 use waybill_wal::Lsn;
 
 use super::tracker::FollowerProgress;
+use crate::node_file::NodeRecord;
 use crate::{NodeId, NodeState, Peer, Role};
 
 /// The members that have no connection: since when, and the last LSN that each may hold.
@@ -44,23 +46,28 @@ impl AbsentFollowers {
         let timeout = node.options.timings.election_timeout;
         let previous = std::mem::take(&mut self.0);
         let mut dropped_ids = Vec::new();
-        for Peer { node_id, address } in &record.followers.peers {
+        for member @ Peer { node_id, .. } in &record.followers.peers {
             if is_connected(*node_id) || record.unannounced_ids.contains(node_id) {
                 continue;
             }
             let (since, lsn) = *previous.get(node_id).unwrap_or(&(now, durable_lsn));
             let is_covered = live.iter().any(|other| other.report.durable_lsn >= lsn);
-            let is_replaced = connected.iter().any(|peer| peer.address == *address);
-            // A removed follower may run on, and needs time to connect after its announcement.
-            let is_obsolete = is_covered || removed_ids.contains(node_id);
-            if is_replaced || (is_obsolete && now >= since + timeout) {
+            let is_replaced =
+                (connected.iter()).any(|peer| record.followers.is_replacement(peer, member));
+            if is_replaced || (is_covered && now >= since + timeout) {
                 dropped_ids.push(*node_id);
             } else {
                 self.0.insert(*node_id, (since, lsn));
             }
         }
-        // A follower can connect between the decision to drop it and the write.
-        let is_missing = |peer: &&Peer| !record.followers.contains(peer.node_id);
+        // A leaf joins or moves without an admission by the primary, and a direct follower can
+        // connect between the decision to drop it and the write.
+        let is_missing = |peer: &&Peer| {
+            let mut processes = connected
+                .iter()
+                .filter(|other| other.node_id == peer.node_id);
+            !processes.any(|other| record.followers.peers.contains(other))
+        };
         let missing: Vec<&Peer> = connected.iter().filter(is_missing).collect();
         if !(dropped_ids.is_empty() && missing.is_empty()) {
             node.try_update_record(|record| {
@@ -69,6 +76,14 @@ impl AbsentFollowers {
                 });
                 missing.iter().for_each(|peer| record.add_follower(peer));
             });
+        }
+        let is_standalone = |record: &NodeRecord| {
+            !record.followers.peers.is_empty()
+                && (record.list_announced_followers())
+                    .all(|peer| removed_ids.contains(&peer.node_id) && !is_connected(peer.node_id))
+        };
+        if record.is_standalone != is_standalone(&record) {
+            node.try_update_record(|record| record.is_standalone = is_standalone(record));
         }
     }
 }
@@ -79,25 +94,22 @@ pub(super) fn announce_followers(node: &NodeState, follower: &Peer, version: u64
         return;
     }
     node.try_update_record(|record| {
-        if version == record.followers.version && record.is_announced(follower) {
+        if version == record.followers.version && record.is_announced(follower.node_id) {
             record.unannounced_ids.clear();
         }
     });
 }
 
 impl NodeState {
-    /// Drops the member at `address`, where a node without the database has answered, if new
-    /// members wait for it. That node may itself wait for one of them as its relay.
-    pub(crate) fn drop_emptied_follower(&self, address: &str) {
-        let is_connected = self
-            .list_descendants()
-            .iter()
-            .any(|peer| peer.address == address);
+    /// Drops the member at `address`, where a new node has answered, if new members wait for it.
+    /// That node may itself wait for one of them as its relay.
+    pub(crate) fn drop_lost_follower(&self, address: &str) {
+        let is_connected = (self.list_descendants().iter()).any(|peer| peer.address == address);
         self.try_update_record(|record| {
             if record.role == Role::Primary && !record.unannounced_ids.is_empty() && !is_connected {
-                let is_emptied = |peer: &Peer| peer.address == address;
-                if record.list_announced_followers().any(is_emptied) {
-                    record.update_followers(|peers| peers.retain(|peer| !is_emptied(peer)));
+                let lost = (record.list_announced_followers()).find(|peer| peer.address == address);
+                if let Some(lost) = lost.cloned() {
+                    record.update_followers(|peers| peers.retain(|peer| *peer != lost));
                 }
             }
         });

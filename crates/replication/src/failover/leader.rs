@@ -21,7 +21,7 @@ use super::{AdminCommand, AdminError, AdminReply, JUMP_LENGTH, LoggedChange, Quo
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Action, MemberState, Process};
-use crate::{NodeState, Peer, Role};
+use crate::{NodeId, NodeState, Peer, Role};
 
 /// The interval of polls while something is about to finish.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -214,11 +214,7 @@ impl Leader {
         let action = if self.tracker.is_none() || record.unannounced_ids.is_empty() {
             Action::Describe
         } else {
-            addresses.extend(
-                record
-                    .list_announced_followers()
-                    .map(|peer| peer.address.clone()),
-            );
+            addresses.extend((record.followers.peers.iter()).map(|peer| peer.address.clone()));
             Action::StoreFollowers(record.followers.clone())
         };
         survey.ask_nodes(now, action, addresses);
@@ -252,8 +248,13 @@ impl Leader {
             None => self.node.record_startup_answer(&self.database, state),
             Some(tracker) if state.term <= tracker.term => {
                 tracker.record_answer(state.peer.node_id, sent_at, state.applied_lsn);
-                if state.followers == self.node.get_record().followers {
+                let record = self.node.get_record();
+                if state.followers == record.followers {
                     announce_followers(&self.node, &state.peer, state.followers.version);
+                }
+                let is_replaced = |member| record.followers.is_replacement(&state.peer, member);
+                if record.list_announced_followers().any(is_replaced) {
+                    self.node.drop_lost_follower(&state.peer.address);
                 }
             }
             Some(_) => {}
@@ -362,11 +363,39 @@ impl Leader {
             &self.followers,
             &self.node.get_record().followers.peers,
         )?;
+        let removed_id = membership.removed_ids.last().copied();
+        match command {
+            AdminCommand::RemoveVoter(name) if self.could_elect_old_disk(removed_id) => {
+                return Err(format!(
+                    "{name} would not learn of its removal, and could elect an old disk of this \
+                     primary; start it, or pass --lost if its disk never runs again"
+                ));
+            }
+            AdminCommand::RemoveLostNode(_) => {
+                let result = self.node.update_record(|record| {
+                    record.update_followers(|peers| {
+                        peers.retain(|peer| Some(peer.node_id) != removed_id)
+                    });
+                });
+                result.map_err(|error| error.to_string())?;
+            }
+            _ => {}
+        }
         Ok(LoggedChange {
             term: tracker.term,
             lsn: log_membership(tracker, &membership),
             may_lose_commits: false,
         })
+    }
+
+    /// Returns whether `node_id` and this primary are all voters of a membership that is in force.
+    /// A change that removes `node_id` then commits without any follower of that membership.
+    fn could_elect_old_disk(&self, node_id: Option<NodeId>) -> bool {
+        self.database.is_synchronous()
+            && self.database.get_memberships().iter().any(|logged| {
+                let voters = &logged.membership.voters;
+                voters.len() == 2 && voters.iter().any(|voter| Some(voter.node_id) == node_id)
+            })
     }
 
     fn can_log_membership(&self) -> bool {
@@ -420,7 +449,8 @@ impl Leader {
         // Only the commit of its epoch frame shows that a copied directory is current: it may be too
         // old to know its followers. A concurrent refusal sets `halt` first, so this cannot undo it.
         (self.node).try_update_record(|record| {
-            record.may_be_outdated = self.node.shared.lock().halt.is_some()
+            record.may_be_outdated = self.node.shared.lock().halt.is_some();
+            record.has_refused_service &= record.may_be_outdated;
         });
         self.node.update_shared(|shared| {
             if shared.halt.is_none() {

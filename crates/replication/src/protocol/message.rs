@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use waybill_engine::Epoch;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
+use super::FollowerSet;
 use super::{Action, MemberState, Process};
 use crate::{NodeId, Peer, Role};
 
@@ -113,32 +114,6 @@ pub enum Message {
     Followers(FollowerSet),
     /// The nodes that stream through the follower that sends this. Each may move to the primary.
     Descendants(Vec<Peer>),
-}
-
-/// The followers that may hold the last frames of a primary, and for which it waits when it
-/// restarts. Each of them stores the set too, so that an old disk of the primary learns of changes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FollowerSet {
-    /// The primary that made the set.
-    pub primary_id: Option<NodeId>,
-    /// The term of that primary.
-    pub term: u64,
-    /// Counts the changes.
-    pub version: u64,
-    /// The followers.
-    pub peers: Vec<Peer>,
-}
-
-impl FollowerSet {
-    /// Returns a value that is greater for a later set.
-    pub fn get_rank(&self) -> (u64, u64) {
-        (self.term, self.version)
-    }
-
-    /// Returns whether the follower `node_id` is a member.
-    pub fn contains(&self, node_id: NodeId) -> bool {
-        self.peers.iter().any(|peer| peer.node_id == node_id)
-    }
 }
 
 /// Introduces a follower.

@@ -421,8 +421,10 @@ impl Receiver {
         let is_from_primary = matches!(self.upstream, Some((_, Role::Primary)));
         let version = followers.version;
         self.node.update_record(|record| {
-            if is_from_primary || followers.get_rank() > record.followers.get_rank() {
+            if is_from_primary {
                 record.followers = followers;
+            } else {
+                record.followers.adopt_if_later(&followers);
             }
         })?;
         (self.followers_version, self.next_report_at) = (Some(version), now);

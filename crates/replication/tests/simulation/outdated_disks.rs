@@ -116,7 +116,7 @@ fn removal_of_the_only_follower_admits_a_new_one() {
         let later_follower = cluster.start_follower(PRIMARY);
         cluster.run_for(Duration::from_secs(2));
         assert!(!cluster.has_converged(later_follower));
-        let command = AdminCommand::RemoveVoter(FOLLOWER.to_string());
+        let command = AdminCommand::RemoveLostNode(FOLLOWER.to_string());
         cluster.run_admin_command(PRIMARY, command).unwrap();
         cluster.wait_for_convergence(later_follower);
     }

@@ -300,10 +300,12 @@ impl<'a> Session<'a> {
                 self.change_membership(AdminCommand::AddVoter(String::from_utf8_lossy(name).into()))
                     .await?
             }
-            Command::RemoveMember { name } => {
-                self.change_membership(AdminCommand::RemoveVoter(
-                    String::from_utf8_lossy(name).into(),
-                ))
+            Command::RemoveMember { name, is_lost } => {
+                let name = String::from_utf8_lossy(name).into();
+                self.change_membership(match is_lost {
+                    true => AdminCommand::RemoveLostNode(name),
+                    false => AdminCommand::RemoveVoter(name),
+                })
                 .await?
             }
             Command::SetSyncFollowers { count } => {

@@ -24,7 +24,13 @@ enum Action {
     /// Make a follower of the primary a voter.
     Add(NodeOptions),
     /// Remove a voter. If it is running, it stays a follower.
-    Remove(NodeOptions),
+    Remove {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// Declare that the node's disk never runs again, so that no new follower waits for it.
+        #[arg(long)]
+        lost: bool,
+    },
     /// Set the number of followers that must sync a commit. 0 is asynchronous replication.
     SyncFollowers {
         count: u8,
@@ -42,10 +48,11 @@ struct NodeOptions {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
+    let is_lost = matches!(options.action, Action::Remove { lost: true, .. });
     let (nodes, change) = match options.action {
         Action::List(nodes) => (nodes, None),
         Action::Add(options) => (options.nodes, Some(("CLUSTER.ADD", options.node))),
-        Action::Remove(options) => (options.nodes, Some(("CLUSTER.REMOVE", options.node))),
+        Action::Remove { options, .. } => (options.nodes, Some(("CLUSTER.REMOVE", options.node))),
         Action::SyncFollowers { count, nodes } => {
             (nodes, Some(("CLUSTER.SYNC", count.to_string())))
         }
@@ -53,7 +60,12 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let connector = nodes.load_connector()?;
     let (address, mut info) = find_newest_node(&nodes, &connector).await?;
     if let Some((name, argument)) = change {
-        execute_cluster_command(&address, &connector, Command::new(name).add(argument)).await?;
+        let mut command = Command::new(name);
+        command.add(argument);
+        if is_lost {
+            command.add("LOST");
+        }
+        execute_cluster_command(&address, &connector, &command).await?;
         info = fetch_info(&address, &connector).await?;
     }
     print_voters(&info)?;

@@ -376,6 +376,7 @@ impl Campaign {
             let node_id = record.node_id;
             let others = voters.filter(|peer| peer.node_id != node_id);
             record.unannounced_ids.clear();
+            record.is_standalone = false;
             record.update_followers(|peers| *peers = others.cloned().collect());
         });
         result.map_err(|error| AttemptError::Final(error.to_string()))

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 
 use waybill_engine::{LoggedMembership, Membership, NodeId, Peer};
 
-use crate::protocol::{MemberState, Process};
+use crate::protocol::{FollowerSet, MemberState, Process};
 
 /// How far a process can answer for a voter, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -262,14 +262,18 @@ impl Support<'_> {
         let newest = (sets.filter(|set| set.primary_id == Some(primary_id)))
             .max_by_key(|set| set.get_rank());
         (self.memberships.iter()).any(|logged| logged.membership.is_synchronous())
-            || newest.is_none_or(|set| set.peers.iter().all(|peer| self.includes_follower(peer)))
+            || newest.is_none_or(|set| {
+                set.peers
+                    .iter()
+                    .all(|peer| self.includes_follower(set, peer))
+            })
     }
 
     /// A follower that has lost its disk is recognized by its address.
-    fn includes_follower(&self, peer: &Peer) -> bool {
+    fn includes_follower(&self, set: &FollowerSet, peer: &Peer) -> bool {
         self.includes(peer.node_id)
             || self.empty_addresses.contains(&peer.address)
-            || (self.supporters.iter()).any(|state| state.peer.address == peer.address)
+            || (self.supporters.iter()).any(|state| set.is_replacement(&state.peer, peer))
     }
 
     fn holds_in_each(&self, condition: impl Fn(&Membership) -> bool) -> bool {
