@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use waybill_engine::Database;
 
-use crate::node_file::{NodeRecord, Resumption};
+use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
 use crate::protocol::{FollowerSet, MemberState, Process, find_epoch_end};
 use crate::{NodeId, NodeState, Peer};
@@ -33,9 +33,9 @@ pub(crate) struct StartupCheck {
     probed_addresses: BTreeSet<String>,
     /// Whether the members of `followers` were all removed and had stopped.
     is_standalone: bool,
-    /// Whether this disk is known to be old or a copy. A lost follower may then have been the only
+    /// Whether this disk is known to be a copy. A lost follower may then have been the only
     /// one that knew of a later member, so its replacement does not answer for it.
-    is_suspect: bool,
+    is_copy: bool,
     /// Whether no follower has confirmed a directory that is known to be a copy, and so may have
     /// been taken before the first follower connected.
     is_unconfirmed_copy: bool,
@@ -58,7 +58,7 @@ impl StartupCheck {
 
     fn adopt_followers(&mut self, followers: &FollowerSet) {
         if followers.primary_id == Some(self.node_id) && self.followers.adopt_if_later(followers) {
-            (self.is_standalone, self.is_suspect) = (false, true);
+            self.is_standalone = false;
         }
     }
 
@@ -84,7 +84,7 @@ impl StartupCheck {
         let is_replaced = |member: &Peer| {
             let peers = self.reports.values().map(|(peer, _)| peer);
             let mut replacements = peers.filter(|peer| self.followers.is_replacement(peer, member));
-            match self.is_suspect {
+            match self.is_copy {
                 true => replacements.any(|peer| self.followers.contains(peer.node_id)),
                 false => {
                     replacements.next().is_some() || self.lost_addresses.contains(&member.address)
@@ -192,8 +192,7 @@ impl NodeState {
             lost_addresses: BTreeSet::new(),
             probed_addresses: [self.options.advertise_address.clone()].into(),
             is_standalone: record.is_standalone,
-            is_suspect: (record.may_be_outdated && !record.has_refused_service)
-                || record.resumption == Some(Resumption::LostFrames),
+            is_copy: record.may_be_outdated && !record.has_refused_service,
             is_unconfirmed_copy: record.may_be_outdated && !has_followers,
             previous_address: (logged.map(|peer| peer.address.clone()))
                 .filter(|address| has_followers && *address != self.options.advertise_address),

@@ -201,27 +201,6 @@ fn moved_follower_learns_of_its_replacement_while_it_waits_for_that() {
 }
 
 #[test]
-fn empty_disk_answers_for_a_follower_only_if_nothing_shows_that_the_primary_is_old() {
-    for back_up in [FaultFileSystem::clone_disk, FaultFileSystem::copy_disk] {
-        let mut cluster = create_cluster(1, 0);
-        let backup = back_up(&cluster.machines[PRIMARY].disk);
-        // Only the second follower learns of the third.
-        for index in [FOLLOWER, OTHER_FOLLOWER] {
-            let successor = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
-            cluster.machines[successor].options.declines_vote = true;
-            cluster.start_node(successor).unwrap();
-            cluster.wait_for_convergence(successor);
-            cluster.crash_node(index);
-        }
-        cluster.crash_node(3);
-        cluster.restart_node(PRIMARY, Some(backup));
-        cluster.start_node(FOLLOWER).unwrap();
-        cluster.restart_node(OTHER_FOLLOWER, Some(FaultFileSystem::with_seed(8)));
-        cluster.assert_node_waits(PRIMARY, "followers 2,");
-    }
-}
-
-#[test]
 fn empty_disk_of_the_only_follower_confirms_a_restart_but_no_copy() {
     let mut cluster = create_cluster(1, 0);
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
