@@ -290,6 +290,11 @@ impl Database {
         self.pipeline.gate.lock().record_frames(&batch);
         self.pipeline.append(batch);
         self.signals.wake_stage(Stage::Write);
+        // Replay uses the pause between groups, so a reader that ends it waits only for the syncs.
+        let pipeline = &self.pipeline;
+        if !self.is_sync_awaited() && pipeline.offer_frames(&mut pipeline.appended.lock()) {
+            self.signals.wake_stage(Stage::Apply);
+        }
         self.wake_stalled_apply();
     }
 

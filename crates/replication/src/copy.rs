@@ -274,30 +274,31 @@ async fn run_connection(
         let can_receive = decoded.is_none();
         let can_report = is_accepted && !channel.output.has_remaining();
         tokio::select! {
-                    biased;
-                    _ = reports.tick(), if can_report => {
-                        channel.output.push_message(&Message::Report(Report {
-                            sent_at: opened_at.elapsed().into(),
-                            durable_lsn: 0,
-                            applied_lsn: 0,
-                            heartbeat_time: None,
-                            offers_vote: false, is_clone: false,
-        has_paused: false,
-        is_disk_low: false,
-        downstream_backlog_bytes: 0,
-        followers_version: None,
-                        }));
-                    }
-                    Some(message) = output.recv() => channel.output.push_message(&message),
-                    Ok(permit) = input.reserve(), if !can_receive => {
-                        permit.send(Ok(decoded.take().expect("a message is waiting")));
-                    }
-                    result = transfer_bytes(&mut stream, &mut channel, can_receive) => {
-                        if let Err(error) = result {
-                            break error;
+                            biased;
+                            _ = reports.tick(), if can_report => {
+                                channel.output.push_message(&Message::Report(Report {
+                                    sent_at: opened_at.elapsed().into(),
+                                    durable_lsn: 0,
+                                    applied_lsn: 0,
+                                    heartbeat_time: None,
+                                    offers_vote: false, is_clone: false,
+                has_paused: false,
+        needs_frames: false,
+                is_disk_low: false,
+                downstream_backlog_bytes: 0,
+                followers_version: None,
+                                }));
+                            }
+                            Some(message) = output.recv() => channel.output.push_message(&message),
+                            Ok(permit) = input.reserve(), if !can_receive => {
+                                permit.send(Ok(decoded.take().expect("a message is waiting")));
+                            }
+                            result = transfer_bytes(&mut stream, &mut channel, can_receive) => {
+                                if let Err(error) = result {
+                                    break error;
+                                }
+                            }
                         }
-                    }
-                }
     };
     // The receiver is dropped only together with this task.
     let _ = input.send(Err(CopyError::from_cause(error))).await;

@@ -85,21 +85,6 @@ impl Database {
         Ok(receiver)
     }
 
-    /// Lets the apply stage take a group that is about to be written. The caller wakes it after the write.
-    pub(super) fn offer_group(&self, group: &[FrameBatch]) {
-        let pipeline = &self.pipeline;
-        let end_lsn = group.last().map(|batch| batch.get_last().lsn);
-        pipeline.group_end_lsns.lock().extend(end_lsn);
-        let mut gate = pipeline.gate.lock();
-        gate.hold(group.iter().filter(|batch| !batch.is_empty()).cloned());
-        let has_released = pipeline.release_frames(&mut gate);
-        drop(gate);
-        // After the pause of an asynchronous follower, the thread sleeps and the group is large.
-        if has_released && !self.is_sync_awaited() {
-            self.signals.wake_stage(Stage::Apply);
-        }
-    }
-
     pub(crate) fn run_apply(&self) -> Result<StepResult, StorageError> {
         let pipeline = &self.pipeline;
         let applier = &mut *pipeline.applier.lock();

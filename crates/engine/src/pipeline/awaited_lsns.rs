@@ -1,4 +1,4 @@
-//! Ends the pause between a follower's groups when a reader waits for one of the queued frames.
+//! The LSNs that readers wait for. A follower neither receives nor syncs those frames in batches.
 
 use waybill_wal::Lsn;
 
@@ -15,14 +15,23 @@ impl Drop for Registration<'_> {
 }
 
 impl Database {
-    /// Waits until `lsn` is applied. A follower syncs that frame as soon as it has it.
-    pub async fn wait_for_applied_lsn(&self, lsn: Lsn) {
+    /// Waits until `lsn` is applied. It counts as awaited from this call until the future is dropped.
+    pub fn wait_for_applied_lsn(&self, lsn: Lsn) -> impl Future<Output = ()> {
         self.pipeline.appended.lock().awaited_lsns.insert(lsn);
-        let _registration = Registration(self, lsn);
+        let registration = Registration(self, lsn);
         self.request_sync_if_awaited();
-        let mut applied_lsn = self.subscribe_applied();
-        // The database holds the sender.
-        let _ = applied_lsn.wait_for(|&applied| applied >= lsn).await;
+        async move {
+            let mut applied_lsn = self.subscribe_applied();
+            // The database holds the sender.
+            let _ = applied_lsn.wait_for(|&applied| applied >= lsn).await;
+            drop(registration);
+        }
+    }
+
+    /// Returns the last appended LSN, if a reader waits for a later one.
+    pub fn get_insufficient_lsn(&self) -> Option<Lsn> {
+        let queue = self.pipeline.appended.lock();
+        Some(queue.position.lsn).filter(|lsn| queue.awaited_lsns.last() > Some(lsn))
     }
 
     /// Must follow each new waiter and each batch from upstream.

@@ -36,6 +36,8 @@ use crate::{Database, DatabaseOptions};
 /// Frames that wait for the log writer.
 pub(crate) struct AppendQueue {
     batches: Vec<FrameBatch>,
+    /// The length of the prefix of `batches` that the apply stage may already take.
+    offered_count: usize,
     /// The last frame ever appended.
     pub position: LogPosition,
     /// The LSNs that readers wait for.
@@ -58,9 +60,9 @@ pub(crate) struct Pipeline {
     overlap_policy: Mutex<OverlapPolicy>,
     synced: Mutex<Vec<SyncedGroup>>,
     pub gate: Mutex<QuorumGate>,
-    /// The write stage has taken them, and they are committed once they are witnessed.
+    /// The frames for the apply stage, which are committed once they are witnessed.
     committed: Mutex<VecDeque<FrameBatch>>,
-    /// The last LSN of each group that may not be witnessed yet, in ascending order.
+    /// The LSNs at which a group that is not witnessed yet can end, in ascending order.
     group_end_lsns: Mutex<VecDeque<Lsn>>,
     /// By ascending LSN.
     pub completions: Mutex<VecDeque<Completion>>,
@@ -93,6 +95,7 @@ impl Pipeline {
     ) -> Self {
         let appended = AppendQueue {
             batches: Vec::new(),
+            offered_count: 0,
             position: log.report.last,
             awaited_lsns: BTreeSet::new(),
         };
@@ -139,6 +142,18 @@ impl Pipeline {
         self.appended_bytes
             .fetch_add(batch.get_length() as u64, SeqCst);
         queue.batches.push(batch);
+    }
+
+    /// Lets the apply stage take all frames of `queue`, which the next group will contain. Returns
+    /// whether the gate has released any.
+    pub fn offer_frames(&self, queue: &mut AppendQueue) -> bool {
+        let batches = &queue.batches[queue.offered_count..];
+        queue.offered_count = queue.batches.len();
+        let end_lsn = batches.last().map(|batch| batch.get_last().lsn);
+        self.group_end_lsns.lock().extend(end_lsn);
+        let mut gate = self.gate.lock();
+        gate.hold(batches.iter().filter(|batch| !batch.is_empty()).cloned());
+        self.release_frames(&mut gate)
     }
 
     pub fn get_appended_bytes(&self) -> u64 {

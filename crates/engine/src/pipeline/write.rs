@@ -24,7 +24,9 @@ impl Database {
         if appended.batches.is_empty() || !writer.can_begin_group(&appended.batches) {
             return Ok(StepResult::default());
         }
+        pipeline.offer_frames(&mut appended);
         let batches = std::mem::take(&mut appended.batches);
+        appended.offered_count = 0;
         drop(appended);
         let is_awaited = self.is_sync_awaited();
         writer.set_deferrable(!is_awaited);
@@ -34,7 +36,6 @@ impl Database {
             usize::MAX
         });
         let start_time = self.clock.get_monotonic_time();
-        self.offer_group(&batches);
         let write = writer.begin_group(&batches)?;
         let io_start_time = self.clock.get_monotonic_time();
         let finished = MutexGuard::unlocked(&mut writer, || write.run());

@@ -4,6 +4,7 @@ mod checkpoints;
 mod commit_ids;
 mod disk_space;
 mod expiry;
+mod followers;
 mod harness;
 mod imports;
 mod large_rows;

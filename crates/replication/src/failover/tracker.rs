@@ -374,6 +374,7 @@ mod tests {
                 offers_vote: true,
                 is_clone: false,
                 has_paused: false,
+                needs_frames: false,
                 is_disk_low: false,
                 downstream_backlog_bytes: 0,
                 followers_version: None,

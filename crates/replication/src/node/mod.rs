@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, watch};
 use waybill_engine::{Clock, Database, SystemClock};
 use waybill_vfs::SharedFileSystem;
+use waybill_wal::Lsn;
 
 use crate::{
     AdminCommand, AdminError, AdminResult, NodeError, NodeOptions, NodeState, NodeStatus,
@@ -114,6 +115,16 @@ impl Node {
     /// Describes the node.
     pub fn get_status(&self) -> NodeStatus {
         self.driver.state.get_status(self.driver.get_time())
+    }
+
+    /// Waits until `database`, which belongs to this node, has applied `lsn`. A follower asks its
+    /// upstream to send the missing frames at once.
+    pub async fn wait_for_applied_lsn(&self, database: &Database, lsn: Lsn) {
+        let wait = database.wait_for_applied_lsn(lsn);
+        if database.get_appended_position().lsn < lsn {
+            self.driver.state.event_signal.notify_one();
+        }
+        wait.await
     }
 
     /// Promotes this node, or changes the membership.

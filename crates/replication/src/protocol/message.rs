@@ -244,6 +244,8 @@ pub struct Report {
     pub is_clone: bool,
     /// Whether the follower has paused reading since its last report, because it could not keep up.
     pub has_paused: bool,
+    /// Whether a read waits for a frame that has not arrived, so that the next send must not be delayed.
+    pub needs_frames: bool,
     /// Whether the follower is using its disk reserve.
     pub is_disk_low: bool,
     /// The longest backlog on any path below the follower; see [`crate::NodeState::get_backlog_bytes`].

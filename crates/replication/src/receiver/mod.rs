@@ -66,6 +66,8 @@ pub(crate) struct Receiver {
     /// The durable LSN and the heartbeat time in the last report.
     reported: (Lsn, Option<Timestamp>),
     reported_descendants: Vec<Peer>,
+    /// The appended LSN at the last report, if that report asked for further frames.
+    reported_insufficient_lsn: Option<Lsn>,
     /// See [`Report::followers_version`](crate::protocol::Report::followers_version).
     followers_version: Option<u64>,
     /// A quorum LSN of the upstream, and when it arrived.
@@ -100,6 +102,7 @@ impl Receiver {
             last_heartbeat: None,
             reported: (0, None),
             reported_descendants: Vec::new(),
+            reported_insufficient_lsn: None,
             followers_version: None,
             stage: Stage::AwaitingAccept,
             last_received_at: now,

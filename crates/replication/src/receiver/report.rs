@@ -24,7 +24,9 @@ impl Receiver {
         // The first answer is not delayed, as the lag of a new primary is unknown without it.
         let can_report_early = self.reported.1 != self.get_heartbeat_time()
             && (self.reported.1.is_none() || now + interval * 3 / 4 >= self.next_report_at);
+        let insufficient_lsn = database.and_then(Database::get_insufficient_lsn);
         if now >= self.next_report_at
+            || insufficient_lsn > self.reported_insufficient_lsn
             || can_report_early
             || database.is_some_and(|database| self.has_awaited_progress(database))
         {
@@ -64,6 +66,7 @@ impl Receiver {
             database.map_or(0, |database| database.get_log().get_durable_position().lsn);
         let offers_vote = database.is_some_and(|database| self.offers_vote(database));
         self.reported = (durable_lsn, self.get_heartbeat_time());
+        self.reported_insufficient_lsn = database.and_then(Database::get_insufficient_lsn);
         self.channel.output.push_message(&Message::Report(Report {
             sent_at: now.into(),
             durable_lsn,
@@ -73,6 +76,7 @@ impl Receiver {
             offers_vote,
             is_clone: self.node.get_record().is_clone,
             has_paused: std::mem::take(&mut self.has_paused),
+            needs_frames: self.reported_insufficient_lsn.is_some(),
             is_disk_low: database
                 .is_some_and(|database| database.get_disk_level() > DiskLevel::Normal),
             downstream_backlog_bytes: self.node.get_backlog_bytes(),

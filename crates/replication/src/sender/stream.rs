@@ -106,6 +106,9 @@ impl Stream {
                 }
             }
         }
+        if report.needs_frames {
+            self.next_send_at = now;
+        }
         self.clock_offset = ClockOffset::new(report.sent_at, now);
         self.status.durable_lsn = report.durable_lsn;
         self.status.applied_lsn = report.applied_lsn;

@@ -216,3 +216,26 @@ fn stored_damage_stops_stream_on_both_sides_and_no_reseed_hides_it() {
     );
     assert_eq!(cluster.get_status(PRIMARY).state, State::Serving);
 }
+
+#[test]
+fn waiting_read_ends_the_send_interval() {
+    let send_interval = Duration::from_secs(1);
+    let mut cluster = Cluster::new();
+    cluster.machines[PRIMARY].options.timings.send_interval = send_interval;
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_primary();
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.commit_rows("first", 1, 8);
+    cluster.wait_for_convergence(follower);
+
+    let database = cluster.get_database(follower);
+    for key_prefix in ["second", "third"] {
+        cluster.commit_rows(key_prefix, 1, 8);
+        cluster.run_for(send_interval / 4);
+        assert!(!cluster.has_converged(follower), "key_prefix={key_prefix}");
+
+        let _wait = database.wait_for_applied_lsn(cluster.get_database(PRIMARY).get_applied_lsn());
+        cluster.run_for(send_interval / 100);
+        assert!(cluster.has_converged(follower), "key_prefix={key_prefix}");
+    }
+}

@@ -168,7 +168,8 @@ impl Session<'_> {
             .into());
         }
         if database.get_applied_lsn() < min_lsn {
-            let wait = timeout(options.timeout, database.wait_for_applied_lsn(min_lsn));
+            let wait = self.context.node.wait_for_applied_lsn(&database, min_lsn);
+            let wait = timeout(options.timeout, wait);
             if self.transport.wait_for(wait).await?.is_err() {
                 return Err(reject_unreached_lsn(&database, min_lsn, options.timeout).into());
             }
