@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use waybill_store::WriteLoad;
+use waybill_store::{CacheUsage, WriteLoad};
 use waybill_vfs::StorageError;
 use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,8 +49,6 @@ pub(crate) struct Background {
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
     checkpoint_scale_factor: f64,
-    /// The fraction of their share that the caches may use.
-    cache_scale: Mutex<f64>,
     write_load: Mutex<WriteLoadMeter>,
     log_ages: Mutex<LogAges>,
     scrub: Mutex<Scrub>,
@@ -73,7 +71,6 @@ impl Background {
             errors: Mutex::default(),
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
-            cache_scale: Mutex::new(1.0),
             write_load: Mutex::new(WriteLoadMeter::new(now)),
             log_ages: Mutex::default(),
             scrub: Mutex::new(scrub),
@@ -134,7 +131,8 @@ impl Database {
         if let Some(error) = self.get_corruption() {
             self.report_corruption(error);
         }
-        self.divide_memory(&self.background.cache_scale.lock());
+        let plan = self.options.get_memory_plan();
+        (self.store).set_checkpoint_bytes(plan.get_memtable_bytes(self.get_checkpoint_scale()));
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
@@ -170,26 +168,14 @@ impl Database {
         self.store.verify_files_exist()
     }
 
-    /// Limits the caches to `scale`, from 0 to 1, of their share of the memory.
-    pub fn set_cache_scale(&self, scale: f64) {
-        let previous_scale = *self.background.cache_scale.lock();
-        if scale < previous_scale {
-            self.store
-                .release_cache_memory(1.0 - scale / previous_scale);
-        }
-        let mut cache_scale = self.background.cache_scale.lock();
-        *cache_scale = scale;
-        self.divide_memory(&cache_scale);
+    /// Returns the size and the capacity of the caches.
+    pub fn get_cache_usage(&self) -> CacheUsage {
+        self.store.get_cache_usage()
     }
 
-    /// Sizes the memtables for the current role, and the caches for the rest. The lock orders the calls.
-    fn divide_memory(&self, cache_scale: &MutexGuard<'_, f64>) {
-        let plan = self.options.get_memory_plan();
-        let memtable_bytes = plan.get_memtable_bytes(self.get_checkpoint_scale());
-        let cache_bytes =
-            plan.get_cache_bytes(memtable_bytes, self.get_commit_id_bytes()) as f64 * **cache_scale;
-        self.store.set_checkpoint_bytes(memtable_bytes);
-        self.store.set_cache_bytes(cache_bytes as u64);
+    /// See [`Store::set_cache_bytes`](waybill_store::Store::set_cache_bytes).
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        self.store.set_cache_bytes(bytes);
     }
 
     /// Returns the log after which a checkpoint is due.

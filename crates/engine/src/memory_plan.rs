@@ -1,8 +1,8 @@
 //! The division of the memory limit.
 //!
-//! The limit holds a headroom, the buffers and a pool. Memtables and commit ids take from the pool
-//! what they regularly use, and the caches get the rest. Bursts have no share of their own: they
-//! use the headroom until the server has shrunk the caches.
+//! The limit holds a headroom, the buffers and a pool, from which the limits of memtables, commit ids
+//! and filters follow. The caches start with the rest of the pool. The server then measures the process,
+//! and gives them whatever is unused. Bursts take the headroom until it has shrunk the caches.
 
 use waybill_store::StoreOptions;
 
@@ -34,12 +34,22 @@ impl MemoryPlan {
         self.limit_bytes >= MIN_LARGE_LIMIT_BYTES
     }
 
-    /// Returns the resident memory of a node with full caches and no burst.
-    pub fn get_low_watermark_bytes(self) -> u64 {
+    /// Returns the sum of the regular buffers and the pool.
+    pub fn get_planned_bytes(self) -> u64 {
         self.get_high_watermark_bytes() - self.get_headroom_bytes() / 2
     }
 
-    /// Returns the resident memory above which the caches must shrink.
+    /// Returns the memory in use above which the caches shrink. Spare pages come on top.
+    pub fn get_target_bytes(self) -> u64 {
+        self.get_high_watermark_bytes() - 2 * self.get_page_reserve_bytes() as u64
+    }
+
+    /// Returns the size below which the caches do not shrink.
+    pub fn get_min_cache_bytes(self) -> u64 {
+        self.limit_bytes / 64
+    }
+
+    /// Returns the resident memory above which all unused memory returns to the kernel.
     pub fn get_high_watermark_bytes(self) -> u64 {
         self.limit_bytes - self.get_headroom_bytes()
     }
@@ -64,7 +74,7 @@ impl MemoryPlan {
 
     /// Returns the limit on the newest frames, which are kept for followers.
     pub(crate) fn get_tail_cache_bytes(self) -> u64 {
-        (self.limit_bytes / 16).min(64 * MIB)
+        (self.limit_bytes / 64).min(64 * MIB)
     }
 
     /// Returns the limit on frames that are appended but not yet applied.
@@ -112,14 +122,8 @@ impl MemoryPlan {
         self.get_pool_bytes() * 2 / 5
     }
 
-    /// Returns what is left to the caches by commit ids of `id_bytes`, and by memtables that are
-    /// sealed at `memtable_bytes`.
-    pub(crate) fn get_cache_bytes(self, memtable_bytes: u64, id_bytes: u64) -> u64 {
-        (self.get_store_options().get_cache_bytes(memtable_bytes)).saturating_sub(id_bytes)
-    }
-
     fn get_pool_bytes(self) -> u64 {
-        self.get_low_watermark_bytes() - self.get_regular_buffer_bytes()
+        self.get_planned_bytes() - self.get_regular_buffer_bytes()
     }
 }
 
@@ -131,21 +135,11 @@ mod tests {
     fn caches_get_most_of_a_large_limit_and_a_share_of_the_smallest() {
         for (limit_mib, min_percent) in [(512, 20), (1024, 40), (4096, 55), (256 << 10, 75)] {
             let plan = MemoryPlan::new(limit_mib * MIB);
-            let cache_mib = plan.get_cache_bytes(plan.get_memtable_bytes(1.0), 0) / MIB;
+            let cache_mib = plan.get_store_options().get_cache_bytes() / MIB;
             assert!(
                 cache_mib * 100 >= limit_mib * min_percent,
                 "limit_mib={limit_mib}, cache_mib={cache_mib}"
             );
-        }
-    }
-
-    #[test]
-    fn largest_memtables_and_ids_leave_a_tenth_of_the_pool_to_the_caches() {
-        for limit_mib in [512, 1300, 4096, 256 << 10] {
-            let plan = MemoryPlan::new(limit_mib * MIB);
-            let cache_bytes =
-                plan.get_cache_bytes(plan.get_memtable_bytes(1000.0), plan.get_commit_id_bytes());
-            assert!(cache_bytes >= plan.get_pool_bytes() / 10);
         }
     }
 }

@@ -14,7 +14,8 @@ use rustix::mm::{self, MapFlags, ProtFlags};
 use waybill_prefetch::CACHE_LINE_BYTES;
 
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Limits the pool to 1 GiB. Recycled pages are used first, but only by other memtables.
+/// Limits the pool to 1 GiB. Recycled pages are used first, but only by memtables and as a
+/// [`PooledPage`].
 const MAX_SPARE_PAGE_COUNT: usize = 512;
 /// Changing a mapping waits for every page fault in it, so address space is mapped in bulk.
 const PAGES_PER_MAPPING: usize = 64;
@@ -49,6 +50,29 @@ pub fn release_spare_pages(reserve_bytes: usize) {
     };
     while let Some(page) = pop_surplus_page() {
         page.unmap();
+    }
+}
+
+/// Returns the resident memory of the pages that nothing uses.
+pub fn get_spare_page_bytes() -> usize {
+    SPARE_PAGES.lock().len() * HUGE_PAGE_BYTES
+}
+
+/// An uninitialized huge page, aligned to its size, that returns to the pool on drop.
+pub struct PooledPage(Chunk);
+
+impl PooledPage {
+    /// The size of every page.
+    pub const SIZE_BYTES: usize = HUGE_PAGE_BYTES;
+
+    /// Takes a resident page if the pool has one.
+    pub fn allocate() -> Self {
+        Self(Chunk::new(HUGE_PAGE_BYTES))
+    }
+
+    /// Returns the address of the first byte.
+    pub fn get_start(&self) -> NonNull<u8> {
+        self.0.get_start()
     }
 }
 

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use crate::Error;
 
-const MAX_DIGIT_COUNT: usize = 20;
+/// The digits of a smaller number fit in one word.
+const DIGIT_GROUP_LIMIT: u64 = 100_000_000;
 
 /// The protocol version of a connection, selected by `HELLO`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -106,7 +107,7 @@ impl<'a> ReplyWriter<'a> {
     }
 
     /// Starts an array; the caller writes `length` elements.
-    #[inline]
+    #[inline(always)]
     pub fn begin_array(&mut self, length: usize) {
         self.write_header(b'*', length as u64);
     }
@@ -147,26 +148,31 @@ impl<'a> ReplyWriter<'a> {
             self.output.push(marker);
             return self.write_digits(number);
         };
-        // A copy of fixed size needs no call to `memcpy`.
-        let end_offset = self.output.len() + header.length;
-        self.output.extend_from_slice(&header.bytes);
-        self.output.truncate(end_offset);
+        self.write_word(header);
     }
 
     /// Writes `number` and a line break. Digits that were formatted elsewhere could be copied only
     /// after all earlier stores, which often miss the CPU cache, have completed.
-    fn write_digits(&mut self, mut number: u64) {
-        let start_offset = self.output.len();
-        let end_offset = start_offset + count_digits(number);
-        self.output.extend_from_slice(&[0; MAX_DIGIT_COUNT + 2]);
-        self.output.truncate(end_offset + 2);
-        let (digits, terminator) =
-            self.output[start_offset..].split_at_mut(end_offset - start_offset);
-        terminator.copy_from_slice(b"\r\n");
-        for digit in digits.iter_mut().rev() {
-            *digit = b'0' + (number % 10) as u8;
-            number /= 10;
+    #[inline(always)]
+    fn write_digits(&mut self, number: u64) {
+        let (high, low) = (number / DIGIT_GROUP_LIMIT, number % DIGIT_GROUP_LIMIT);
+        if high >= DIGIT_GROUP_LIMIT {
+            self.write_word(encode_digit_group(high / DIGIT_GROUP_LIMIT, false));
         }
+        if high > 0 {
+            let middle = high % DIGIT_GROUP_LIMIT;
+            self.write_word(encode_digit_group(middle, middle < high));
+        }
+        self.write_word(encode_digit_group(low, high > 0));
+        self.output.extend_from_slice(b"\r\n");
+    }
+
+    /// A copy of fixed size needs no call to `memcpy`.
+    #[inline(always)]
+    fn write_word(&mut self, word: Header) {
+        let end_offset = self.output.len() + word.length;
+        self.output.extend_from_slice(&word.bytes);
+        self.output.truncate(end_offset);
     }
 
     #[inline]
@@ -201,6 +207,25 @@ struct Header {
 #[inline]
 fn count_digits(number: u64) -> usize {
     number.max(1).ilog10() as usize + 1
+}
+
+/// Returns the digits of `number`, which is below [`DIGIT_GROUP_LIMIT`]; all eight if `is_padded`. Each
+/// step splits all lanes of the word into a quotient and a remainder.
+#[inline(always)]
+fn encode_digit_group(number: u64, is_padded: bool) -> Header {
+    let quads = (number / 10_000) | (number % 10_000) << 32;
+    let hundreds = ((quads * 10_486) >> 20) & 0x0000_007f_0000_007f;
+    let pairs = hundreds | (quads - hundreds * 100) << 16;
+    let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
+    let digits = tens | (pairs - tens * 10) << 8;
+    let zero_count = match is_padded {
+        true => 0,
+        false => (digits.trailing_zeros() as usize / 8).min(7),
+    };
+    Header {
+        bytes: ((digits | u64::from_le_bytes([b'0'; 8])) >> (8 * zero_count)).to_le_bytes(),
+        length: 8 - zero_count,
+    }
 }
 
 /// Returns the line of `marker` and `number`, if that has at most three digits.
@@ -283,7 +308,10 @@ mod tests {
     #[test]
     fn encodes_numbers_of_every_digit_count() {
         let limits = (0..20).flat_map(|exponent| [10_u64.pow(exponent) - 1, 10_u64.pow(exponent)]);
-        for number in limits.chain([1_234_567_890, u64::MAX]) {
+        for number in limits
+            .chain([1_234_567_890, u64::MAX])
+            .chain((0..10_000).map(|lane| lane * 10_001))
+        {
             let (signed, mut output) = ((number as i64).to_string(), Vec::new());
             let mut writer = ReplyWriter::new(&mut output, ProtocolVersion::Resp2);
             writer.write_integer(number);

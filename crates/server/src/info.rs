@@ -74,7 +74,7 @@ pub fn list_info_fields(
 }
 
 /// All values are 0 while the database is not open.
-fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 17] {
+fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 18] {
     let get = |get_value: fn(&Database) -> u64| database.map_or(0, get_value);
     let store = database
         .map(Database::get_store_statistics)
@@ -105,6 +105,7 @@ fn list_database_fields(database: Option<&Database>) -> [(&'static str, u64); 17
         ),
         ("commit_id_index_bytes", get(Database::get_commit_id_bytes)),
         ("store_memtable_bytes", store.memtable_bytes),
+        ("store_pinned_bytes", store.pinned_bytes),
         ("row_cache_bytes", store.row_cache.used_bytes),
         ("row_cache_capacity_bytes", store.row_cache.capacity_bytes),
         ("row_cache_hit_count", store.row_cache.hit_count),

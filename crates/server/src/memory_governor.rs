@@ -1,50 +1,37 @@
-//! Keeps the resident memory of the process within `--memory-limit`.
+//! Keeps the resident memory of the process within `--memory-limit`, and gives the caches all that
+//! nothing else uses.
 //!
-//! The [`MemoryPlan`] covers the regular use. It has no share for bursts, and cannot see what the
-//! allocator and the memtables' page pool retain or what fragmentation wastes. So this measures the
-//! process. Near the limit it returns retained memory to the kernel, and if that is not enough it
-//! shrinks the caches.
+//! The [`MemoryPlan`] limits the other uses, but they rarely reach their limits together, and it cannot
+//! see what the allocator retains. So this measures the process.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use tokio::task::spawn_blocking;
-use waybill_engine::MemoryPlan;
+use waybill_engine::{Database, MemoryPlan};
 use waybill_replication::Node;
-use waybill_store::release_spare_pages;
+use waybill_store::{CacheUsage, get_spare_page_bytes, release_spare_pages};
 
-const MIN_CACHE_SCALE: f64 = 0.125;
-/// The rest of the limit must last for one interval at the highest allocation rate.
+use crate::resources::{read_cgroup_room_bytes, read_resident_bytes};
+
+/// Applies near the target. The headroom must last this long at the highest allocation rate.
 const BUSY_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+const CGROUP_INTERVAL: Duration = Duration::from_millis(500);
 /// Below the high watermark, the free heap is kept for this long, so that bursts take no page faults.
 const HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
 const SMALL_LIMIT_HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The resident memory, compared with the watermarks of the plan.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Usage {
-    Low,
-    Regular,
-    High,
-}
-
-impl Usage {
-    fn classify(plan: MemoryPlan, resident_bytes: u64) -> Self {
-        if resident_bytes > plan.get_high_watermark_bytes() {
-            Self::High
-        } else if resident_bytes > plan.get_low_watermark_bytes() {
-            Self::Regular
-        } else {
-            Self::Low
-        }
-    }
-}
+/// The time constant with which the caches regrow. It spans several flushes, so that the caches do
+/// not admit rows into memory that the next memtable takes back.
+const GROWTH_TIME: Duration = Duration::from_secs(30);
 
 /// Must be called before the node allocates.
 pub fn prepare_process(plan: MemoryPlan) {
-    // The partly used huge pages of the threads' heaps would waste too much of a small limit.
+    let policy = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    // The partly used huge pages of the threads' heaps would waste too much of a small limit. Under
+    // the policy `madvise`, only the page pool has huge pages.
     if !plan.is_large()
+        && !policy.is_ok_and(|policy| policy.contains("[madvise]"))
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {
         tracing::warn!(%error, "cannot disable transparent huge pages");
@@ -53,71 +40,115 @@ pub fn prepare_process(plan: MemoryPlan) {
 
 /// `release_free_heap` makes the global allocator return its free memory to the kernel.
 pub async fn govern_memory(node: &Node, plan: MemoryPlan, release_free_heap: fn()) -> Infallible {
-    let release_interval = if plan.is_large() {
-        HEAP_RELEASE_INTERVAL
-    } else {
-        SMALL_LIMIT_HEAP_RELEASE_INTERVAL
+    let now = Instant::now();
+    let mut governor = Governor {
+        plan,
+        release_free_heap,
+        shortage_bytes: 0,
+        step_time: now,
+        heap_release_time: now,
+        cgroup_time: now,
     };
-    let measure_usage = || Usage::classify(plan, read_resident_bytes().unwrap_or(0));
-    let mut cache_scale = 1.0;
-    let mut heap_release_time = Instant::now();
     loop {
-        let mut usage = measure_usage();
-        // After a burst, the spare pages would keep the caches from regrowing.
-        if usage == Usage::High || (usage == Usage::Regular && cache_scale < 1.0) {
+        let database = node.get_database();
+        let task = spawn_blocking(move || (governor.run_step(database.as_deref()), governor));
+        let interval;
+        (interval, governor) = task.await.expect("the memory governor has panicked");
+        tokio::time::sleep(interval).await;
+    }
+}
+
+struct Governor {
+    plan: MemoryPlan,
+    release_free_heap: fn(),
+    /// The part of the high watermark that the cgroup cannot provide, because it is smaller or has other
+    /// processes. It counts as resident.
+    shortage_bytes: u64,
+    step_time: Instant,
+    heap_release_time: Instant,
+    cgroup_time: Instant,
+}
+
+impl Governor {
+    /// Returns the time until the next step.
+    fn run_step(&mut self, database: Option<&Database>) -> Duration {
+        let (plan, now) = (self.plan, Instant::now());
+        let high_bytes = plan.get_high_watermark_bytes();
+        if now - self.cgroup_time >= CGROUP_INTERVAL {
+            self.cgroup_time = now;
+            self.shortage_bytes = read_cgroup_room_bytes()
+                .map_or(0, |room_bytes| high_bytes.saturating_sub(room_bytes));
+        }
+        // Without `/proc`, the caches keep their planned size.
+        if let Some((database, resident_bytes)) = database.zip(self.measure_resident_bytes()) {
+            // Memtables and the row cache take the spare pages before any new one.
+            let used_bytes = resident_bytes.saturating_sub(get_spare_page_bytes() as u64);
+            let (caches, elapsed) = (database.get_cache_usage(), now - self.step_time);
+            database.set_cache_bytes(choose_cache_bytes(plan, used_bytes, caches, elapsed));
+        }
+        self.step_time = now;
+
+        let resident_bytes = self.measure_resident_bytes().unwrap_or(0);
+        let release_interval = match plan.is_large() {
+            true => HEAP_RELEASE_INTERVAL,
+            false => SMALL_LIMIT_HEAP_RELEASE_INTERVAL,
+        };
+        if resident_bytes > high_bytes {
             release_spare_pages(plan.get_page_reserve_bytes());
         }
-        if usage == Usage::High || heap_release_time.elapsed() >= release_interval {
-            release_free_heap();
-            heap_release_time = Instant::now();
-            usage = measure_usage();
+        if resident_bytes > high_bytes || now - self.heap_release_time >= release_interval {
+            (self.release_free_heap)();
+            self.heap_release_time = now;
         }
-        cache_scale = get_next_cache_scale(cache_scale, usage);
-        if let Some(database) = node.get_database() {
-            // Shrinking visits every entry of the row cache.
-            let task = spawn_blocking(move || database.set_cache_scale(cache_scale));
-            task.await.expect("resizing the caches has panicked");
+        match resident_bytes > plan.get_planned_bytes() {
+            true => BUSY_INTERVAL,
+            false => IDLE_INTERVAL,
         }
-        tokio::time::sleep(if usage != Usage::Low {
-            BUSY_INTERVAL
-        } else {
-            IDLE_INTERVAL
-        })
-        .await;
+    }
+
+    fn measure_resident_bytes(&self) -> Option<u64> {
+        Some(read_resident_bytes()? + self.shortage_bytes)
     }
 }
 
-/// The cache shrinks within half a second and regrows within ten, as the peak is what counts.
-fn get_next_cache_scale(scale: f64, usage: Usage) -> f64 {
-    match usage {
-        Usage::Low => (scale + 0.01).min(1.0),
-        Usage::High => (scale * 0.9).max(MIN_CACHE_SCALE),
-        Usage::Regular => scale,
-    }
-}
-
-/// Returns `None` without `/proc`, which leaves only the plan.
-fn read_resident_bytes() -> Option<u64> {
-    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let resident_page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
-    Some(resident_page_count * rustix::param::page_size() as u64)
+/// Returns the next capacity of the `caches` of a process that has `used_bytes`, including theirs.
+fn choose_cache_bytes(
+    plan: MemoryPlan,
+    used_bytes: u64,
+    caches: CacheUsage,
+    elapsed: Duration,
+) -> u64 {
+    let available_bytes = (plan.get_target_bytes() + caches.used_bytes).saturating_sub(used_bytes);
+    let available_bytes = available_bytes.max(plan.get_min_cache_bytes());
+    let unclaimed_bytes = available_bytes.saturating_sub(caches.capacity_bytes);
+    let growth_bytes = unclaimed_bytes as f64 * elapsed.div_duration_f64(GROWTH_TIME);
+    available_bytes.min(caches.capacity_bytes + growth_bytes as u64)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn cache_scale_follows_usage_within_its_bounds() {
-        let repeat = |scale, usage| (0..200).fold(scale, |s, _| get_next_cache_scale(s, usage));
-        assert_eq!(repeat(1.0, Usage::High), MIN_CACHE_SCALE);
-        assert_eq!(repeat(0.5, Usage::Regular), 0.5);
-        assert_eq!(repeat(MIN_CACHE_SCALE, Usage::Low), 1.0);
-    }
+    const MIB: u64 = 1 << 20;
 
     #[test]
-    fn resident_memory_includes_a_touched_allocation() {
-        let allocation = std::hint::black_box(vec![1_u8; 32 << 20]);
-        assert!(read_resident_bytes().unwrap() >= allocation.len() as u64);
+    fn caches_shrink_at_once_and_regrow_slowly() {
+        let plan = MemoryPlan::new(1024 * MIB);
+        let caches = CacheUsage {
+            used_bytes: 400 * MIB,
+            capacity_bytes: 400 * MIB,
+        };
+        let choose_mib = |excess_mib: i64, elapsed| {
+            let used_bytes = (plan.get_target_bytes()).saturating_add_signed(excess_mib << 20);
+            choose_cache_bytes(plan, used_bytes, caches, elapsed) / MIB
+        };
+        assert_eq!(choose_mib(0, GROWTH_TIME), 400);
+        assert_eq!(choose_mib(100, Duration::ZERO), 300);
+        assert_eq!(choose_mib(-100, GROWTH_TIME / 4), 425);
+        assert_eq!(choose_mib(-100, GROWTH_TIME * 4), 500);
+        assert_eq!(
+            choose_mib(1000, Duration::ZERO),
+            plan.get_min_cache_bytes() / MIB
+        );
     }
 }

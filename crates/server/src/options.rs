@@ -48,7 +48,7 @@ pub struct ServeOptions {
     /// old disk then loses commits, so pass it only once
     #[arg(long)]
     pub trust_copied_directory: bool,
-    /// Memory of the process, without the page cache; at least 512MiB [default: half of the memory of
+    /// Memory of the process, without the page cache; at least 512MiB [default: 7/8 of the memory of
     /// the cgroup or the machine, at most 4GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit::<MIN_MEMORY_LIMIT_BYTES>)]
     memory_limit: Option<u64>,

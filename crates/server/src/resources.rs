@@ -3,7 +3,7 @@
 use std::io;
 
 use rustix::process::{Resource, getrlimit};
-use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::{CGroupLimits, Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use waybill_engine::DatabaseOptions;
 
 use crate::{ServeOptions, ServerError};
@@ -104,20 +104,42 @@ impl DescriptorPlan {
     }
 }
 
-/// Leaves half of the memory to the page cache and the sockets, which a cgroup also counts.
+/// Leaves the rest to the page cache and the sockets, which a cgroup also counts.
+fn get_process_share_bytes(available_bytes: u64) -> u64 {
+    available_bytes / 8 * 7
+}
+
 fn choose_memory_limit_bytes(available_bytes: u64) -> u64 {
-    (available_bytes / 2).clamp(MIN_MEMORY_LIMIT_BYTES, MAX_DEFAULT_MEMORY_LIMIT_BYTES)
+    get_process_share_bytes(available_bytes)
+        .clamp(MIN_MEMORY_LIMIT_BYTES, MAX_DEFAULT_MEMORY_LIMIT_BYTES)
 }
 
 /// Returns the memory of the machine, or the lower limit of the process's cgroup or its ancestors.
 fn read_available_memory_bytes() -> Result<u64, sysinfo::Error> {
-    let pid = Pid::from_u32(std::process::id());
     let mut system = System::new()?;
     system.refresh_memory();
-    let refresh_kind = ProcessRefreshKind::nothing();
+    Ok(read_cgroup_limits(&mut system).map_or(system.total_memory(), |limits| limits.total_memory))
+}
+
+/// Returns the resident memory that this process can have beside the others of its cgroup.
+pub fn read_cgroup_room_bytes() -> Option<u64> {
+    let limits = read_cgroup_limits(&mut System::new().ok()?)?;
+    let other_bytes = limits.rss.saturating_sub(read_resident_bytes()?);
+    Some(get_process_share_bytes(limits.total_memory).saturating_sub(other_bytes))
+}
+
+fn read_cgroup_limits(system: &mut System) -> Option<CGroupLimits> {
+    let pid = Pid::from_u32(std::process::id());
+    let refresh_kind = ProcessRefreshKind::nothing().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, refresh_kind);
-    let limits = system.process(pid).and_then(Process::cgroup_limits);
-    Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
+    system.process(pid).and_then(Process::cgroup_limits)
+}
+
+/// Returns `None` without `/proc`.
+pub fn read_resident_bytes() -> Option<u64> {
+    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let resident_page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
+    Some(resident_page_count * rustix::param::page_size() as u64)
 }
 
 #[cfg(test)]
@@ -125,10 +147,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn default_memory_limit_is_half_of_the_available_memory_within_bounds() {
+    fn default_memory_limit_is_most_of_the_available_memory_within_bounds() {
         let limits_mib = [256, 1024, 3000, 1 << 20]
             .map(|available_mib| choose_memory_limit_bytes(available_mib << 20) >> 20);
-        assert_eq!(limits_mib, [512, 512, 1500, 4096]);
+        assert_eq!(limits_mib, [512, 896, 2625, 4096]);
+    }
+
+    #[test]
+    fn resident_memory_includes_a_touched_allocation() {
+        let allocation = std::hint::black_box(vec![1_u8; 32 << 20]);
+        assert!(read_resident_bytes().unwrap() >= allocation.len() as u64);
     }
 
     #[test]

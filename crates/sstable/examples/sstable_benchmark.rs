@@ -289,7 +289,7 @@ impl TestFile {
             });
             println!(
                 "{label}, new file, memory: {} MiB",
-                cache.get_used_bytes() >> 20
+                (cache.get_extent_bytes() + cache.get_pinned_bytes()) >> 20
             );
             table = self.open(&cache);
             (0..row_count).for_each(|index| self.read_row(&table, index));

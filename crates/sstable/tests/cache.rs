@@ -11,7 +11,7 @@ use waybill_sstable::{BlockCache, HashedKey, ReadError};
 #[test]
 fn concurrent_reads_stay_within_budget_and_drop_releases_it() {
     let fixture = Fixture::with_rows(5000, 200);
-    for capacity_bytes in [0, 1, 5000, 100_000, 300_000, 3 << 20, LARGE_CACHE_BYTES] {
+    for capacity_bytes in [0, 1, 10_000, 100_000, 300_000, 3 << 20, LARGE_CACHE_BYTES] {
         let cache = BlockCache::new(capacity_bytes);
         let tables: Vec<_> = (0..3).map(|_| fixture.open(&cache).unwrap()).collect();
         std::thread::scope(|scope| {
@@ -19,17 +19,11 @@ fn concurrent_reads_stay_within_budget_and_drop_releases_it() {
                 scope.spawn(|| fixture.check_reads(table, Blocking).unwrap());
             }
         });
-        assert!(cache.get_used_bytes() <= capacity_bytes, "{cache:?}");
-        assert_eq!(
-            cache.get_used_bytes() > 0,
-            capacity_bytes >= 5000,
-            "{cache:?}"
-        );
+        let get_used_bytes = || cache.get_extent_bytes() + cache.get_pinned_bytes();
+        assert!(get_used_bytes() <= capacity_bytes, "{cache:?}");
+        assert_eq!(get_used_bytes() > 0, capacity_bytes >= 10_000, "{cache:?}");
         drop(tables);
-        assert_eq!(
-            (cache.get_used_bytes(), cache.get_descriptor_count()),
-            (0, 0)
-        );
+        assert_eq!((get_used_bytes(), cache.get_descriptor_count()), (0, 0));
     }
 }
 
@@ -81,12 +75,12 @@ fn sequential_scan_and_verify_do_not_fill_cache() {
         table.verify().unwrap();
         table.scrub().unwrap();
     }
-    assert_eq!(cache.get_used_bytes(), cache.get_pinned_bytes());
+    assert_eq!(cache.get_extent_bytes(), 0);
 }
 
 #[test]
 fn small_file_is_pinned_after_large_files_exhaust_budget() {
-    let cache = BlockCache::new(8 << 20);
+    let cache = BlockCache::new(6 << 20);
     let open_warm_table = |fixture: &Fixture| {
         let table = fixture.open(&cache).unwrap();
         table.load_index_and_filter().unwrap();
@@ -106,7 +100,7 @@ fn small_file_is_pinned_after_large_files_exhaust_budget() {
 #[test]
 fn files_beyond_descriptor_limit_are_reopened() {
     let fixture = Fixture::with_rows(50, 200);
-    let cache = BlockCache::with_descriptor_limit(0, 3);
+    let cache = BlockCache::with_limits(0, 0, 3);
     let tables: Vec<_> = (0..20).map(|_| fixture.open(&cache).unwrap()).collect();
     let results = tables
         .iter()
@@ -126,9 +120,7 @@ fn files_beyond_descriptor_limit_are_reopened() {
 #[test]
 fn reopening_detects_replaced_file() {
     let fixture = Fixture::with_rows(50, 200);
-    let table = fixture
-        .open(&BlockCache::with_descriptor_limit(0, 0))
-        .unwrap();
+    let table = fixture.open(&BlockCache::with_limits(0, 0, 0)).unwrap();
     fixture.overwrite_file(&Fixture::with_rows(50, 199).read_file());
     let error = get_row(&table, &generate_key(0), Blocking).unwrap_err();
     assert!(error.to_string().contains("file checksum is"), "{error}");

@@ -38,9 +38,9 @@ pub use options::{StoreOptions, TableOptions};
 pub use read::scan::ScanOptions;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use row_cache::RowCacheStatistics;
-pub use store::{Store, StoreStatistics, TableStatistics};
+pub use store::{CacheUsage, Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
-pub use waybill_memtable::{prepare_spare_page, release_spare_pages};
+pub use waybill_memtable::{get_spare_page_bytes, prepare_spare_page, release_spare_pages};
 pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };

@@ -108,10 +108,10 @@ impl StoreOptions {
         }
     }
 
-    /// Returns the memory for the caches if memtables are sealed at `memtable_bytes`: one generation
-    /// fills while the previous one is flushed.
-    pub fn get_cache_bytes(&self, memtable_bytes: u64) -> u64 {
-        (self.memory_limit_bytes).saturating_sub(2 * memtable_bytes + self.staging_bytes)
+    /// Returns the initial size of the caches. One generation of memtables fills while the previous
+    /// one is flushed.
+    pub fn get_cache_bytes(&self) -> u64 {
+        (self.memory_limit_bytes).saturating_sub(2 * self.checkpoint_bytes + self.staging_bytes)
     }
 }
 

@@ -31,7 +31,18 @@ use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, Table
 
 /// Blocks get this fraction of the caches, for range scans and the filters that are not pinned. They
 /// do not borrow what rows leave, because the heap would keep most of it afterwards.
-const BLOCK_SHARE_DIVISOR: u64 = 8;
+const BLOCK_SHARE_DIVISOR: u64 = 16;
+/// Indexes and filters are pinned in up to this fraction of the planned caches.
+const PINNED_SHARE_DIVISOR: u64 = 2;
+
+/// The memory of the row cache and the block cache, without the pinned indexes and filters.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheUsage {
+    /// The memory that they hold.
+    pub used_bytes: u64,
+    /// The limit on `used_bytes`.
+    pub capacity_bytes: u64,
+}
 
 /// Counters since the store was opened, and its current shape.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +57,8 @@ pub struct StoreStatistics {
     pub compacted_bytes: u64,
     /// The total length of the files of the current view.
     pub file_bytes: u64,
+    /// The memory of the pinned indexes and filters.
+    pub pinned_bytes: u64,
     /// The size and the counters of the row cache.
     pub row_cache: RowCacheStatistics,
     /// The tables of the current view, sorted by id.
@@ -92,6 +105,7 @@ pub struct Store<S> {
     pub(crate) cold_files: ColdFiles,
     pub(crate) span_queue: Arc<SpanQueue>,
     pub(crate) row_cache: Arc<RowCache>,
+    cache_capacity_bytes: AtomicU64,
     /// Replaces `options.checkpoint_bytes`.
     checkpoint_bytes: AtomicU64,
     /// The memory of the published writes that no checkpoint has sealed.
@@ -109,11 +123,15 @@ impl<S> Store<S> {
         operator: &'static dyn MergeOperator,
         options: StoreOptions,
     ) -> Result<(Arc<Self>, StoreWriter<S>)> {
-        let cache_bytes = options.get_cache_bytes(options.checkpoint_bytes);
+        let cache_bytes = options.get_cache_bytes();
         let directory = Directory::new(
             file_system.clone(),
             directory.to_owned(),
-            BlockCache::with_descriptor_limit(cache_bytes, options.descriptor_limit),
+            BlockCache::with_limits(
+                cache_bytes / PINNED_SHARE_DIVISOR,
+                cache_bytes / BLOCK_SHARE_DIVISOR,
+                options.descriptor_limit,
+            ),
             checkpoint.manifest.next_number,
         );
         directory.read_footers_ahead(&Vec::from_iter(checkpoint.manifest.iter_files()));
@@ -162,6 +180,7 @@ impl<S> Store<S> {
             cold_files,
             span_queue,
             row_cache,
+            cache_capacity_bytes: AtomicU64::new(0),
             unsealed_bytes: AtomicU64::new(0),
             scrub_pass: Mutex::default(),
         });
@@ -219,7 +238,7 @@ impl<S> Store<S> {
     }
 
     /// Replaces [`StoreOptions::checkpoint_bytes`]. With more, the store writes less and has fewer
-    /// runs, but a restart replays more. The caller must shrink the caches to match.
+    /// runs, but a restart replays more.
     pub fn set_checkpoint_bytes(&self, bytes: u64) {
         self.checkpoint_bytes.store(bytes, Ordering::Relaxed);
     }
@@ -228,19 +247,22 @@ impl<S> Store<S> {
         self.checkpoint_bytes.load(Ordering::Relaxed)
     }
 
-    /// Limits the caches to `bytes`. Indexes and filters come first, so call this periodically.
+    /// Sets the capacity of the [caches](CacheUsage), and returns the memory of evicted rows to the
+    /// page pool. Call this periodically, and not from a latency-critical thread.
     pub fn set_cache_bytes(&self, bytes: u64) {
-        let block_cache = &self.directory.cache;
-        let unpinned_bytes = bytes.saturating_sub(block_cache.get_pinned_bytes());
-        let row_bytes = unpinned_bytes - unpinned_bytes / BLOCK_SHARE_DIVISOR;
-        self.row_cache.set_capacity(row_bytes);
-        block_cache.set_limit(bytes - row_bytes);
+        let block_bytes = bytes / BLOCK_SHARE_DIVISOR;
+        self.cache_capacity_bytes.store(bytes, Ordering::Relaxed);
+        self.directory.cache.set_extent_capacity(block_bytes);
+        self.row_cache.set_capacity(bytes - block_bytes);
     }
 
-    /// Evicts `fraction` of the cached rows so that the allocator can return their memory to the kernel.
-    /// A lower [limit](Self::set_cache_bytes) alone frees memory only for reuse.
-    pub fn release_cache_memory(&self, fraction: f64) {
-        self.row_cache.evict_pages(fraction);
+    /// Returns the size and the capacity of the caches.
+    pub fn get_cache_usage(&self) -> CacheUsage {
+        let row_bytes = self.row_cache.get_statistics().used_bytes;
+        CacheUsage {
+            used_bytes: row_bytes + self.directory.cache.get_extent_bytes(),
+            capacity_bytes: self.cache_capacity_bytes.load(Ordering::Relaxed),
+        }
     }
 
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at
@@ -311,6 +333,7 @@ impl<S> Store<S> {
             flushed_bytes: self.flush_queue.get_written_bytes(),
             compacted_bytes: self.compactor.get_written_bytes(),
             file_bytes: tables.iter().map(|table| table.file_bytes).sum(),
+            pinned_bytes: self.directory.cache.get_pinned_bytes(),
             row_cache: self.row_cache.get_statistics(),
             tables,
         }

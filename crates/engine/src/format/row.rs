@@ -67,11 +67,16 @@ fn take_column<'a>(decoder: &mut Decoder<'a>) -> Result<(usize, Value<'a>), Form
 #[inline]
 pub fn decode_row(row: &[u8]) -> impl Iterator<Item = (usize, Value<'_>)> + Clone {
     let mut decoder = Decoder(row);
-    std::iter::from_fn(move || {
-        (!decoder.0.is_empty())
-            .then(|| take_column(&mut decoder).expect(VALID_ROW_REASON))
-            .filter(|column| column.0 != TRAILER_INDEX)
-    })
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            if decoder.0.is_empty() {
+                return None;
+            }
+            let column = take_column(&mut decoder).expect(VALID_ROW_REASON);
+            (column.0 != TRAILER_INDEX).then_some(column)
+        },
+    )
 }
 
 /// Returns whether [`decode_row`] accepts `row`, and finds only indexes below `column_count`.

@@ -35,6 +35,7 @@ const INFO_METRICS: &[(&str, &str, &str)] = &[
     ("log_retained_bytes", "log_retained_bytes", "Size of the log on disk."),
     ("log_written_bytes_total", "log_written_bytes", "Bytes written to the log."),
     ("store_memtable_bytes", "store_memtable_bytes", "Memory of rows that are not in table files."),
+    ("store_pinned_bytes", "store_pinned_bytes", "Memory of the indexes and filters of table files."),
     ("row_cache_bytes", "row_cache_bytes", "Memory of the cached rows and key prefixes."),
     ("row_cache_capacity_bytes", "row_cache_capacity_bytes", "The current limit on that memory."),
     ("row_cache_hits_total", "row_cache_hit_count", "Lookups and scans that the row cache has answered."),

@@ -4,24 +4,23 @@
 //! version, the lengths of its key suffix and its value, and those two.
 
 use std::cmp::Ordering;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use smallvec::SmallVec;
-use triomphe::{Arc, ThinArc};
 use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_memtable::Entry;
 use waybill_prefetch::CACHE_LINE_BYTES;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::heap::{Evacuation, get_slot_bytes};
+use super::shared_slot::SharedSlot;
 use crate::{SequenceNumber, TableId};
 
 /// A write copies its entry, so longer ones are not cached.
 const MAX_ENTRY_BYTES: usize = 16 << 10;
 const TYPICAL_ENTRY_BYTES: usize = 2048;
 const ROW_HEADER_BYTES: usize = 12;
-/// The reference count, the length and the header.
-const ALLOCATION_HEADER_BYTES: usize = 16 + size_of::<Header>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryKind {
@@ -76,19 +75,36 @@ pub struct CachedRow<'a> {
     pub value: &'a [u8],
 }
 
+impl CachedRow<'_> {
+    #[inline]
+    fn get_length(&self) -> usize {
+        ROW_HEADER_BYTES + self.suffix.len() + self.value.len()
+    }
+
+    /// The row must be shorter than [`MAX_ENTRY_BYTES`].
+    #[inline]
+    fn encode_header(&self) -> [u8; ROW_HEADER_BYTES] {
+        let mut header = [0; ROW_HEADER_BYTES];
+        header[..8].copy_from_slice(&self.version.to_ne_bytes());
+        header[8..10].copy_from_slice(&(self.suffix.len() as u16).to_ne_bytes());
+        header[10..].copy_from_slice(&(self.value.len() as u16).to_ne_bytes());
+        header
+    }
+}
+
 /// Readers clone it, so that they hold no lock while they use its rows.
 #[derive(Clone)]
-pub struct CacheEntry(ThinArc<Header, u8>);
+pub struct CacheEntry(SharedSlot<Header>);
 
 impl CacheEntry {
     #[inline]
     pub fn get_header(&self) -> &Header {
-        &self.0.header.header
+        self.0.get_header()
     }
 
     #[inline]
     pub fn get_name(&self) -> &[u8] {
-        &self.0.slice[..self.get_header().name_length.into()]
+        &self.0.get_bytes()[..self.get_header().name_length.into()]
     }
 
     pub fn get_key(&self) -> EntryKey<'_> {
@@ -112,21 +128,21 @@ impl CacheEntry {
     /// Returns the start of the allocation without reading it.
     #[inline]
     pub fn get_address(&self) -> *const u8 {
-        self.0.heap_ptr().cast()
+        self.0.get_start().as_ptr()
     }
 
     pub fn get_line_count(&self) -> usize {
-        (ALLOCATION_HEADER_BYTES + self.0.slice.len()).div_ceil(CACHE_LINE_BYTES) + 1
+        let offset = self.get_address().addr() % CACHE_LINE_BYTES;
+        (offset + self.0.get_total_bytes()).div_ceil(CACHE_LINE_BYTES)
     }
 
-    /// Includes the mean rounding of an allocator with four size classes per power of two.
     pub fn get_memory_bytes(&self) -> u64 {
-        (ALLOCATION_HEADER_BYTES + self.0.slice.len()) as u64 * 9 / 8
+        get_slot_bytes(self.0.get_total_bytes()) as u64
     }
 
     #[inline]
     pub fn iter_rows(&self) -> impl Iterator<Item = CachedRow<'_>> {
-        let mut bytes = &self.0.slice[self.get_header().name_length.into()..];
+        let mut bytes = &self.0.get_bytes()[self.get_header().name_length.into()..];
         std::iter::from_fn(move || {
             let (version, rest) = bytes.split_first_chunk()?;
             let (suffix_length, rest) = rest.split_first_chunk()?;
@@ -158,28 +174,15 @@ impl CacheEntry {
     /// Applies `write`, whose key must start with the name. Returns `false` if the entry has become
     /// too long, and must be removed.
     #[must_use]
-    pub fn apply_write(
-        &mut self,
-        write: &Entry<'_>,
-        operator: &dyn MergeOperator,
-        builder: &mut EntryBuilder,
-    ) -> bool {
-        let (header, name) = (self.get_header(), self.get_name());
-        let suffix = &write.key[name.len()..];
-        let compare_row = |row: &CachedRow<'_>| match header.kind {
-            EntryKind::ReversePrefix => suffix.cmp(row.suffix),
-            _ => row.suffix.cmp(suffix),
-        };
-        builder.reset(name, header.row_limit.into());
-        let mut folded = None;
-        let mut rows = self.iter_rows().peekable();
-        while let Some(row) = rows.next_if(|row| compare_row(row) == Ordering::Less) {
-            builder.add_row(row);
-        }
-        if rows.peek().is_none() && !header.is_complete {
+    pub fn apply_write(&mut self, write: &Entry<'_>, operator: &dyn MergeOperator) -> bool {
+        let mut header = self.copy_header();
+        let suffix = &write.key[header.name_length.into()..];
+        let (start, next_row) = self.find_position(suffix);
+        if next_row.is_none() && !header.is_complete {
             return true;
         }
-        let old_row = rows.next_if(|row| row.suffix == suffix);
+        let old_row = next_row.filter(|row| row.suffix == suffix);
+        let mut folded = None;
         let (mut version, mut value) = (write.version, write.value);
         if value.is_operand() {
             let folded = folded.insert(FoldedEntry::new(version, value));
@@ -189,27 +192,23 @@ impl CacheEntry {
             }
             (version, value) = (folded.get_version(), folded.get_value());
         }
-        let new_row = value.into_bytes().map(|value| CachedRow {
+        let mut new_row = value.into_bytes().map(|value| CachedRow {
             suffix,
             version,
             value,
         });
-        new_row
-            .into_iter()
-            .chain(rows)
-            .for_each(|row| builder.add_row(row));
-        if builder.is_too_long {
-            return false;
+        let mut tail = start + old_row.map_or(0, |row| row.get_length())..self.0.get_bytes().len();
+        header.min_sequence = header.min_sequence.max(write.sequence_number);
+        header.row_count += u16::from(new_row.is_some());
+        header.row_count -= u16::from(old_row.is_some());
+        if header.row_count > header.row_limit {
+            (header.row_count, header.is_complete) = (header.row_limit, false);
+            match self.iter_rows().last().filter(|_| !tail.is_empty()) {
+                Some(last_row) => tail.end -= last_row.get_length(),
+                None => new_row = None,
+            }
         }
-        let header = Header {
-            min_sequence: header.min_sequence.max(write.sequence_number),
-            checked_change_count: self.get_checked_change_count().into(),
-            row_count: builder.row_count,
-            is_complete: header.is_complete && !builder.has_omitted_row,
-            ..*header
-        };
-        self.replace_contents(header, &builder.bytes);
-        true
+        self.replace_contents(header, start, new_row, tail)
     }
 
     #[inline]
@@ -218,62 +217,100 @@ impl CacheEntry {
         count.load(Relaxed)
     }
 
-    /// Reuses the allocation if it has the right length and no reader.
-    fn replace_contents(&mut self, header: Header, bytes: &[u8]) {
-        let mut header = Some(header);
-        self.0.with_arc_mut(|arc| {
-            if let Some(contents) = Arc::get_mut(arc)
-                && contents.length() == bytes.len()
-            {
-                *contents.header_mut() = header.take().expect("the closure runs once");
-                contents.slice_mut().copy_from_slice(bytes);
-            }
-        });
-        if let Some(header) = header {
-            self.0 = ThinArc::from_header_and_slice(header, bytes);
+    /// Copies the entry to a new slot if it is in a page of `evacuation`.
+    #[inline]
+    pub fn relocate(&mut self, evacuation: &Evacuation) {
+        if evacuation.contains_slot(self.0.get_start()) {
+            self.0 = SharedSlot::new(self.copy_header(), &[self.0.get_bytes()]);
         }
+    }
+
+    fn copy_header(&self) -> Header {
+        Header {
+            checked_change_count: self.get_checked_change_count().into(),
+            ..*self.get_header()
+        }
+    }
+
+    /// Returns the offset at which a row with `suffix` belongs, and the row that is there.
+    fn find_position(&self, suffix: &[u8]) -> (usize, Option<CachedRow<'_>>) {
+        let preceding_order = match self.get_header().kind {
+            EntryKind::ReversePrefix => Ordering::Greater,
+            _ => Ordering::Less,
+        };
+        let mut offset = self.get_name().len();
+        for row in self.iter_rows() {
+            if row.suffix.cmp(suffix) != preceding_order {
+                return (offset, Some(row));
+            }
+            offset += row.get_length();
+        }
+        (offset, None)
+    }
+
+    /// Keeps the bytes before `start`, and lets `row` and the bytes in `tail` follow them. Reuses the
+    /// slot if it has the right length and no reader. Returns `false` if the result is too long.
+    fn replace_contents(
+        &mut self,
+        header: Header,
+        start: usize,
+        row: Option<CachedRow<'_>>,
+        tail: Range<usize>,
+    ) -> bool {
+        let row_end = start + row.map_or(0, |row| row.get_length());
+        let length = row_end + tail.len();
+        if length > MAX_ENTRY_BYTES {
+            return false;
+        }
+        let [row_header, suffix, value]: [&[u8]; 3] = match row {
+            Some(row) => [&row.encode_header(), row.suffix, row.value],
+            None => Default::default(),
+        };
+        if let Some((old_header, bytes)) = self.0.get_mut()
+            && bytes.len() == length
+        {
+            *old_header = header;
+            bytes.copy_within(tail, row_end);
+            let mut offset = start;
+            for part in [row_header, suffix, value] {
+                bytes[offset..][..part.len()].copy_from_slice(part);
+                offset += part.len();
+            }
+        } else {
+            let bytes = self.0.get_bytes();
+            let parts = [&bytes[..start], row_header, suffix, value, &bytes[tail]];
+            self.0 = SharedSlot::new(header, &parts);
+        }
+        true
     }
 }
 
 /// Encodes the rows of an entry.
-#[derive(Default)]
 pub struct EntryBuilder {
     bytes: Vec<u8>,
     row_count: u16,
     row_limit: u16,
-    has_omitted_row: bool,
     is_too_long: bool,
 }
 
 impl EntryBuilder {
-    /// Begins an entry that keeps the first `row_limit` rows.
-    pub fn reset(&mut self, name: &[u8], row_limit: usize) {
-        let mut bytes = std::mem::take(&mut self.bytes);
-        bytes.clear();
-        bytes.reserve(TYPICAL_ENTRY_BYTES);
+    /// Begins the entry of a query that returns at most `row_limit` rows.
+    pub fn new(name: &[u8], row_limit: usize) -> Self {
+        let mut bytes = Vec::with_capacity(TYPICAL_ENTRY_BYTES);
         bytes.extend_from_slice(name);
-        *self = Self {
+        Self {
             bytes,
+            row_count: 0,
             row_limit: row_limit.try_into().unwrap_or(u16::MAX),
             is_too_long: name.len() > MAX_ENTRY_BYTES,
-            ..Self::default()
-        };
+        }
     }
 
     #[inline]
     pub fn add_row(&mut self, row: CachedRow<'_>) {
-        if self.row_count == self.row_limit {
-            self.has_omitted_row = true;
-            return;
-        }
-        let length = self.bytes.len() + ROW_HEADER_BYTES + row.suffix.len() + row.value.len();
-        self.is_too_long |= length > MAX_ENTRY_BYTES;
+        self.is_too_long |= self.bytes.len() + row.get_length() > MAX_ENTRY_BYTES;
         if !self.is_too_long {
-            self.bytes.extend_from_slice(&row.version.to_ne_bytes());
-            for part in [row.suffix, row.value] {
-                self.bytes
-                    .extend_from_slice(&(part.len() as u16).to_ne_bytes());
-            }
+            self.bytes.extend_from_slice(&row.encode_header());
             self.bytes.extend_from_slice(row.suffix);
             self.bytes.extend_from_slice(row.value);
             self.row_count += 1;
@@ -301,6 +338,6 @@ impl EntryBuilder {
             kind: key.kind,
             is_complete: key.kind == EntryKind::Row || self.row_count < self.row_limit,
         };
-        CacheEntry(ThinArc::from_header_and_slice(header, &self.bytes))
+        CacheEntry(SharedSlot::new(header, &[&self.bytes]))
     }
 }

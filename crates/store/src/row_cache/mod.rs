@@ -9,11 +9,12 @@
 
 mod change_log;
 mod entry;
+mod heap;
 mod key_filter;
-mod page_eviction;
 mod reads;
 mod set;
 mod set_table;
+mod shared_slot;
 mod writes;
 
 use std::sync::Arc;
@@ -86,14 +87,9 @@ impl RowCache {
         })
     }
 
-    /// Evicts entries until they fit.
+    /// See [`SetTable::set_capacity`].
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.sets.set_capacity(capacity_bytes);
-    }
-
-    /// See [`SetTable::evict_pages`].
-    pub fn evict_pages(&self, fraction: f64) {
-        self.sets.evict_pages(fraction);
     }
 
     pub fn get_statistics(&self) -> RowCacheStatistics {

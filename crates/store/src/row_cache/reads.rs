@@ -113,7 +113,7 @@ impl Fill<'_> {
     /// Decides whether the entry is admitted. Must precede its rows.
     pub fn begin(&mut self) {
         if self.is_repeated || !self.cache.shared.sets.is_full() {
-            (self.builder.insert(EntryBuilder::default())).reset(self.key.name, self.limit);
+            self.builder = Some(EntryBuilder::new(self.key.name, self.limit));
         }
     }
 

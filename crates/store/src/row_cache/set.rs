@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use waybill_prefetch::defer_prefetch_lines;
+use waybill_prefetch::{defer_prefetch_lines, prefetch_lines};
 
 use super::entry::{CacheEntry, EntryKey};
 use crate::SequenceNumber;
@@ -66,9 +66,8 @@ impl Set {
         self.entries[way].as_ref().expect("the way has an entry")
     }
 
-    /// Returns the entry in `way`, if there is one, with its use count.
-    pub fn get_usage(&self, way: usize) -> Option<(&CacheEntry, u8)> {
-        Some((self.entries[way].as_ref()?, self.use_counts[way]))
+    pub fn iter_entries_mut(&mut self) -> impl Iterator<Item = &mut CacheEntry> {
+        self.entries.iter_mut().flatten()
     }
 
     #[inline]
@@ -138,6 +137,9 @@ impl Set {
 
     /// Returns a new set with the entries whose hash has `bit`.
     pub fn split_off(&mut self, bit: u64) -> Self {
+        for entry in self.entries.iter().flatten() {
+            prefetch_lines(entry.get_address(), 2);
+        }
         let mut other = Self {
             entries: Default::default(),
             ..*self

@@ -11,7 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use waybill_prefetch::{CACHE_LINE_BYTES, defer_prefetch};
 
 use super::entry::{CacheEntry, EntryKey};
-use super::set::{Set, WAY_COUNT};
+use super::heap::Evacuation;
+use super::set::Set;
 
 const SETS_PER_SEGMENT: usize = 256;
 /// The table grows above this mean. The sets that are split last have up to twice as many.
@@ -79,10 +80,19 @@ impl SetTable {
         self.get_used_bytes() >= self.get_capacity_bytes() / 32 * 31
     }
 
-    /// Evicts entries until they fit.
+    /// Evicts entries until they fit. A full table then returns the memory between its entries to
+    /// the page pool, which can visit all sets.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.capacity_bytes.store(capacity_bytes, Relaxed);
         while !self.evict_excess() && self.get_entry_count() > 0 {}
+        if self.is_full()
+            && let Some(evacuation) = Evacuation::begin()
+        {
+            for index in (0..).take_while(|&index| index < self.set_count.load(Acquire)) {
+                let mut set = self.get_set(index).0.lock();
+                (set.iter_entries_mut()).for_each(|entry| entry.relocate(&evacuation));
+            }
+        }
     }
 
     /// Advances the clock hand by a few sets at most. Returns whether the entries fit now.
@@ -94,21 +104,6 @@ impl SetTable {
             set.age_entries(|entry| self.record_removal(&entry));
         }
         !has_excess()
-    }
-
-    /// Calls `is_retained` with each entry and its use count, and removes those that it rejects.
-    pub fn retain_entries(&self, mut is_retained: impl FnMut(&CacheEntry, u8) -> bool) {
-        for index in 0..self.set_count.load(Acquire) {
-            let set = self.get_set(index).0.lock();
-            let mut guard = SetGuard { set, table: self };
-            for way in 0..WAY_COUNT {
-                if (guard.set.get_usage(way))
-                    .is_some_and(|(entry, count)| !is_retained(entry, count))
-                {
-                    guard.remove_entry(way);
-                }
-            }
-        }
     }
 
     /// Defers the prefetch for a later [`Self::lock_set`].

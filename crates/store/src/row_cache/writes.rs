@@ -5,7 +5,7 @@ use waybill_memtable::Entry;
 use waybill_prefetch::issue_deferred_prefetches;
 
 use super::change_log::{BulkChange, ChangeLog, RetainedChange};
-use super::entry::{EntryBuilder, EntryKey, EntryKind};
+use super::entry::{EntryKey, EntryKind};
 use super::{KeyFilter, TableCache};
 use crate::SequenceNumber;
 
@@ -36,7 +36,7 @@ impl TableCache {
         {
             return;
         }
-        let (sets, mut builder) = (&self.shared.sets, EntryBuilder::default());
+        let sets = &self.shared.sets;
         for batch in writes.chunks(BATCH_LENGTH) {
             let mut targets = ArrayVec::<_, BATCH_LENGTH>::new();
             for write in batch {
@@ -58,7 +58,7 @@ impl TableCache {
                 for &kind in kinds {
                     if let Some(way) = self.find_valid_way(&mut guard, &EntryKey { kind, ..key }) {
                         guard.update_entry(way, |entry| {
-                            entry.apply_write(write, self.shared.operator, &mut builder)
+                            entry.apply_write(write, self.shared.operator)
                         });
                     }
                 }

@@ -123,17 +123,20 @@ fn rows_that_are_read_once_do_not_displace_hot_ones() {
 }
 
 #[test]
-fn releasing_memory_evicts_the_entries_of_some_pages() {
-    let fixture = create_cold_store();
-    read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking);
-    fixture.store.release_cache_memory(0.5);
-    let hit_count = read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking);
-    assert!(
-        (1..2 * PREFIX_COUNT).contains(&hit_count),
-        "hit_count={hit_count}"
-    );
-    fixture.store.release_cache_memory(1.0);
-    assert_eq!(read_events(&fixture, 0..PREFIX_COUNT, IoMode::Blocking), 0);
+fn entries_stay_cached_and_current_when_their_pages_are_evacuated() {
+    const ROW_COUNT: u64 = 20_000;
+    let mut fixture = Fixture::with_table(StoreOptions::default(), TABLE_OPTIONS);
+    write_events(&mut fixture, 0..ROW_COUNT);
+    fixture.complete_checkpoint();
+    read_events(&fixture, 0..ROW_COUNT, IoMode::Blocking);
+    let read_hot_rows = |fixture: &Fixture| -> u64 {
+        let read_row = |index| read_events(fixture, index..index + 1, IoMode::Blocking);
+        (0..ROW_COUNT).step_by(100).map(read_row).sum()
+    };
+    (0..5).for_each(|_| _ = read_hot_rows(&fixture));
+    fixture.store.set_cache_bytes(2 << 20);
+    write_events(&mut fixture, 0..ROW_COUNT / 20);
+    assert_eq!(read_hot_rows(&fixture), ROW_COUNT / 50);
 }
 
 #[test]
