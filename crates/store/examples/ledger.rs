@@ -27,12 +27,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
-const TABLE_NAMES: [&str; 5] = ["shipments", "events", "depots", "inventory", "commit ids"];
+const TABLE_NAMES: [&str; 4] = ["shipments", "events", "depots", "inventory"];
 const SHIPMENTS: TableId = 0;
 const EVENTS: TableId = 1;
 const DEPOTS: TableId = 2;
 const INVENTORY: TableId = 3;
-const COMMIT_IDS: TableId = 4;
 const GROUP_COMMIT_COUNT: u64 = 200;
 const GROUP_READ_COUNT: u64 = 20;
 
@@ -170,7 +169,6 @@ impl Ledger {
                 (INVENTORY, format!("{depot}/{shipment}").into(), 32, lsn),
                 (DEPOTS, depot.to_string().into(), 5, lsn),
                 (SHIPMENTS, shipment.into_bytes(), 190, lsn),
-                (COMMIT_IDS, self.random.random::<[u8; 16]>().into(), 8, lsn),
             ]);
         }
         let rows = keys
@@ -179,7 +177,6 @@ impl Ledger {
         let rows: Vec<_> = rows.collect();
         let view = self.store.get_view();
         for (stage, table, is_present) in [
-            ("get commit id", COMMIT_IDS, false),
             ("get new event", EVENTS, false),
             ("get shipment", SHIPMENTS, true),
         ] {
@@ -275,21 +272,11 @@ fn main() -> Result {
         &Concatenation,
         options,
     )?;
-    for table in SHIPMENTS..=COMMIT_IDS {
-        let expires = table == COMMIT_IDS;
-        let key_prefix = if expires {
-            KeyPrefix::None
-        } else {
-            KeyPrefix::Delimiter
-        };
-        writer.create_table(
-            table,
-            TableOptions {
-                key_prefix,
-                expires,
-            },
-        );
-    }
+    let options = TableOptions {
+        key_prefix: KeyPrefix::Delimiter,
+        expires: false,
+    };
+    (SHIPMENTS..=INVENTORY).for_each(|table| writer.create_table(table, options));
     let mut ledger = Ledger {
         store,
         writer,

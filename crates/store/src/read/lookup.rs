@@ -3,17 +3,19 @@
 //! A lookup yields after each prefetch, as [`waybill_prefetch::interleave`] describes.
 
 use std::mem;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use waybill_entry::{EntryValue, FoldedEntry, MergeOperator};
 use waybill_memtable::KeyHash;
 use waybill_prefetch::defer_prefetch;
-use waybill_prefetch::interleave::yield_after_prefetch;
+use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 use waybill_sstable::{FilterLine, IoMode, ReadError, Sstable};
 
 use crate::SequenceNumber;
 use crate::key::LookupKey;
 use crate::layer::{Layer, LayerEntry};
+use crate::run::Run;
 
 /// The start of a value, which the caller is about to read.
 const PREFETCHED_VALUE_BYTES: usize = 256;
@@ -84,7 +86,11 @@ pub(crate) async fn find_entry<'a>(
                     None => file.may_contain(&key.hashed, mode)?,
                 };
                 if is_admitted {
-                    entry = file.find_entry(bytes, mode).await?.map(LayerEntry::Stored);
+                    let result = file.find_entry(bytes, mode).await;
+                    if matches!(result, Err(ReadError::WouldBlock)) && operands.is_none() {
+                        start_base_read(layer, &candidates, bytes, mode);
+                    }
+                    entry = result?.map(LayerEntry::Stored);
                 }
             }
         }
@@ -117,6 +123,21 @@ pub(crate) async fn find_entry<'a>(
         }
     }
     Ok(operands.map(LayerEntry::Folded))
+}
+
+/// The entry that a lookup has missed in `layer` may be an operand, whose base is usually the oldest
+/// entry of `key`. Searches that too, so that both disk reads take one round.
+#[cold]
+fn start_base_read(layer: &Layer, older_candidates: &Candidates<'_>, key: &[u8], mode: IoMode) {
+    let has_mostly_operands =
+        |run: &Arc<Run>| 2 * run.totals.operand_count > run.totals.entry_count;
+    if layer.as_run().is_some_and(has_mostly_operands)
+        && let Some((_, file, _)) =
+            (older_candidates.iter()).find(|(_, _, line)| line.is_some_and(FilterLine::admits_key))
+    {
+        // An error recurs if the lookup reaches the file.
+        let _ = run_to_completion(file.find_entry(key, mode));
+    }
 }
 
 /// Appends the candidates among `layers`, oldest first, and defers the prefetches of their filters.

@@ -172,9 +172,14 @@ impl CacheEntry {
     }
 
     /// Applies `write`, whose key must start with the name. Returns `false` if the entry has become
-    /// too long, and must be removed.
+    /// too long, and must be removed. `folded` is only a buffer.
     #[must_use]
-    pub fn apply_write(&mut self, write: &Entry<'_>, operator: &dyn MergeOperator) -> bool {
+    pub fn apply_write(
+        &mut self,
+        write: &Entry<'_>,
+        operator: &dyn MergeOperator,
+        folded: &mut FoldedEntry,
+    ) -> bool {
         let mut header = self.copy_header();
         let suffix = &write.key[header.name_length.into()..];
         let (start, next_row) = self.find_position(suffix);
@@ -182,10 +187,9 @@ impl CacheEntry {
             return true;
         }
         let old_row = next_row.filter(|row| row.suffix == suffix);
-        let mut folded = None;
         let (mut version, mut value) = (write.version, write.value);
         if value.is_operand() {
-            let folded = folded.insert(FoldedEntry::new(version, value));
+            folded.reset(version, value);
             match old_row {
                 Some(row) => folded.add_older(operator, row.version, Some(row.value).into()),
                 None => folded.finish(operator),

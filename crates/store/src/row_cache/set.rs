@@ -8,8 +8,11 @@ use super::entry::{CacheEntry, EntryKey};
 use crate::SequenceNumber;
 
 pub const WAY_COUNT: usize = 16;
-/// An entry outlasts this many passes of the clock hand without a hit, at most.
-const MAX_USE_COUNT: u8 = 7;
+/// Each hit adds this to the credit of an entry. Each pass of the clock hand takes one for every
+/// [`LINES_PER_CREDIT`], so the entries with the most hits per byte stay.
+const HIT_CREDIT: u8 = 4;
+const MAX_CREDIT: u8 = 8 * HIT_CREDIT;
+const LINES_PER_CREDIT: u8 = 4;
 /// Updating an entry this often costs about as much CPU time as filling it again from the disk.
 const MAX_UNREAD_WRITE_COUNT: u8 = 64;
 /// The hardware prefetches the rest of a longer entry.
@@ -23,7 +26,7 @@ pub struct Set {
     pub write_sequence: SequenceNumber,
     /// 0 marks an empty way.
     tags: [u16; WAY_COUNT],
-    use_counts: [u8; WAY_COUNT],
+    credits: [u8; WAY_COUNT],
     unread_write_counts: [u8; WAY_COUNT],
     prefetched_line_counts: [u8; WAY_COUNT],
     /// The tags of the last misses that a full cache has not admitted, newest first.
@@ -77,7 +80,7 @@ impl Set {
 
     #[inline]
     pub fn record_hit(&mut self, way: usize) {
-        self.use_counts[way] = MAX_USE_COUNT.min(self.use_counts[way] + 1);
+        self.credits[way] = MAX_CREDIT.min(self.credits[way] + HIT_CREDIT);
         self.unread_write_counts[way] = 0;
     }
 
@@ -108,11 +111,11 @@ impl Set {
     /// Returns the entry that `entry` replaces: that of `key`, or the least used one of a full set.
     pub fn insert_entry(&mut self, key: &EntryKey<'_>, entry: CacheEntry) -> Option<CacheEntry> {
         let way = self.find_entry(key).map(|(way, _)| way).unwrap_or_else(|| {
-            let get_priority = |&way: &usize| (self.tags[way] != 0, self.use_counts[way]);
+            let get_priority = |&way: &usize| (self.tags[way] != 0, self.credits[way]);
             let way = (0..WAY_COUNT)
                 .min_by_key(get_priority)
                 .expect("a set has ways");
-            (self.tags[way], self.use_counts[way]) = (get_tag(key.hash), 1);
+            (self.tags[way], self.credits[way]) = (get_tag(key.hash), HIT_CREDIT);
             way
         });
         self.unread_write_counts[way] = 0;
@@ -121,16 +124,17 @@ impl Set {
     }
 
     pub fn remove_entry(&mut self, way: usize) -> Option<CacheEntry> {
-        (self.tags[way], self.use_counts[way]) = (0, 0);
+        (self.tags[way], self.credits[way]) = (0, 0);
         self.entries[way].take()
     }
 
-    /// One pass of the clock hand: lowers the use counts, and passes the unused entries to `evict`.
+    /// One pass of the clock hand: lowers the credits, and passes the entries without any to `evict`.
     pub fn age_entries(&mut self, mut evict: impl FnMut(CacheEntry)) {
         for way in 0..WAY_COUNT {
-            match self.use_counts[way] {
+            let cost = (self.prefetched_line_counts[way] / LINES_PER_CREDIT).max(1);
+            match self.credits[way] {
                 0 => self.remove_entry(way).into_iter().for_each(&mut evict),
-                _ => self.use_counts[way] -= 1,
+                credit => self.credits[way] = credit.saturating_sub(cost),
             }
         }
     }

@@ -1,6 +1,7 @@
 //! How the writer keeps the entries current. Each call must precede the publication of its change.
 
 use arrayvec::ArrayVec;
+use waybill_entry::FoldedEntry;
 use waybill_memtable::Entry;
 use waybill_prefetch::issue_deferred_prefetches;
 
@@ -36,7 +37,7 @@ impl TableCache {
         {
             return;
         }
-        let sets = &self.shared.sets;
+        let (sets, mut folded) = (&self.shared.sets, FoldedEntry::default());
         for batch in writes.chunks(BATCH_LENGTH) {
             let mut targets = ArrayVec::<_, BATCH_LENGTH>::new();
             for write in batch {
@@ -58,7 +59,7 @@ impl TableCache {
                 for &kind in kinds {
                     if let Some(way) = self.find_valid_way(&mut guard, &EntryKey { kind, ..key }) {
                         guard.update_entry(way, |entry| {
-                            entry.apply_write(write, self.shared.operator)
+                            entry.apply_write(write, self.shared.operator, &mut folded)
                         });
                     }
                 }
