@@ -254,6 +254,14 @@ impl Supervisor {
         if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();
         }
+        let own_log = self.node.get_database().as_deref().map(get_log_rank);
+        // A quorum holds each commit of this disk's original, and may need this node to elect another.
+        if self.node.get_record().has_refused_service && state.is_synchronous && state.log > own_log
+        {
+            self.node.step_down(now);
+            (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
+            return self.resume_following(now);
+        }
         if self.node.update_startup_check(|_| ()).is_none() {
             return;
         }
@@ -266,7 +274,6 @@ impl Supervisor {
             (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
             self.resume_following(now);
         } else if let Some(log) = state.log.filter(|_| !state.has_live_primary) {
-            let own_log = self.node.get_database().as_deref().map(get_log_rank);
             if Some(log) > own_log {
                 self.handle_follower_ahead(now, state.peer.clone(), log.lsn);
             }

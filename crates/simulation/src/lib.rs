@@ -23,6 +23,7 @@
 mod bit_flips;
 mod cluster;
 mod faults;
+mod lost_nodes;
 mod model;
 mod network;
 mod node;

@@ -6,11 +6,9 @@
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::Membership;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
-use crate::node::Machine;
 use crate::{Cluster, CrashKind, NodeIndex, Result};
 
 impl Cluster {
@@ -48,47 +46,6 @@ impl Cluster {
         }) {
             self.add_all_voters();
         }
-    }
-
-    /// Returns whether only an override lets the cluster go on, because it waits for a node whose
-    /// disk is gone: an asynchronous primary, a voter that restarts have made necessary, or a
-    /// current follower whose address no other node has taken.
-    pub(crate) fn awaits_lost_node(&self) -> bool {
-        let statuses: Vec<_> = (self.machines.iter().filter_map(Machine::get_status)).collect();
-        if statuses.len() < self.machines.len() {
-            return false;
-        }
-        let is_lost = |node_id| statuses.iter().all(|status| status.node_id != node_id);
-        let format_address = |index| self.world.settings.format_address(index);
-        let addresses: Vec<String> = (0..self.machines.len()).map(format_address).collect();
-        let clone_address = format_address(self.machines.len());
-        statuses.iter().any(|status| {
-            let messages = [&status.progress, &status.last_error];
-            let has_message = |parts: &[&str]| {
-                (messages.into_iter().flatten())
-                    .any(|message| parts.iter().all(|part| message.contains(part)))
-            };
-            let names_address = |address: &str| {
-                has_message(&[
-                    address,
-                    "positions of followers",
-                    "--trust-copied-directory",
-                ]) || has_message(&[address, "new follower", "member remove"])
-            };
-            let awaits_lost_voter = |membership: &Membership| {
-                let mut lost = (membership.voters.iter()).filter(|voter| is_lost(voter.node_id));
-                lost.any(|voter| match membership.is_synchronous() {
-                    true => has_message(&["restarted", "--trust-copied-directory"]),
-                    false if voter.node_id == membership.primary_id => {
-                        self.find_primary().is_none()
-                    }
-                    false if self.find_primary().is_none() => status.state == State::CatchingUp,
-                    false => !addresses.contains(&voter.address) && names_address(&voter.address),
-                })
-            };
-            names_address(&clone_address)
-                || status.membership.as_ref().is_some_and(awaits_lost_voter)
-        })
     }
 
     /// Restarts all nodes at new addresses, of which each is told only one.

@@ -11,7 +11,7 @@ use waybill_engine::LoggedMembership;
 use waybill_wal::Lsn;
 
 use super::proof::describe_restarts;
-use super::quorum::{Standing, Support, Tally};
+use super::quorum::{Support, Tally};
 use super::survey::Survey;
 use crate::follower::Follower;
 use crate::node_file::Resumption;
@@ -395,7 +395,7 @@ fn describe_wait(own: &MemberState, survey: &Survey, memberships: &[LoggedMember
     let tally = Tally::new(&memberships[0].membership, answers);
     format!(
         "waiting for enough voters to have a primary that can commit (absent: {}){}",
-        survey.describe_addresses(&tally.list_addresses(Standing::Absent)),
+        survey.describe_addresses(&tally.list_missing_addresses()),
         describe_restarts(&tally)
     )
 }

@@ -1,5 +1,7 @@
 //! Plans changes of the membership. Pure functions.
 
+use std::collections::BTreeSet;
+
 use waybill_engine::{Membership, NodeId, Peer};
 
 use super::AdminCommand;
@@ -24,7 +26,7 @@ pub struct LiveFollower {
 
 /// Returns the membership with the processes of restarted voters, and with the next ready follower
 /// or as many as it needs to be able to commit. A follower with the address of a voter replaces
-/// that voter once it is absent.
+/// that voter once it is absent, even if the follower was removed under another address.
 pub fn plan_enrollment(
     current: &Membership,
     is_committed: bool,
@@ -55,9 +57,6 @@ pub fn plan_enrollment(
         if next != *current && can_commit(&next, followers) {
             break;
         }
-        if current.removed_ids.contains(&peer.node_id) {
-            continue;
-        }
         match find_standing(&next, peer, *process) {
             Some((index, standing)) => {
                 let voter = &next.voters[index];
@@ -70,6 +69,7 @@ pub fn plan_enrollment(
                     set_voter(&mut next, peer, followers);
                 }
             }
+            None if current.removed_ids.contains(&peer.node_id) => {}
             None if *is_clone && next.voters.len() > next.sync_follower_count => {}
             None if has_free_voter_slot(&next) => next.voters.push(peer.clone()),
             None => {}
@@ -77,6 +77,19 @@ pub fn plan_enrollment(
         confirm_processes(&mut next, followers);
     }
     (next != *current && can_commit(&next, followers)).then_some(next)
+}
+
+/// Returns the membership with the present addresses of `descendants`, if a voter among them has
+/// moved. An asynchronous voter can follow a relay, and then never enrolls at its new address.
+pub fn plan_address_changes(current: &Membership, descendants: &[Peer]) -> Option<Membership> {
+    let mut next = current.clone();
+    for voter in (next.voters.iter_mut()).filter(|voter| !descendants.contains(voter)) {
+        if let Some(peer) = (descendants.iter()).find(|peer| peer.node_id == voter.node_id) {
+            voter.clone_from(peer);
+        }
+    }
+    let addresses: BTreeSet<&String> = next.voters.iter().map(|voter| &voter.address).collect();
+    (next != *current && addresses.len() == next.voters.len()).then_some(next)
 }
 
 /// Makes `peer` a voter in place of the one with its node id, and of absent ones with its address.

@@ -10,12 +10,13 @@ use waybill_engine::{Database, EpochStart, Membership};
 use waybill_wal::Lsn;
 
 use super::enrollment::{
-    LiveFollower, confirm_processes, is_live, plan_command, plan_enrollment, set_voter,
+    LiveFollower, confirm_processes, is_live, plan_address_changes, plan_command, plan_enrollment,
+    set_voter,
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
 use super::handover::{Handover, ResignationCause};
 use super::proof::describe_restarts;
-use super::quorum::{Standing, Tally};
+use super::quorum::Tally;
 use super::survey::Survey;
 use super::{AdminCommand, AdminError, AdminReply, JUMP_LENGTH, LoggedChange, QuorumTracker};
 use crate::node_file::Resumption;
@@ -273,7 +274,7 @@ impl Leader {
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
         let answers = answers.chain([(&own_peer, self.node.process)]);
         let tally = Tally::new(&memberships.first()?.membership, answers);
-        let absent = survey.describe_addresses(&tally.list_addresses(Standing::Absent));
+        let absent = survey.describe_addresses(&tally.list_missing_addresses());
         let newest = &memberships.last()?.membership;
         Some(if newest.sync_follower_count >= newest.voters.len() {
             format!(
@@ -424,9 +425,16 @@ impl Leader {
             .last()
             .expect("the epoch frame holds a membership");
         let is_committed = tracker.is_membership_committed();
+        let plan_moves = || {
+            let mut cascaded = self.node.list_descendants();
+            cascaded.retain(|peer| !is_live(&self.followers, peer.node_id));
+            plan_address_changes(&current.membership, &cascaded)
+                .filter(|_| !self.database.is_synchronous())
+        };
         if self.can_log_membership()
             && let Some(membership) =
                 plan_enrollment(&current.membership, is_committed, &self.followers)
+                    .or_else(plan_moves)
         {
             log_membership(tracker, &membership);
             self.enrolling_until = now + self.node.options.timings.heartbeat_interval;

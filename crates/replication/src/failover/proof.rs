@@ -75,7 +75,6 @@ pub fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Pr
 
 fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
     let tally = support.create_tally(membership);
-    let missing = [Standing::Absent, Standing::Replaced].map(|kind| tally.list_addresses(kind));
     let requirement = match membership.is_synchronous() {
         true => format!(
             "{} voters, or a majority with the primary",
@@ -87,7 +86,7 @@ fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
         "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}{}",
         support.count_voters(membership),
         membership.voters.len(),
-        missing.concat().join(", "),
+        tally.list_missing_addresses().join(", "),
         describe_restarts(&tally)
     )
 }

@@ -77,7 +77,8 @@ impl NodeState {
             .or_else(|| self.options.follow.clone())
     }
 
-    pub(crate) fn describe_member(&self, now: Duration) -> MemberState {
+    /// Returns what this node tells its peers about itself.
+    pub fn describe_member(&self, now: Duration) -> MemberState {
         let (record, timings) = (self.get_record(), self.options.timings);
         let timeout = timings.election_timeout;
         let shared = self.shared.lock();
@@ -107,6 +108,7 @@ impl NodeState {
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
             is_serving: shared.is_serving(),
+            is_synchronous: shared.is_synchronous(),
             declines_role: shared.is_stopping
                 || now < shared.declines_role_until
                 || database.is_some_and(|database| database.get_disk_level() > DiskLevel::Normal),
@@ -196,7 +198,7 @@ impl NodeState {
             // An outdated disk may lack votes and frames of this node id.
             if is_outdated {
                 record.node_id = new_node_id;
-                record.may_be_outdated = false;
+                (record.may_be_outdated, record.has_refused_service) = (false, false);
             }
         });
         self.adopt_new_upstream();
@@ -218,6 +220,8 @@ impl NodeState {
 
     /// Makes a follower that is the primary in its log start as that primary again.
     pub(crate) fn resume_as_primary(&self, now: Duration) -> Result<(), StorageError> {
+        // It can have fetched its missing frames as an ordinary follower.
+        self.set_resumption(Some(Resumption::LostFrames));
         self.update_record(|record| {
             record.role = Role::Primary;
             record.follows_primary = true;

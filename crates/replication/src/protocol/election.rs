@@ -107,6 +107,8 @@ pub struct MemberState {
     pub applied_lsn: Lsn,
     /// Whether it serves reads.
     pub is_serving: bool,
+    /// Whether commits wait for followers, according to its log.
+    pub is_synchronous: bool,
     /// Whether it is, or has recently heard from, a primary that can commit, or expects one from
     /// an election in progress.
     pub has_live_primary: bool,

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{Role, State};
+use waybill_replication::{AdminCommand, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
+use crate::support::format_put;
 
 const CLUSTER_SIZE: usize = 5;
 const PROMOTED: usize = 1;
@@ -165,6 +166,31 @@ fn old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term
     cluster.restart_node(PRIMARY, Some(copy));
     assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
     assert_eq!(cluster.get_status(successor).term, 2);
+}
+
+#[test]
+fn voter_that_moves_behind_a_relay_is_logged_at_its_new_address() {
+    let mut cluster = create_cluster(2, 0);
+    let options = &mut cluster.machines[2].options;
+    (options.advertise_address, options.follow) = (format_new_address(2), Some("1".to_owned()));
+    cluster.restart_node(2, None);
+    cluster.wait_until(|cluster| {
+        let voters = cluster.get_status(PRIMARY).membership.unwrap().voters;
+        voters.iter().any(|voter| voter.address == "new-2")
+    });
+}
+
+#[test]
+fn removed_follower_at_the_address_of_a_lost_voter_replaces_it() {
+    let mut cluster = create_cluster(2, 1);
+    let command = AdminCommand::RemoveVoter("2".to_owned());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.crash_node(1);
+    cluster.machines[1].options.advertise_address = "lost".to_owned();
+    cluster.machines[2].options.advertise_address = "1".to_owned();
+    cluster.restart_node(2, None);
+    cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+    cluster.wait_for_convergence(2);
 }
 
 #[test]

@@ -203,6 +203,18 @@ fn old_copy_of_primary_refuses_before_first_commit_and_follower_resumes_with_rig
 }
 
 #[test]
+fn asynchronous_copy_of_a_primary_that_became_synchronous_joins_the_election() {
+    let mut cluster = create_cluster(2, 0);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.restart_node(PRIMARY, Some(copy));
+    (1..=2).for_each(|index| cluster.restart_node(index, None));
+    assert_ne!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
 fn late_follower_detects_fork_whether_or_not_log_is_retained() {
     for is_truncated in [false, true] {
         let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);

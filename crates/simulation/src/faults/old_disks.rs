@@ -55,6 +55,11 @@ struct Roles {
 }
 
 impl Roles {
+    /// A primary that restarts takes the follower count from its command line.
+    fn stays_synchronous(&self, cluster: &Cluster) -> bool {
+        self.membership.is_synchronous() && cluster.world.settings.failover != Some(0)
+    }
+
     fn is_target_asynchronous_primary(&self) -> bool {
         self.target == self.primary && !self.membership.is_synchronous()
     }
@@ -92,6 +97,10 @@ impl FaultInjector {
         let (quorum, mut rest) = roles.split_at_commit_quorum();
         if roles.membership.is_synchronous() && cluster.world.random.random() {
             self.run_accompanying_faults(cluster)?;
+            // The target may now be an asynchronous primary, with commits that no follower holds.
+            if !roles.stays_synchronous(cluster) {
+                cluster.check_liveness()?;
+            }
         } else {
             cluster.split_network(&quorum, Duration::MAX);
             cluster.run_for_up_to(1500)?;
@@ -130,9 +139,7 @@ impl FaultInjector {
     fn run_clone(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let disk = self.choose_snapshot(cluster, roles.target);
         cluster.run_for_up_to(100)?;
-        // A primary that restarts takes the follower count from its command line.
-        let stays_synchronous =
-            roles.membership.is_synchronous() && cluster.world.settings.failover != Some(0);
+        let stays_synchronous = roles.stays_synchronous(cluster);
         // An asynchronous primary commits while it is cut off, and a clone that replaces it cannot
         // be told from a restart. So only a clone beside a reachable one must not take over.
         if roles.target == roles.primary && !stays_synchronous {

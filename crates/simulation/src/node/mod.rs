@@ -14,6 +14,7 @@ use std::time::Duration;
 use rand::Rng;
 use waybill_engine::Database;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
+use waybill_replication::protocol::MemberState;
 use waybill_replication::{
     NodeError, NodeId, NodeState, NodeStatus, State, initialize_node_with_ids,
 };
@@ -124,6 +125,11 @@ impl Machine {
     pub fn get_status(&self) -> Option<NodeStatus> {
         let (process, _) = self.running.as_ref()?;
         Some(process.node.get_status(process.get_time()))
+    }
+
+    pub fn describe_member(&self) -> Option<MemberState> {
+        let (process, _) = self.running.as_ref()?;
+        Some(process.node.describe_member(process.get_time()))
     }
 
     pub fn inject_fault(&mut self, fault: DiskFault) {

@@ -99,6 +99,12 @@ impl<'a> Tally<'a> {
         matches.map(|(peer, _)| peer.address.as_str()).collect()
     }
 
+    /// Returns the addresses of the voters whose node ids have not answered.
+    pub fn list_missing_addresses(&self) -> Vec<&'a str> {
+        ([Standing::Absent, Standing::Replaced].map(|standing| self.list_addresses(standing)))
+            .concat()
+    }
+
     /// A replacement is known to lack the voter's data, so it can only be the one that is left out.
     fn count_unconfirmed(&self) -> usize {
         self.count_voters(Standing::Restarted) + self.count_voters(Standing::Replaced).min(1)

@@ -67,6 +67,7 @@ fn create_state(index: u64) -> MemberState {
         moved_peers: Vec::new(),
         process: create_process(index),
         is_resuming: false,
+        is_synchronous: true,
         followers: FollowerSet::default(),
         remaining_lease: Duration::ZERO,
     }

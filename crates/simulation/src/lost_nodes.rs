@@ -1,0 +1,90 @@
+//! Decides whether a cluster that makes no progress must wait, because a disk that it needs is gone.
+//!
+//! The rules are those of `docs/failover.md`. They are applied to the ids, addresses and logs of the
+//! nodes, and share no code with the nodes' own counts.
+
+use waybill_engine::{Membership, Peer};
+use waybill_replication::protocol::MemberState;
+use waybill_replication::{NodeStatus, State};
+
+use crate::Cluster;
+use crate::node::Machine;
+
+/// The states of all nodes that exist.
+struct Nodes(Vec<MemberState>);
+
+impl Nodes {
+    fn find_node(&self, peer: &Peer) -> Option<&MemberState> {
+        (self.0.iter()).find(|state| state.peer.node_id == peer.node_id)
+    }
+
+    fn is_lost(&self, peer: &Peer) -> bool {
+        self.find_node(peer).is_none()
+    }
+
+    fn find_occupant(&self, address: &str) -> Option<&Peer> {
+        let mut peers = self.0.iter().map(|state| &state.peer);
+        peers.find(|peer| peer.address == address)
+    }
+
+    /// Returns whether the remaining voters are too few to elect a primary or to commit.
+    fn lacks_quorum(&self, membership: &Membership) -> bool {
+        let Membership {
+            voters,
+            sync_follower_count,
+            process_ids,
+            ..
+        } = membership;
+        let lost: Vec<&Peer> = voters.iter().filter(|peer| self.is_lost(peer)).collect();
+        let has_replacement = (lost.iter()).any(|peer| self.find_occupant(&peer.address).is_some());
+        let has_restart = (voters.iter().filter_map(|peer| self.find_node(peer)))
+            .any(|state| process_ids.get(&state.peer.node_id) != Some(&state.process.id));
+        let election_size =
+            (voters.len() / 2 + 1).max(voters.len().saturating_sub(*sync_follower_count));
+        let uncounted_count = lost.len() + usize::from(has_restart && !has_replacement);
+        lost.len() > usize::from(has_replacement)
+            && voters.len() - uncounted_count < election_size.max(sync_follower_count + 1)
+    }
+
+    /// Returns whether the restart of `primary`, or each of its followers, needs a lost follower.
+    fn lacks_follower(&self, primary: &MemberState, status: &NodeStatus) -> bool {
+        let sets = self.0.iter().map(|state| &state.followers);
+        let newest = (sets.filter(|set| set.primary_id == Some(primary.peer.node_id)))
+            .max_by_key(|set| set.get_rank());
+        let is_awaited = status.state == State::WaitingForFollowers || status.followers.is_empty();
+        newest.filter(|_| is_awaited).is_some_and(|set| {
+            let has_moved = |peer: &Peer| set.contains(peer.node_id) && !set.peers.contains(peer);
+            (set.peers.iter()).any(|peer| {
+                self.is_lost(peer) && self.find_occupant(&peer.address).is_none_or(has_moved)
+            })
+        })
+    }
+}
+
+impl Cluster {
+    /// Returns whether only an override lets the cluster go on.
+    pub(crate) fn awaits_lost_node(&self) -> bool {
+        let states = self.machines.iter().map(Machine::describe_member);
+        let Some(nodes) = states.collect::<Option<_>>().map(Nodes) else {
+            return false;
+        };
+        let newest_index = (0..nodes.0.len()).max_by_key(|&index| nodes.0[index].log);
+        let Some(database) = newest_index.and_then(|index| self.get_database(index)) else {
+            return false;
+        };
+        let memberships = database.get_memberships();
+        let mut memberships = memberships.iter().map(|logged| &logged.membership);
+        if database.is_synchronous() {
+            return memberships.any(|membership| nodes.lacks_quorum(membership));
+        }
+        if let Some(index) = self.find_primary() {
+            let status = self.machines[index].get_status();
+            return status.is_some_and(|status| nodes.lacks_follower(&nodes.0[index], &status));
+        }
+        // A lossless promotion needs the last primary, and after its restart every voter.
+        memberships.any(|membership| {
+            let primary = membership.find_voter(membership.primary_id);
+            primary.is_some_and(|peer| nodes.is_lost(peer)) || nodes.lacks_quorum(membership)
+        })
+    }
+}
