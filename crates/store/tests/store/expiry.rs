@@ -1,6 +1,6 @@
 //! The disk space and the written bytes of tables whose rows expire.
 
-use waybill_store::{EntryValue, RowWrite};
+use waybill_store::EntryValue;
 
 use crate::compaction::{checkpoint_and_compact, scatter_indexes};
 use crate::fixture::*;
@@ -76,17 +76,7 @@ fn expiry_of_a_part_of_one_run_frees_its_space() {
 fn import_operands(fixture: &mut Fixture, indexes: impl IntoIterator<Item = u64>) {
     fixture.lsn += 1;
     let keys: Vec<_> = indexes.into_iter().map(format_key).collect();
-    let rows = keys.iter().map(|key| RowWrite {
-        table: TABLE,
-        key,
-        value: EntryValue::Merge(&b"+"[..]),
-        version: fixture.lsn,
-        commit_lsn: fixture.lsn,
-    });
-    let (rows, mut staging) = (rows.collect::<Vec<_>>(), fixture.store.begin_staging());
-    fixture.store.stage_rows(&mut staging, &rows);
-    fixture.writer.commit_staging(staging, fixture.lsn);
-    rows.iter().for_each(|row| fixture.apply_to_model(row));
+    fixture.import_operand(&keys, b"+");
     fixture.publish();
 }
 

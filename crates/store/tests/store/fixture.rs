@@ -13,9 +13,9 @@ use rand::{Rng, SeedableRng};
 use waybill_faultfs::FaultFileSystem;
 use waybill_store::EntryValue;
 use waybill_store::{
-    Concatenation, IoMode, KeyPrefix, Publication, ReadError, RowWrite, ScanOptions, Store,
-    StoreOptions, StoreWriter, TableId, TableOptions, TableStatistics, View, create_store,
-    read_checkpoint,
+    Concatenation, IoMode, KeyPrefix, MergeOperator, MergeOutcome, Publication, ReadError,
+    RowWrite, ScanOptions, Store, StoreOptions, StoreWriter, TableId, TableOptions,
+    TableStatistics, View, create_store, read_checkpoint,
 };
 use waybill_vfs::StorageError;
 
@@ -90,6 +90,7 @@ pub fn assert_matches_model(view: &View<Model>) {
 pub struct Fixture {
     pub file_system: FaultFileSystem,
     pub options: StoreOptions,
+    operator: &'static dyn MergeOperator,
     pub store: Arc<Store<Model>>,
     pub writer: StoreWriter<Model>,
     /// The unpublished steps of the writer, oldest first.
@@ -103,10 +104,24 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(seed: u64, options: StoreOptions) -> Self {
+        Self::with_operator(seed, options, &Concatenation)
+    }
+
+    pub fn with_operator(
+        seed: u64,
+        options: StoreOptions,
+        operator: &'static dyn MergeOperator,
+    ) -> Self {
         let file_system = FaultFileSystem::with_seed(seed);
         let metadata = 0u64.to_le_bytes();
         create_store(&file_system.to_shared(), Path::new(DIRECTORY), &metadata).unwrap();
-        Self::open(file_system, options, BTreeMap::from([(0, Arc::default())])).unwrap()
+        Self::open(
+            file_system,
+            options,
+            operator,
+            BTreeMap::from([(0, Arc::default())]),
+        )
+        .unwrap()
     }
 
     pub fn with_table(options: StoreOptions, table_options: TableOptions) -> Self {
@@ -119,6 +134,7 @@ impl Fixture {
     fn open(
         file_system: FaultFileSystem,
         options: StoreOptions,
+        operator: &'static dyn MergeOperator,
         mut checkpoint_models: BTreeMap<u64, Arc<Model>>,
     ) -> Result<Self, StorageError> {
         let (shared, directory) = (file_system.to_shared(), Path::new(DIRECTORY));
@@ -132,12 +148,13 @@ impl Fixture {
             directory,
             checkpoint,
             model.clone(),
-            &Concatenation,
+            operator,
             options.clone(),
         )?;
         Ok(Self {
             file_system,
             options,
+            operator,
             store,
             writer,
             publications: VecDeque::new(),
@@ -150,7 +167,7 @@ impl Fixture {
     /// Opens the store on `file_system`, a later state of this one's disk. Changes no file.
     pub fn reopen(&self, file_system: FaultFileSystem) -> Result<Self, StorageError> {
         let models = self.checkpoint_models.clone();
-        Self::open(file_system, self.options.clone(), models)
+        Self::open(file_system, self.options.clone(), self.operator, models)
     }
 
     /// Recovers on `file_system`, and checks that no durable checkpoint was lost.
@@ -186,8 +203,13 @@ impl Fixture {
                     table.insert(row.key.to_vec(), (row.version, value.to_vec()))
                 }
                 EntryValue::Merge(operand) => {
-                    let (_, value) = table.remove(row.key).unwrap_or_default();
-                    table.insert(row.key.to_vec(), (row.version, [&value, operand].concat()))
+                    let (older, mut value) = (table.get(row.key).map(|row| &row.1[..]), Vec::new());
+                    match self.operator.apply(older, operand, &mut value) {
+                        MergeOutcome::Merged => {
+                            table.insert(row.key.to_vec(), (row.version, value))
+                        }
+                        MergeOutcome::Unchanged => None,
+                    }
                 }
                 EntryValue::Delete => table.remove(row.key),
             };
@@ -210,6 +232,21 @@ impl Fixture {
         };
         self.writer.write_rows(&[row]);
         self.apply_to_model(&row);
+    }
+
+    /// Stages `operand` for each of `keys` in [`TABLE`], as part of the commit at `self.lsn`.
+    pub fn import_operand(&mut self, keys: &[Vec<u8>], operand: &[u8]) {
+        let rows = keys.iter().map(|key| RowWrite {
+            table: TABLE,
+            key,
+            value: EntryValue::Merge(operand),
+            version: self.lsn,
+            commit_lsn: self.lsn,
+        });
+        let (rows, mut staging) = (rows.collect::<Vec<_>>(), self.store.begin_staging());
+        self.store.stage_rows(&mut staging, &rows);
+        self.writer.commit_staging(staging, self.lsn);
+        rows.iter().for_each(|row| self.apply_to_model(row));
     }
 
     /// Deletes a range as part of the commit at `self.lsn`.

@@ -7,5 +7,7 @@ mod expiry;
 mod faults;
 mod fixture;
 mod model;
+mod operand_model;
 mod parallel_inserts;
+mod row_editor;
 mod workload;

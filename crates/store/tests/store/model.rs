@@ -10,7 +10,7 @@ use crate::fixture::assert_matches_model;
 use crate::workload::{Workload, check_random_reads, check_repeated_reads};
 
 /// `WAYBILL_SEED_COUNT` overrides `default_count`, for a longer search.
-fn get_seed_count(default_count: u64) -> u64 {
+pub fn get_seed_count(default_count: u64) -> u64 {
     std::env::var("WAYBILL_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 

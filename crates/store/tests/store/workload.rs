@@ -121,7 +121,7 @@ pub fn check_random_reads(view: &View<Model>, random: &mut SmallRng) {
     }
 }
 
-fn check_lookups(view: &View<Model>, table: TableId, keys: &[Vec<u8>]) {
+pub fn check_lookups(view: &View<Model>, table: TableId, keys: &[Vec<u8>]) {
     let results = view.get_many(keys.iter().map(|key| (table, &key[..])), IoMode::CacheOnly);
     for (key, result) in keys.iter().zip(results) {
         let row = match result {
