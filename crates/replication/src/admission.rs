@@ -86,8 +86,8 @@ fn describe_announcement_wait(
     follower: &Peer,
 ) -> Option<String> {
     let needs_set = !database.is_synchronous() || record.is_standalone;
-    (needs_set && record.unannounced_ids.contains(&follower.node_id)).then(|| {
-        let members = record.list_announced_followers();
+    (needs_set && record.followers.unannounced_ids.contains(&follower.node_id)).then(|| {
+        let members = record.followers.list_announced();
         let addresses: Vec<&str> = members.map(|peer| &*peer.address).collect();
         format!(
             "the primary accepts a new follower once one of {} has recorded it, so that an old \

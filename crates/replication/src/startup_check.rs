@@ -156,7 +156,8 @@ impl NodeState {
         // The operator has declared the directory current, so no later restart waits for those either.
         self.stage_record(|record| {
             record.followers = followers;
-            record.update_followers(|peers| peers.retain(|peer| !unreported.contains(peer)));
+            let node_ids: Vec<_> = unreported.iter().map(|peer| peer.node_id).collect();
+            record.update_followers(|set| set.remove_members(&node_ids));
         });
         Some(reports)
     }

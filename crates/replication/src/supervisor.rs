@@ -273,10 +273,10 @@ impl Supervisor {
             self.node.step_down(now);
             (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
             self.resume_following(now);
-        } else if let Some(log) = state.log.filter(|_| !state.has_live_primary) {
-            if Some(log) > own_log {
-                self.handle_follower_ahead(now, state.peer.clone(), log.lsn);
-            }
+        } else if let Some(log) = state.log.filter(|_| !state.has_live_primary)
+            && Some(log) > own_log
+        {
+            self.handle_follower_ahead(now, state.peer.clone(), log.lsn);
         }
     }
 

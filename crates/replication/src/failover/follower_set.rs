@@ -47,7 +47,7 @@ impl AbsentFollowers {
         let previous = std::mem::take(&mut self.0);
         let mut dropped_ids = Vec::new();
         for member @ Peer { node_id, .. } in &record.followers.peers {
-            if is_connected(*node_id) || record.unannounced_ids.contains(node_id) {
+            if is_connected(*node_id) || record.followers.unannounced_ids.contains(node_id) {
                 continue;
             }
             let (since, lsn) = *previous.get(node_id).unwrap_or(&(now, durable_lsn));
@@ -71,15 +71,13 @@ impl AbsentFollowers {
         let missing: Vec<&Peer> = connected.iter().filter(is_missing).collect();
         if !(dropped_ids.is_empty() && missing.is_empty()) {
             node.try_update_record(|record| {
-                record.update_followers(|peers| {
-                    peers.retain(|peer| !dropped_ids.contains(&peer.node_id));
-                });
+                record.update_followers(|set| set.remove_members(&dropped_ids));
                 missing.iter().for_each(|peer| record.add_follower(peer));
             });
         }
         let is_standalone = |record: &NodeRecord| {
             !record.followers.peers.is_empty()
-                && (record.list_announced_followers())
+                && (record.followers.list_announced())
                     .all(|peer| removed_ids.contains(&peer.node_id) && !is_connected(peer.node_id))
         };
         if record.is_standalone != is_standalone(&record) {
@@ -90,12 +88,12 @@ impl AbsentFollowers {
 
 /// Announces the new members, if the set of `version` that `follower` has stored is the current one.
 pub(super) fn announce_followers(node: &NodeState, follower: &Peer, version: u64) {
-    if node.get_record().unannounced_ids.is_empty() {
+    if node.get_record().followers.unannounced_ids.is_empty() {
         return;
     }
     node.try_update_record(|record| {
-        if version == record.followers.version && record.is_announced(follower.node_id) {
-            record.unannounced_ids.clear();
+        if version == record.followers.version && record.followers.is_announced(follower.node_id) {
+            record.update_followers(|set| set.unannounced_ids.clear());
         }
     });
 }
@@ -106,10 +104,13 @@ impl NodeState {
     pub(crate) fn drop_lost_follower(&self, address: &str) {
         let is_connected = (self.list_descendants().iter()).any(|peer| peer.address == address);
         self.try_update_record(|record| {
-            if record.role == Role::Primary && !record.unannounced_ids.is_empty() && !is_connected {
-                let lost = (record.list_announced_followers()).find(|peer| peer.address == address);
+            if record.role == Role::Primary
+                && !record.followers.unannounced_ids.is_empty()
+                && !is_connected
+            {
+                let lost = (record.followers.list_announced()).find(|peer| peer.address == address);
                 if let Some(lost) = lost.cloned() {
-                    record.update_followers(|peers| peers.retain(|peer| *peer != lost));
+                    record.update_followers(|set| set.remove_members(&[lost.node_id]));
                 }
             }
         });

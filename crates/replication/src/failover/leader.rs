@@ -212,7 +212,7 @@ impl Leader {
     /// Asks the absent nodes for their terms, and the followers to store a set with new members.
     fn start_survey(&self, now: Duration, survey: &mut Survey) {
         let (record, mut addresses) = (self.node.get_record(), self.list_survey_addresses());
-        let action = if self.tracker.is_none() || record.unannounced_ids.is_empty() {
+        let action = if self.tracker.is_none() || record.followers.unannounced_ids.is_empty() {
             Action::Describe
         } else {
             addresses.extend((record.followers.peers.iter()).map(|peer| peer.address.clone()));
@@ -254,7 +254,7 @@ impl Leader {
                     announce_followers(&self.node, &state.peer, state.followers.version);
                 }
                 let is_replaced = |member| record.followers.is_replacement(&state.peer, member);
-                if record.list_announced_followers().any(is_replaced) {
+                if record.followers.list_announced().any(is_replaced) {
                     self.node.drop_lost_follower(&state.peer.address);
                 }
             }
@@ -374,9 +374,7 @@ impl Leader {
             }
             AdminCommand::RemoveLostNode(_) => {
                 let result = self.node.update_record(|record| {
-                    record.update_followers(|peers| {
-                        peers.retain(|peer| Some(peer.node_id) != removed_id)
-                    });
+                    record.update_followers(|set| set.remove_members(removed_id.as_slice()));
                 });
                 result.map_err(|error| error.to_string())?;
             }

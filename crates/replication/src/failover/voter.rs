@@ -230,7 +230,7 @@ impl NodeState {
         let check = self.create_startup_check(now);
         self.update_shared(|shared| {
             shared.set_role(Role::Primary);
-            shared.phase = Phase::WaitingForFollowers(check);
+            shared.phase = Phase::WaitingForFollowers(Box::new(check));
         });
         Ok(())
     }

@@ -69,9 +69,6 @@ pub(crate) struct NodeRecord {
     /// accepts the loss of its frames.
     pub has_refused_service: bool,
     pub followers: FollowerSet,
-    /// The members of `followers` that no earlier member has stored yet. An old disk of this
-    /// primary would not learn of them, so they get no frames.
-    pub unannounced_ids: Vec<NodeId>,
     /// Whether each announced member was removed and has disconnected. A restart waits for none.
     pub is_standalone: bool,
     /// The configured upstream of a follower when it learned `fallbacks`.
@@ -106,7 +103,6 @@ impl NodeRecord {
             may_be_outdated: false,
             has_refused_service: false,
             followers: FollowerSet::default(),
-            unannounced_ids: Vec::new(),
             is_standalone: false,
             upstream_address: None,
             fallbacks: Vec::new(),
@@ -150,61 +146,20 @@ impl NodeRecord {
         self.upstream_id = Some(node_id);
     }
 
-    /// Changes the followers of a primary. New members need no announcement once they have taken
-    /// the address of each earlier member, because no disk is left that could record them.
-    pub fn update_followers(&mut self, change: impl FnOnce(&mut Vec<Peer>)) {
-        let mut peers = self.followers.peers.clone();
-        change(&mut peers);
-        let (unannounced, announced): (Vec<Peer>, Vec<Peer>) =
-            (peers.iter().cloned()).partition(|peer| self.unannounced_ids.contains(&peer.node_id));
-        let is_replaced = |member: &Peer| {
-            unannounced
-                .iter()
-                .any(|peer| peer.address == member.address)
-        };
-        if announced.iter().all(is_replaced) {
-            peers = unannounced;
-            self.unannounced_ids.clear();
-        } else {
-            self.unannounced_ids = unannounced.iter().map(|peer| peer.node_id).collect();
+    /// Changes the followers of a primary.
+    pub fn update_followers(&mut self, change: impl FnOnce(&mut FollowerSet)) {
+        let previous = self.followers.clone();
+        change(&mut self.followers);
+        self.followers.primary_id = Some(self.node_id);
+        if self.followers != previous {
+            (self.followers.term, self.followers.version) = (self.term, previous.version + 1);
         }
-        let primary_id = Some(self.node_id);
-        if peers != self.followers.peers || primary_id != self.followers.primary_id {
-            self.followers = FollowerSet {
-                primary_id,
-                term: self.term,
-                version: self.followers.version + 1,
-                peers,
-            };
-        }
-    }
-
-    /// Returns the followers that any old disk of this primary would wait for or learn of.
-    pub fn list_announced_followers(&self) -> impl Iterator<Item = &Peer> {
-        (self.followers.peers.iter()).filter(|peer| !self.unannounced_ids.contains(&peer.node_id))
-    }
-
-    pub fn is_announced(&self, node_id: NodeId) -> bool {
-        (self.list_announced_followers()).any(|peer| peer.node_id == node_id)
     }
 
     /// Adds `follower` to the followers of a primary, or updates its address.
     pub fn add_follower(&mut self, follower: &Peer) {
-        let index = (self.followers.peers.iter()).position(|peer| peer.node_id == follower.node_id);
-        if let Some(index) = index {
-            // A member that had the new address gets the previous one, and so is not replaced.
-            self.update_followers(|peers| {
-                let previous_address = peers[index].address.clone();
-                for peer in (peers.iter_mut()).filter(|peer| peer.address == follower.address) {
-                    peer.address.clone_from(&previous_address);
-                }
-                peers[index].clone_from(follower);
-            });
-        } else {
-            self.unannounced_ids.push(follower.node_id);
-            self.update_followers(|peers| peers.push(follower.clone()));
-        }
-        self.is_standalone &= !self.is_announced(follower.node_id);
+        self.update_followers(|set| set.insert_member(follower));
+        self.is_standalone &= !self.followers.is_announced(follower.node_id);
     }
 
     /// Returns the record in `directory`, and whether its file is a copy.

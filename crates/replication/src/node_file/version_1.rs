@@ -54,7 +54,7 @@ pub fn decode_record(bytes: &[u8]) -> postcard::Result<(u128, NodeRecord)> {
         ..NodeRecord::new(stored.node_id, stored.role)
     };
     if stored.role == Role::Primary {
-        record.update_followers(|peers| *peers = stored.followers);
+        record.update_followers(|set| set.peers = stored.followers);
     }
     Ok((identity, record))
 }

@@ -126,7 +126,7 @@ impl NodeState {
             Role::Primary => {
                 // This gives the node file a new identity, which no earlier backup of it records.
                 self.try_update_record(|_| {});
-                Phase::WaitingForFollowers(self.create_startup_check(now))
+                Phase::WaitingForFollowers(Box::new(self.create_startup_check(now)))
             }
             Role::Follower => Phase::LOADING,
         };

@@ -68,7 +68,7 @@ pub(crate) struct Shared {
 
 pub(crate) enum Phase {
     Recovering,
-    WaitingForFollowers(StartupCheck),
+    WaitingForFollowers(Box<StartupCheck>),
     /// The primary's epoch frame is not applied yet.
     WaitingForQuorum {
         /// Whether the node was serving reads when it was promoted.

@@ -16,6 +16,9 @@ pub struct FollowerSet {
     pub version: u64,
     /// The followers.
     pub peers: Vec<Peer>,
+    /// The members that no earlier member has stored yet. An old disk of the primary would not
+    /// learn of them, so they get no frames from it.
+    pub unannounced_ids: Vec<NodeId>,
 }
 
 impl FollowerSet {
@@ -27,6 +30,51 @@ impl FollowerSet {
     /// Returns whether the follower `node_id` is a member.
     pub fn contains(&self, node_id: NodeId) -> bool {
         self.peers.iter().any(|peer| peer.node_id == node_id)
+    }
+
+    /// Returns the members that any old disk of the primary would wait for or learn of.
+    pub fn list_announced(&self) -> impl Iterator<Item = &Peer> {
+        (self.peers.iter()).filter(|peer| !self.unannounced_ids.contains(&peer.node_id))
+    }
+
+    /// Returns whether `node_id` is among [`Self::list_announced`].
+    pub fn is_announced(&self, node_id: NodeId) -> bool {
+        self.list_announced().any(|peer| peer.node_id == node_id)
+    }
+
+    /// Adds `follower` as an unannounced member, or updates its address.
+    pub(crate) fn insert_member(&mut self, follower: &Peer) {
+        let mut peers = self.peers.iter();
+        let Some(index) = peers.position(|peer| peer.node_id == follower.node_id) else {
+            self.unannounced_ids.push(follower.node_id);
+            self.peers.push(follower.clone());
+            return self.announce_replacements();
+        };
+        // A member that had the new address gets the previous one, and so is not replaced.
+        let previous_address = self.peers[index].address.clone();
+        for peer in (self.peers.iter_mut()).filter(|peer| peer.address == follower.address) {
+            peer.address.clone_from(&previous_address);
+        }
+        self.peers[index].clone_from(follower);
+    }
+
+    pub(crate) fn remove_members(&mut self, node_ids: &[NodeId]) {
+        self.peers.retain(|peer| !node_ids.contains(&peer.node_id));
+        self.unannounced_ids
+            .retain(|node_id| !node_ids.contains(node_id));
+        self.announce_replacements();
+    }
+
+    /// Announces the new members once they have taken the address of each earlier one, because no
+    /// disk is left that could record them.
+    fn announce_replacements(&mut self) {
+        let (announced, unannounced): (Vec<Peer>, Vec<Peer>) =
+            (self.peers.iter().cloned()).partition(|peer| self.is_announced(peer.node_id));
+        let is_replaced =
+            |member: &Peer| (unannounced.iter()).any(|peer| peer.address == member.address);
+        if announced.iter().all(is_replaced) {
+            (self.peers, self.unannounced_ids) = (unannounced, Vec::new());
+        }
     }
 
     /// Replaces this set with `other` if that is later. Returns whether it was.

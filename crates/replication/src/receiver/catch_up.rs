@@ -33,13 +33,13 @@ impl Receiver {
         }
     }
 
-    /// Returns whether this cascaded follower has yet to see itself in the follower set. Until its
-    /// relay has stored such a set, an asynchronous primary would not accept it if the relay failed.
+    /// Returns whether this cascaded follower has yet to see itself announced in the follower set.
+    /// Until then, an asynchronous primary would not accept it if its relay failed.
     fn awaits_announcement(&self, database: &Database) -> bool {
         let record = self.node.get_record();
         matches!(self.upstream, Some((_, Role::Follower)))
             && !(database.is_synchronous() || self.node.process.is_trusted)
-            && !record.followers.contains(record.node_id)
+            && !record.followers.is_announced(record.node_id)
     }
 
     /// Such a primary holds all that it has sent, even while too few voters bound its lag.

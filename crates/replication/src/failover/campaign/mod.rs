@@ -375,9 +375,10 @@ impl Campaign {
             record.primary = None;
             let node_id = record.node_id;
             let others = voters.filter(|peer| peer.node_id != node_id);
-            record.unannounced_ids.clear();
             record.is_standalone = false;
-            record.update_followers(|peers| *peers = others.cloned().collect());
+            record.update_followers(|set| {
+                (set.peers, set.unannounced_ids) = (others.cloned().collect(), Vec::new())
+            });
         });
         result.map_err(|error| AttemptError::Final(error.to_string()))
     }
