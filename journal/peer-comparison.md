@@ -121,3 +121,14 @@ So we alternated it with the previous code, which `comparison.csv` calls `previo
 
 The ranges overlap in every row. But the means of the new code are 7% lower with 16 in flight and 15% lower in replay, and its imports were no faster while the host was quiet.
 Three runs cannot tell that from the host's drift.
+
+## The fifth series: Tarantool
+
+The three peers alternated for three rounds with one generator (a62777a in `comparison.csv`). Tarantool 2.6 is now the peer to beat:
+78,000 to 100,000 commits/s, 0.8 to 1.1 million reads/s at 6 to 8 µs each, and an import in 4 s. It passed no ledger load, with a median
+commit of 18 to 27 ms from 20,000 commits/s up, and its followers fell 6 to 11 s behind at its peak. We did not find out why its open-loop
+latency is three times that of its closed loop, so a better setting may exist.
+
+The host withheld 23 to 35% of the CPU time in most of PostgreSQL's first and third rounds, and 11 to 26% in three figures of Valkey's third.
+The published ranges leave out each figure with 5% or more, so PostgreSQL's rates come from one run. They are its best so far.
+**Wrong guess:** that only Waybill's wake-ups provoke steal time. It came and went under the peers too.

@@ -1,6 +1,7 @@
 //! Load generator for the shipment ledger workload. Each subcommand prints one JSON line.
 
 mod backend;
+mod connection;
 mod iproto;
 mod lag;
 mod load;
