@@ -150,10 +150,12 @@ impl NodeState {
             };
             (shared.role, source)
         };
-        if is_clone && !is_fetch {
+        let is_ancestor = lineage.iter().any(|peer| peer.node_id == follower.node_id);
+        // An ancestor without a database is on a disk from before its first seed.
+        if !is_fetch && (is_clone || (is_ancestor && hello.history.is_none())) {
             return Ok(Admission::Rejected(CloseReason::DuplicateNodeId));
         }
-        if !is_fetch && lineage.iter().any(|peer| peer.node_id == follower.node_id) {
+        if !is_fetch && is_ancestor {
             return reject("following this upstream would create a cycle");
         }
         if lineage.len() > MAX_ANCESTOR_COUNT {

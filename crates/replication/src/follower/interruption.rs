@@ -112,17 +112,19 @@ impl Follower {
         self.record_error(message, halt);
     }
 
-    /// Takes a new node id, unless this node is the original.
+    /// Takes a new node id, unless this node is the original and has a database.
     fn replace_cloned_node_id(&self) {
         let address = Some(self.node.options.advertise_address.clone());
-        if self.node.get_record().original_address == address {
+        let has_database = self.node.get_database().is_some();
+        if has_database && self.node.get_record().original_address == address {
             return;
         }
         let node_id = NodeId(self.node.shared.lock().random.random());
-        tracing::warn!(%node_id, "this disk is a clone of a running node's; taking a new node id");
+        tracing::warn!(%node_id, "another disk has had this node id; taking a new node id");
         self.node.set_resumption(None);
         self.node.try_update_record(|record| {
-            (record.node_id, record.original_address, record.is_clone) = (node_id, address, true);
+            (record.node_id, record.original_address, record.is_clone) =
+                (node_id, address, has_database);
         });
     }
 

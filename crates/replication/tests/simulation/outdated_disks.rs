@@ -6,7 +6,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, State, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
-use crate::failover::{FORCE_PROMOTE, create_cluster};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
 use crate::support::{format_put, get_digest};
 
 const FOLLOWER: usize = 1;
@@ -212,6 +212,19 @@ fn asynchronous_copy_of_a_primary_that_became_synchronous_joins_the_election() {
     cluster.restart_node(PRIMARY, Some(copy));
     (1..=2).for_each(|index| cluster.restart_node(index, None));
     assert_ne!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
+fn primary_that_is_rolled_back_to_before_its_first_seed_joins_the_election() {
+    let mut cluster = create_cluster(1, 1);
+    let successor = cluster.start_follower(PRIMARY);
+    let backup = cluster.machines[successor].disk.clone_disk();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.restart_node(successor, Some(backup));
+    cluster.restart_node(FOLLOWER, None);
+    cluster.wait_for_primary();
 }
 
 #[test]
