@@ -18,6 +18,8 @@ const VIOLATIONS: &str = "violations";
 enum Mode {
     /// A random cluster and workload under random faults.
     Random,
+    /// As `random`, with updates, merging imports and expiries of few large rows.
+    Operands,
     /// As `random`, with synchronous followers, promotions, membership changes and lost primaries.
     Failover,
     /// As `failover`, under light load, with faults and backups just after changes of role or state.
@@ -68,9 +70,10 @@ fn run_simulations(options: &Options) -> Result<Counters, Failure> {
     match options.mode {
         Mode::DiskFaults => run_sweeps(sweep_disk_faults),
         Mode::BitFlips => run_sweeps(sweep_bit_flips),
-        Mode::Random | Mode::Failover | Mode::Transitions | Mode::OldDisks => {
+        Mode::Random | Mode::Operands | Mode::Failover | Mode::Transitions | Mode::OldDisks => {
             run_cases(seeds, thread_count, |seed| {
                 let settings = match options.mode {
+                    Mode::Operands => Settings::from_seed_with_operands(seed),
                     Mode::Failover => Settings::from_seed_with_failover(seed),
                     Mode::Transitions => Settings::from_seed_with_transitions(seed),
                     Mode::OldDisks => Settings::from_seed_with_old_disks(seed),

@@ -58,6 +58,8 @@ pub struct Settings {
     pub targets_transitions: bool,
     /// Whether scenarios with an old, cloned or emptied disk alternate with the random faults.
     pub has_old_disks: bool,
+    /// Whether the requests are mostly updates, merging imports and expiries of one table.
+    pub targets_operands: bool,
     /// Whether each event is printed to standard output.
     pub prints_trace: bool,
 }
@@ -112,6 +114,7 @@ impl Settings {
             fault_count: 40,
             targets_transitions: false,
             has_old_disks: false,
+            targets_operands: false,
             prints_trace: false,
         };
         // A few runs have files of several megabytes, which a seed sends in several chunks.
@@ -121,6 +124,28 @@ impl Settings {
             (settings.key_count, settings.max_value_bytes) = (512, 128 << 10);
         }
         settings
+    }
+
+    /// Derives the settings of a run in which few large rows get many operands. Checkpoints are so
+    /// frequent that the operands of a row are in many runs.
+    pub fn from_seed_with_operands(seed: u64) -> Self {
+        let mut settings = Self::from_seed(seed);
+        let random = &mut SmallRng::seed_from_u64(seed.rotate_left(48));
+        settings.database.checkpoint_interval_bytes = choose_log_uniform(random, 256..4096);
+        settings.database.import_timeout = Duration::from_millis(50);
+        settings.upstreams.truncate(random.random_range(1..=2));
+        Self {
+            client_count: 1,
+            importer_count: 1,
+            key_count: choose_log_uniform(random, 16..64),
+            key_padding_bytes: 0,
+            max_value_bytes: 8 << 10,
+            chained_commit_interval: u32::MAX,
+            fault_interval_steps: 4000,
+            fault_count: 6,
+            targets_operands: true,
+            ..settings
+        }
     }
 
     /// Derives the settings of a run with failover from `seed`.

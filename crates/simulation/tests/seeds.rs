@@ -52,6 +52,16 @@ fn random_faults_violate_no_check() {
 }
 
 #[test]
+fn operands_between_expiries_violate_no_check() {
+    let expected_events = [
+        "cache hits in the current view",
+        "commits of an import",
+        "compactions",
+    ];
+    check_seeds(0..200, Settings::from_seed_with_operands, &expected_events);
+}
+
+#[test]
 fn failovers_violate_no_check() {
     let expected_events = [
         "address changes",

@@ -6,6 +6,7 @@ use rand::seq::IndexedRandom;
 use waybill_engine::View;
 use waybill_wal::MAX_PAYLOAD_BYTES;
 
+use super::operands;
 use crate::model::request::{
     Action, Assignments, Columns, DATA_COLUMN, NUMBER_COLUMN, Operation, Request, Value, format_tag,
 };
@@ -37,6 +38,9 @@ pub fn format_key(settings: &Settings, index: u64) -> String {
 
 /// Returns the request that will be added to the model next. `view` is the primary's state.
 pub fn generate_request(world: &mut World, view: &View) -> Result<Request> {
+    if world.settings.targets_operands {
+        return Ok(operands::generate_request(world));
+    }
     let table = TABLE_NAMES
         .choose(&mut world.random)
         .expect("a table name exists")
@@ -130,6 +134,9 @@ pub fn generate_operations(world: &mut World, view: &View) -> Result<Vec<Operati
 
 /// Returns the parts of an import.
 pub fn generate_import_parts(world: &mut World) -> Vec<Vec<Operation>> {
+    if world.settings.targets_operands {
+        return vec![operands::generate_import_part(world)];
+    }
     let part_count = world.choose_size(0..10);
     let generate_part = |_| {
         let mut part: Vec<_> = (0..world.choose_size(1..64))
@@ -212,7 +219,7 @@ fn generate_assignments(world: &mut World, table: &str) -> Assignments {
     }
 }
 
-fn generate_data_column(world: &mut World, length: usize) -> (String, Value) {
+pub(super) fn generate_data_column(world: &mut World, length: usize) -> (String, Value) {
     // Zeros resemble the padding of the log and the unwritten parts of a file.
     let mut bytes = vec![0; length];
     if !world.choose_one_in(8) {

@@ -55,7 +55,7 @@ impl Importer {
         let Some(database) = primary.filter(|_| world.get_time() >= self.paused_until) else {
             return Ok(());
         };
-        if world.choose_one_in(4) {
+        if world.choose_one_in(4) && !world.settings.targets_operands {
             self.paused_until = world.choose_deadline(200);
         }
         if let Some(upload) = self.upload.take() {
@@ -103,7 +103,7 @@ impl Importer {
                 self.upload = Some(upload);
             }
         } else {
-            let operations = match world.random.random() {
+            let operations = match world.random.random() && !world.settings.targets_operands {
                 true => generate_operations(world, &view)?,
                 false => Vec::new(),
             };

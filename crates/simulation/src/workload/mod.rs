@@ -4,6 +4,7 @@
 mod client;
 mod generator;
 mod importer;
+mod operands;
 
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
