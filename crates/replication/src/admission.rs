@@ -113,6 +113,8 @@ impl NodeState {
         let is_clone = follower.node_id == record.node_id && hello.process.id != self.process.id;
         let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);
         let postpone = |reason: &str| Ok(Admission::Postponed(reason.to_owned()));
+        let has_no_frames =
+            (hello.history.as_ref()).is_none_or(|history| history.position.lsn == 0);
         let (role, source) = {
             let shared = self.shared.lock();
             match (shared.role, &shared.phase, &shared.halt) {
@@ -126,7 +128,7 @@ impl NodeState {
                 (Role::Follower, Phase::Serving | Phase::CatchingUp { .. }, _) if is_fetch => {}
                 // An empty node learns only from the log who the primary is, which may need its vote.
                 (Role::Follower, Phase::CatchingUp { .. }, None)
-                    if hello.history.is_none() && shared.is_synchronous() => {}
+                    if has_no_frames && shared.is_synchronous() => {}
                 (Role::Follower, ..) => {
                     return reject("the upstream is a follower that is not up to date");
                 }
