@@ -35,6 +35,8 @@ const TIMER_TOKEN: Token = Token(usize::MAX);
 const MIN_TIMER_DELAY: Duration = Duration::from_micros(50);
 /// Bounds the delay of a reconnect, and of noticing that the load has been stopped.
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Replaces that interval while a connection waits for new routes, which do not wake the thread.
+const SEARCH_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// A connection that has awaited a reply for this long causes a refresh of the routes.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -114,6 +116,7 @@ impl<T: Traffic> EventLoop<T> {
                 route: LinkRoute::new(Endpoint {
                     address,
                     socket_addresses,
+                    confirmation_time: Instant::now(),
                 }),
                 silence_start: Instant::now(),
                 stream: Some(stream),
@@ -280,6 +283,8 @@ impl<T: Traffic> EventLoop<T> {
             }
         }
         if needs_refresh {
+            self.next_route_check_time =
+                (self.next_route_check_time).min(now + SEARCH_CHECK_INTERVAL);
             self.routes.request_refresh();
         }
     }
@@ -330,6 +335,7 @@ impl<T: Traffic> EventLoop<T> {
         let link = &mut self.links[link_index];
         link.stream = None;
         link.route.record_disconnect(Instant::now());
+        self.routes.request_refresh();
         let description = format!("{}: {cause}", link.route.endpoint.address);
         self.statistics.lock().errors.record(description);
     }

@@ -1,5 +1,6 @@
 //! Decides when a connection is replaced, and by one to which node. Performs no I/O.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use rand::seq::IndexedRandom;
@@ -22,8 +23,8 @@ pub(crate) struct LinkRoute {
     initial_address: String,
     pub endpoint: Endpoint,
     backoff: Backoff,
-    /// The time of the next connection attempt; `None` while there is a connection.
-    retry_time: Option<Instant>,
+    /// From the end of the last connection to the next attempt; `None` while there is a connection.
+    retry_delay: Option<Range<Instant>>,
 }
 
 impl LinkRoute {
@@ -32,7 +33,7 @@ impl LinkRoute {
             initial_address: endpoint.address.clone(),
             endpoint,
             backoff: Backoff::new(),
-            retry_time: None,
+            retry_delay: None,
         }
     }
 
@@ -41,7 +42,7 @@ impl LinkRoute {
     }
 
     pub fn record_disconnect(&mut self, now: Instant) {
-        self.retry_time = Some(now + self.backoff.next_delay());
+        self.retry_delay = Some(now..now + self.backoff.next_delay());
     }
 
     /// `has_timed_out` means that the node has left a request unanswered for the reply timeout.
@@ -58,14 +59,16 @@ impl LinkRoute {
             .or_else(|| routes.choose(&mut rand::rng()))
             .unwrap_or(&self.endpoint);
         let is_other_node: bool = target.address != self.endpoint.address;
-        match self.retry_time {
-            Some(time) if is_other_node || time <= now => {}
+        match &self.retry_delay {
+            Some(_) if is_other_node => {}
+            // Like the client, it sends nothing more to a node until that is chosen anew.
+            Some(delay) if delay.end <= now && delay.start < target.confirmation_time => {}
             None if is_other_node && has_timed_out => return RouteAction::Abandon,
             None if is_other_node && initial.is_some() => {}
             _ => return RouteAction::Keep,
         }
         self.endpoint = target.clone();
-        self.retry_time = None;
+        self.retry_delay = None;
         RouteAction::Connect
     }
 }
@@ -81,6 +84,7 @@ mod tests {
         ["first:1", "second:1"].map(|address| Endpoint {
             address: address.to_owned(),
             socket_addresses: Vec::new(),
+            confirmation_time: Instant::now(),
         })
     }
 
@@ -100,9 +104,12 @@ mod tests {
 
     #[test]
     fn backs_off_from_a_node_that_refuses_connections() {
-        let (endpoints, start) = (create_endpoints(), Instant::now());
+        let (mut endpoints, start) = (create_endpoints(), Instant::now());
         let mut route = LinkRoute::new(endpoints[0].clone());
         route.record_disconnect(start);
+        let later = start + Duration::from_secs(1);
+        assert_eq!(route.choose_action(&endpoints[..1], true, later), Keep);
+        endpoints[0].confirmation_time = start + Duration::from_secs(10);
         let mut attempt_count: u32 = 0;
         for now in (0..10_000).map(|millis| start + Duration::from_millis(millis)) {
             if route.choose_action(&endpoints[..1], true, now) == Connect {

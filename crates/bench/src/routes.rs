@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
@@ -23,11 +23,13 @@ pub(crate) enum Destination {
     Readers,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub(crate) struct Endpoint {
     /// The address as it was given, which a certificate must name.
     pub address: String,
     pub socket_addresses: Vec<SocketAddr>,
+    /// When the client last chose this node.
+    pub confirmation_time: Instant,
 }
 
 /// The current nodes of a [`Destination`]. The thread that refreshes them ends with the last clone.
@@ -75,7 +77,6 @@ async fn refresh_routes(
         }
         if let Some(client) = &client
             && let Ok(endpoints) = find_endpoints(client, &topology.connector, destination).await
-            && endpoints != *sender.borrow()
         {
             sender.send_replace(endpoints);
         }
@@ -103,6 +104,7 @@ async fn find_endpoints(
         Ok(Endpoint {
             socket_addresses: connector.resolve(&address).await?,
             address,
+            confirmation_time: Instant::now(),
         })
     }))
     .await

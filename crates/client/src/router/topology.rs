@@ -294,6 +294,14 @@ impl Topology {
         self.find_node(|node| self.is_serving_primary(node) && !node.has_failed_write)
     }
 
+    /// Returns whether a probe that began after `time` has confirmed the node as the primary.
+    pub fn is_confirmed_since(&self, index: NodeIndex, time: Instant) -> bool {
+        let node = &self.nodes[index];
+        self.get_confirmed_primary() == Some(index)
+            && !node.is_probe_pending
+            && node.probe_start_time > Some(time)
+    }
+
     /// Returns the node that is most likely the primary.
     pub fn choose_primary(&mut self) -> NodeIndex {
         self.presumed_primary = (self.get_confirmed_primary())

@@ -36,9 +36,13 @@ impl Router {
 
     /// Returns a node that has answered a new probe as the serving primary of the highest term.
     pub async fn find_primary(&self) -> Result<NodeIndex> {
+        let start_time = Instant::now();
         let outcome = self.retry_on_primary(|node| async move {
             let probe = async {
-                self.monitor.probe_node(node).await;
+                // The search after a failed attempt may just have found this node.
+                if !(self.monitor.lock_topology()).is_confirmed_since(node, start_time) {
+                    self.monitor.probe_node(node).await;
+                }
                 self.monitor.lock_topology().check_primary(node)
             };
             self.until_replaced(node, probe).await.map(|()| node)
