@@ -90,8 +90,9 @@ impl FailureDetector {
         self.had_contact = has_contact;
         if !self.is_surveying {
             if now >= self.next_poll_at {
-                self.next_poll_at = now + timings.heartbeat_interval;
-                if self.needs_survey(now, follower) {
+                let survey_time = self.get_survey_time(follower);
+                self.next_poll_at = survey_time.min(now + timings.heartbeat_interval);
+                if now >= survey_time {
                     survey.ask_nodes(now, Action::Describe, self.node.list_member_addresses());
                     self.is_surveying = true;
                     self.searching_since.get_or_insert(now);
@@ -213,12 +214,13 @@ impl FailureDetector {
         None
     }
 
-    fn needs_survey(&self, now: Duration, follower: &Follower) -> bool {
+    /// Returns the time from which a survey is needed, unless the upstream sends something.
+    fn get_survey_time(&self, follower: &Follower) -> Duration {
         if self.node.shared.lock().is_resuming {
-            return true;
+            return Duration::ZERO;
         }
         if self.node.get_memberships().is_empty() {
-            return false;
+            return Duration::MAX;
         }
         let contact_at = match self.node.follows_primary() {
             true => self
@@ -232,7 +234,7 @@ impl FailureDetector {
         // The first survey waits for a silent primary, and so ends about when the timeout does.
         let timings = self.node.options.timings;
         let delay = (timings.get_silence_timeout() / 2).min(timings.fallback_delay);
-        contact_at.is_none_or(|time| now >= time + delay)
+        contact_at.map_or(Duration::ZERO, |time| time + delay)
     }
 
     fn follow_primary(

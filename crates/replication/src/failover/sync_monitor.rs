@@ -49,14 +49,13 @@ impl SyncMonitor {
         }
     }
 
-    /// Returns whether the current sync is slow, and either has taken two election timeouts or
-    /// follows one election timeout of slow syncs.
+    /// Returns whether the current sync is slow, and slow syncs have taken two election timeouts
+    /// with it, or several of them one election timeout before it.
     pub fn is_slow(&self) -> bool {
         let (sync_time, timeout) = (self.get_sync_time(), self.timings.election_timeout);
-        sync_time >= 2 * timeout
-            || (sync_time >= self.timings.heartbeat_interval
-                && self.slow_sync_count >= MIN_SLOW_SYNC_COUNT
-                && self.excess_time >= timeout)
+        sync_time >= self.timings.heartbeat_interval
+            && (self.excess_time + sync_time >= 2 * timeout
+                || (self.slow_sync_count >= MIN_SLOW_SYNC_COUNT && self.excess_time >= timeout))
     }
 
     pub fn is_hanging(&self) -> bool {
@@ -116,7 +115,7 @@ mod tests {
     fn detects_lasting_slow_syncs_and_a_hang() {
         assert_eq!(find_detection_time_ms(&[100]), Some(850));
         assert_eq!(find_detection_time_ms(&[90, 5, 5]), Some(1050));
-        assert_eq!(find_detection_time_ms(&[1000]), Some(3050));
+        assert_eq!(find_detection_time_ms(&[1000]), Some(1500));
         assert_eq!(find_detection_time_ms(&[9000]), Some(1500));
     }
 
