@@ -6,6 +6,7 @@
 mod connector;
 mod password;
 mod resolver;
+mod socket_holder;
 mod tls;
 
 use std::any::Any;
@@ -19,6 +20,7 @@ use tokio::net::TcpStream;
 
 pub use connector::{Connector, Refusal, request_status};
 pub use password::{MAX_PASSWORD_BYTES, Password};
+pub use socket_holder::start_socket_holder;
 pub use tls::{TlsAcceptor, install_default_tls_provider};
 
 /// An open connection, with or without TLS.
@@ -29,13 +31,19 @@ impl<T: Any + AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// Makes the current runtime poll the socket of an accepted `stream`. Otherwise each of its events
 /// first wakes the runtime that accepted it, and waits while that one is busy.
 pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<()> {
-    let stream: &mut dyn Any = stream;
-    let socket = match stream.downcast_mut::<tls::AcceptedStream>() {
-        Some(tls_stream) => tls_stream.get_mut().0.get_mut(),
-        None => stream.downcast_mut().ok_or(io::ErrorKind::Unsupported)?,
-    };
+    let socket = get_accepted_socket(stream)?;
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
+}
+
+fn get_accepted_socket(stream: &mut dyn Stream) -> io::Result<&mut TcpStream> {
+    let stream: &mut dyn Any = stream;
+    let socket = match stream.is::<TcpStream>() {
+        true => stream.downcast_mut(),
+        false => (stream.downcast_mut::<tls::AcceptedStream>())
+            .map(|tls_stream| tls_stream.get_mut().0.get_mut()),
+    };
+    Ok(socket.ok_or(io::ErrorKind::Unsupported)?)
 }
 
 /// A password, certificate or key cannot be loaded. The message never quotes a secret.

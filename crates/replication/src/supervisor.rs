@@ -104,6 +104,7 @@ impl Supervisor {
                 Event::Request(action, reply) => self.handle_request(now, action, reply),
                 Event::Term(peer, term) => self.handle_primary(now, &peer, term),
                 Event::FollowerAhead(peer, lsn) => self.handle_follower_ahead(now, peer, lsn),
+                Event::PrimaryExit { term } => self.handle_primary_exit(now, term),
             }
         }
         let deadline = self.poll_role(now);
@@ -232,6 +233,28 @@ impl Supervisor {
     fn resume_following(&mut self, now: Duration) {
         self.role_state = RoleState::Follow(FailureDetector::new(self.node.clone(), now));
         self.follower.follow_preferred_upstream(now);
+    }
+
+    /// Closes the stream, which may still hold heartbeats of a primary that has left, and surveys.
+    fn start_primary_search(&mut self, now: Duration) {
+        self.follower.suspend();
+        self.node.shared.lock().primary_contact_at = None;
+        self.resume_following(now);
+    }
+
+    fn handle_primary_exit(&mut self, now: Duration, term: u64) {
+        let record = self.node.get_record();
+        if let (RoleState::Follow(_), Some(primary)) = (&self.role_state, &record.primary)
+            && term == record.term
+            && self.follower.is_streaming_from_primary()
+        {
+            tracing::warn!(
+                primary = primary.address,
+                "the primary's process is exiting"
+            );
+            self.survey.record_exit(primary.address.clone());
+            self.start_primary_search(now);
+        }
     }
 
     /// Returns whether `state` is that of another process on this node's disk, or on a clone of it.
@@ -363,16 +386,14 @@ impl Supervisor {
             (Action::ReplacePrimary { term }, RoleState::Follow(_))
                 if term == self.node.get_record().term =>
             {
-                // The stream may still hold heartbeats from before the resignation.
-                self.follower.suspend();
-                self.node.shared.lock().primary_contact_at = None;
-                self.resume_following(now);
+                self.start_primary_search(now);
             }
             (
                 Action::Vote(_)
                 | Action::ReplacePrimary { .. }
                 | Action::Describe
-                | Action::ProbeDisk,
+                | Action::ProbeDisk
+                | Action::WatchExit,
                 _,
             ) => {}
         }

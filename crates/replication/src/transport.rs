@@ -12,7 +12,8 @@ use tokio::time::{Instant, timeout_at};
 pub use waybill_net::Stream as PeerStream;
 use waybill_net::{Connector, create_closed_error, create_timeout_error, request_status};
 
-use crate::protocol::Channel;
+use crate::NodeOptions;
+use crate::protocol::{Channel, Message};
 
 /// The RESP command that turns a client connection into a replication connection.
 const REPLICATE_COMMAND: &[u8] = b"*1\r\n$9\r\nREPLICATE\r\n";
@@ -32,6 +33,24 @@ pub(crate) async fn connect_to_peer(
     let reply = timeout_at(deadline, request_status(&mut stream, REPLICATE_COMMAND)).await;
     reply.map_err(|_| create_timeout_error("the REPLICATE request", limit))??;
     Ok(stream)
+}
+
+/// Sends the request in `channel` on a new connection. Returns the answer and the connection.
+pub(crate) async fn call_peer(
+    options: &NodeOptions,
+    address: &str,
+    channel: &mut Channel,
+) -> io::Result<(Message, Box<dyn PeerStream>)> {
+    let limit = options.timings.call_timeout;
+    let deadline = Instant::now() + limit;
+    let mut stream = connect_to_peer(&options.connector, address, limit).await?;
+    loop {
+        (timeout_at(deadline, transfer_bytes(&mut stream, channel, true)).await)
+            .map_err(|_| create_timeout_error("the call", limit))??;
+        if let Some((answer, _)) = channel.input.decode_message().map_err(io::Error::other)? {
+            return Ok((answer, stream));
+        }
+    }
 }
 
 /// Returns once some output has been sent or, if `can_receive`, some input has been received.

@@ -72,6 +72,10 @@ pub(crate) enum Event {
     Term(Peer, u64),
     /// This follower holds frames through this LSN that the starting primary lacks.
     FollowerAhead(Peer, Lsn),
+    /// The process of this term's primary has probably ended.
+    PrimaryExit {
+        term: u64,
+    },
 }
 
 impl NodeState {

@@ -47,6 +47,20 @@ impl Call {
     }
 }
 
+impl NodeState {
+    /// Returns `None` if the node has no database.
+    pub(crate) fn create_request(&self, action: Action) -> Option<Message> {
+        let record = self.get_record();
+        Some(Message::Request {
+            max_protocol_version: *PROTOCOL_VERSIONS.end(),
+            database_id: record.get_database_id()?,
+            sender: self.get_peer(),
+            primary_term: (record.role == Role::Primary).then_some(record.term),
+            action,
+        })
+    }
+}
+
 /// The current round of requests. Starting a round discards the answers of the previous one.
 pub(crate) struct Survey {
     node: Arc<NodeState>,
@@ -64,6 +78,8 @@ pub(crate) struct Survey {
     errors: BTreeMap<String, String>,
     /// The addresses whose last answer was that the node has no database.
     empty_addresses: BTreeSet<String>,
+    /// The address of a process that is exiting, until a call to it has ended.
+    exiting_address: Option<String>,
 }
 
 pub(crate) struct StartedCall {
@@ -94,6 +110,7 @@ impl Survey {
             latencies: BTreeMap::new(),
             errors: BTreeMap::new(),
             empty_addresses: BTreeSet::new(),
+            exiting_address: None,
         }
     }
 
@@ -103,17 +120,9 @@ impl Survey {
         (self.started_at, self.first_call_number) = (now, self.next_call_number);
         self.answers.clear();
         self.errors.retain(|address, _| addresses.contains(address));
-        let record = self.node.get_record();
-        let Some(database_id) = record.get_database_id() else {
-            return;
-        };
         let is_description = matches!(action, Action::Describe);
-        let request = Message::Request {
-            max_protocol_version: *PROTOCOL_VERSIONS.end(),
-            database_id,
-            sender: self.node.get_peer(),
-            primary_term: (record.role == Role::Primary).then_some(record.term),
-            action,
+        let Some(request) = self.node.create_request(action) else {
+            return;
         };
         for address in addresses {
             let id = CallId::Survey(self.next_call_number);
@@ -126,6 +135,12 @@ impl Survey {
             self.unfinished.insert(self.next_call_number, call);
             self.next_call_number += 1;
         }
+    }
+
+    /// Shortens the wait for the process at `address`, whose port can stay open while it exits.
+    pub fn record_exit(&mut self, address: String) {
+        self.latencies.remove(&address);
+        self.exiting_address = Some(address);
     }
 
     pub fn take_call(&mut self) -> Option<Call> {
@@ -141,6 +156,8 @@ impl Survey {
     ) -> StartedCall {
         let call = (self.unfinished.remove(&call_number)).expect("a call finishes once");
         self.empty_addresses.remove(&call.address);
+        self.exiting_address
+            .take_if(|address| *address == call.address);
         if let Ok(Message::Close(CloseReason::MissingDatabase(_))) = result {
             self.empty_addresses.insert(call.address.clone());
         }
@@ -210,8 +227,12 @@ impl Survey {
 
     /// Returns the time after which no missing answer is likely to arrive. It changes as calls finish.
     pub fn get_due_time(&self) -> Duration {
-        let min_wait_time = self.node.options.timings.election_timeout / 5;
+        let timings = self.node.options.timings;
         let due_times = self.list_unfinished_calls().map(|call| {
+            let min_wait_time = match self.exiting_address.as_ref() == Some(&call.address) {
+                true => timings.election_timeout / 15,
+                false => timings.election_timeout / 5,
+            };
             let latency = self.latencies.get(&call.address).copied();
             let latency = latency.unwrap_or_default();
             let wait_time = match call.is_description {

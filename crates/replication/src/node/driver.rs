@@ -8,18 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 use waybill_engine::{Clock, Database};
-use waybill_net::{Connector, create_timeout_error, move_to_current_runtime};
+use waybill_net::move_to_current_runtime;
 use waybill_store::IoMode;
 
-use crate::protocol::Message;
-use crate::transport::{close_connection, connect_to_peer, transfer_bytes};
-use crate::{
-    Call, NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep,
-};
+use super::exit_watch::{serve_exit_watch, watch_primary};
+use crate::transport::{call_peer, close_connection, connect_to_peer, transfer_bytes};
+use crate::{NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep};
 
 /// How often the names of the voters are resolved in advance of an election.
 const VOTER_RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
@@ -28,6 +26,7 @@ const VOTER_RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Driver {
     pub state: Arc<NodeState>,
     pub clock: Arc<dyn Clock>,
+    pub exit_watch_permits: Arc<Semaphore>,
 }
 
 impl Driver {
@@ -49,6 +48,7 @@ impl Driver {
                 error = self.run_supervisor() => Some(error),
                 () = shutdown_request.notified() => None,
                 never = self.resolve_voters() => match never {},
+                never = watch_primary(&self.state) => match never {},
             }
         };
         catch_unwind(AssertUnwindSafe(|| runtime.block_on(supervise)))
@@ -108,10 +108,13 @@ impl Driver {
                     jobs.spawn_blocking(|| job.run());
                     continue;
                 }
-                Ok(SupervisorStep::StartCall(call)) => {
-                    let id = call.id;
-                    let answer = run_call(connector.clone(), call, timings.call_timeout);
-                    calls.spawn(async move { (id, answer.await) });
+                Ok(SupervisorStep::StartCall(mut call)) => {
+                    let node = self.state.clone();
+                    calls.spawn(async move {
+                        let result =
+                            call_peer(&node.options, &call.address, &mut call.channel).await;
+                        (call.id, result.map(|(answer, _)| answer))
+                    });
                     continue;
                 }
             };
@@ -190,7 +193,19 @@ impl Driver {
                 wakes_on_frames,
             } = step
             else {
-                return close_connection(stream, sender.into_channel()).await;
+                if !sender.is_exit_watch() {
+                    close_connection(stream, sender.into_channel()).await;
+                } else if let Err(error) = serve_exit_watch(
+                    &self.state,
+                    &self.exit_watch_permits,
+                    stream,
+                    sender.into_channel(),
+                )
+                .await
+                {
+                    tracing::debug!(%error, "cannot hold the connection of an exit watch");
+                }
+                return;
             };
             if let (None, Some(database)) = (&durable_lsn, sender.get_database()) {
                 durable_lsn = Some(database.subscribe_durable());
@@ -212,23 +227,6 @@ impl Driver {
                 Ok(()) = frames => {}
                 () = self.sleep_until(deadline) => {}
             }
-        }
-    }
-}
-
-async fn run_call(connector: Connector, mut call: Call, limit: Duration) -> io::Result<Message> {
-    let deadline = Instant::now() + limit;
-    let mut stream = connect_to_peer(&connector, &call.address, limit).await?;
-    loop {
-        let transfer = timeout_at(
-            deadline,
-            transfer_bytes(&mut stream, &mut call.channel, true),
-        );
-        transfer
-            .await
-            .map_err(|_| create_timeout_error("the call", limit))??;
-        if let Some(answer) = call.take_answer().map_err(io::Error::other)? {
-            return Ok(answer);
         }
     }
 }

@@ -5,6 +5,7 @@
 //! that neither clients nor the supervisor delay a heartbeat.
 
 mod driver;
+mod exit_watch;
 
 use std::io;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use waybill_engine::{Clock, Database, SystemClock};
 use waybill_vfs::SharedFileSystem;
 use waybill_wal::Lsn;
@@ -49,8 +50,12 @@ impl Node {
             StageDriver::Threads,
             rand::random(),
         )?;
-        Self::start_threads(Driver { state, clock })
-            .map_err(|error| NodeError::Runtime(error.to_string()))
+        Self::start_threads(Driver {
+            state,
+            clock,
+            exit_watch_permits: Arc::new(Semaphore::new(exit_watch::MAX_EXIT_WATCH_COUNT)),
+        })
+        .map_err(|error| NodeError::Runtime(error.to_string()))
     }
 
     fn start_threads(driver: Driver) -> io::Result<Arc<Self>> {

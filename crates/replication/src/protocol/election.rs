@@ -36,6 +36,8 @@ pub enum Action {
         /// The term that the sender has led.
         term: u64,
     },
+    /// Keep the connection open after the answer, so that its end shows the exit of the process.
+    WatchExit,
 }
 
 /// A candidate's request for votes.

@@ -54,6 +54,7 @@ pub struct Sender {
     accepted_at: Duration,
     /// A message that was decoded in a poll that could not access the disk.
     deferred_message: Option<Message>,
+    is_exit_watch: bool,
 }
 
 enum Stage {
@@ -101,6 +102,7 @@ impl Sender {
             stage: Stage::AwaitingHello,
             accepted_at: now,
             deferred_message: None,
+            is_exit_watch: false,
         }
     }
 
@@ -110,6 +112,11 @@ impl Sender {
             Stage::Streaming(stream) => Some(&stream.source.database),
             _ => None,
         }
+    }
+
+    /// Returns whether the peer has asked for the connection to stay open after the answer.
+    pub(crate) fn is_exit_watch(&self) -> bool {
+        self.is_exit_watch
     }
 
     /// Handles received messages and queues output. `now` must not precede their arrival.
@@ -296,9 +303,12 @@ impl Sender {
 
     fn start_answer(&mut self, now: Duration, action: Action) {
         let (reply, answer) = oneshot::channel();
+        self.is_exit_watch = action == Action::WatchExit;
         match action {
             // Answered here, because the supervisor may be recovering.
-            Action::Describe => drop(reply.send(self.node.describe_member(now))),
+            Action::Describe | Action::WatchExit => {
+                drop(reply.send(self.node.describe_member(now)))
+            }
             Action::ProbeDisk => return self.stage = Stage::ProbingDisk,
             action => self.node.post_event(Event::Request(action, reply)),
         }
