@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout_at};
 pub use waybill_net::Stream as PeerStream;
 use waybill_net::{Connector, create_closed_error, create_timeout_error, request_status};
 
-use crate::NodeOptions;
 use crate::protocol::{Channel, Message};
 
 /// The RESP command that turns a client connection into a replication connection.
@@ -35,15 +34,14 @@ pub(crate) async fn connect_to_peer(
     Ok(stream)
 }
 
-/// Sends the request in `channel` on a new connection. Returns the answer and the connection.
+/// Sends the request in `channel` once `connection` is open. Returns the answer and the connection.
 pub(crate) async fn call_peer(
-    options: &NodeOptions,
-    address: &str,
+    connection: impl Future<Output = io::Result<Box<dyn PeerStream>>>,
     channel: &mut Channel,
+    limit: Duration,
 ) -> io::Result<(Message, Box<dyn PeerStream>)> {
-    let limit = options.timings.call_timeout;
     let deadline = Instant::now() + limit;
-    let mut stream = connect_to_peer(&options.connector, address, limit).await?;
+    let mut stream = connection.await?;
     loop {
         (timeout_at(deadline, transfer_bytes(&mut stream, channel, true)).await)
             .map_err(|_| create_timeout_error("the call", limit))??;

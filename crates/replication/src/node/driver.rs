@@ -16,7 +16,8 @@ use waybill_net::move_to_current_runtime;
 use waybill_store::IoMode;
 
 use super::exit_watch::{serve_exit_watch, watch_primary};
-use crate::transport::{call_peer, close_connection, connect_to_peer, transfer_bytes};
+use super::spare_connections::SpareConnections;
+use crate::transport::{call_peer, close_connection, transfer_bytes};
 use crate::{NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep};
 
 /// How often the names of the voters are resolved in advance of an election.
@@ -26,6 +27,7 @@ const VOTER_RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Driver {
     pub state: Arc<NodeState>,
     pub clock: Arc<dyn Clock>,
+    pub spare_connections: Arc<SpareConnections>,
     pub exit_watch_permits: Arc<Semaphore>,
 }
 
@@ -48,6 +50,7 @@ impl Driver {
                 error = self.run_supervisor() => Some(error),
                 () = shutdown_request.notified() => None,
                 never = self.resolve_voters() => match never {},
+                never = self.maintain_spare_connections() => match never {},
                 never = watch_primary(&self.state) => match never {},
             }
         };
@@ -70,9 +73,37 @@ impl Driver {
         }
     }
 
+    async fn maintain_spare_connections(&self) -> Infallible {
+        // A peer closes a connection that stays unused for `follower_timeout`.
+        let max_age = self.state.options.timings.follower_timeout / 2;
+        loop {
+            let addresses = self.list_spare_addresses();
+            self.spare_connections.renew_connections(&addresses);
+            let renewal_time = self.get_time() + max_age;
+            while self.get_time() < renewal_time && self.list_spare_addresses() == addresses {
+                sleep(max_age / 5).await;
+            }
+        }
+    }
+
+    /// Returns the other followers that vote, if this node is a synchronous voter.
+    fn list_spare_addresses(&self) -> Vec<String> {
+        let node_id = self.state.get_record().node_id;
+        let membership = self.state.shared.lock().get_membership();
+        let Some(membership) = membership.filter(|membership| {
+            membership.is_synchronous() && membership.find_voter(node_id).is_some()
+        }) else {
+            return Vec::new();
+        };
+        (membership.voters.iter())
+            .filter(|voter| ![node_id, membership.primary_id].contains(&voter.node_id))
+            .map(|voter| voter.address.clone())
+            .collect()
+    }
+
     async fn run_supervisor(&self) -> NodeError {
         let mut supervisor = Supervisor::new(self.state.clone(), self.get_time());
-        let (timings, connector) = (self.state.options.timings, &self.state.options.connector);
+        let timings = self.state.options.timings;
         let mut stream = None;
         // Holds at most one task. Replacing the set cancels it.
         let mut connect = JoinSet::new();
@@ -91,9 +122,11 @@ impl Driver {
                 Err(error) => return error,
                 Ok(SupervisorStep::Wait(wait)) => wait,
                 Ok(SupervisorStep::Connect(address)) => {
-                    let connector = connector.clone();
+                    let spares = self.spare_connections.clone();
                     connect.spawn(async move {
-                        connect_to_peer(&connector, &address, timings.upstream_timeout).await
+                        spares
+                            .take_connection(&address, timings.upstream_timeout)
+                            .await
                     });
                     continue;
                 }
@@ -109,10 +142,10 @@ impl Driver {
                     continue;
                 }
                 Ok(SupervisorStep::StartCall(mut call)) => {
-                    let node = self.state.clone();
+                    let (spares, limit) = (self.spare_connections.clone(), timings.call_timeout);
                     calls.spawn(async move {
-                        let result =
-                            call_peer(&node.options, &call.address, &mut call.channel).await;
+                        let connection = spares.take_connection(&call.address, limit);
+                        let result = call_peer(connection, &mut call.channel, limit).await;
                         (call.id, result.map(|(answer, _)| answer))
                     });
                     continue;

@@ -16,7 +16,7 @@ use waybill_net::start_socket_holder;
 
 use crate::failover::Event;
 use crate::protocol::{Action, Channel, Message, ReportedRole};
-use crate::transport::call_peer;
+use crate::transport::{call_peer, connect_to_peer};
 use crate::{NodeState, PeerStream};
 
 /// Two for each of four voters. That leaves half of the smallest number of slots to other peers.
@@ -73,7 +73,9 @@ async fn run_watch(node: &NodeState, address: &str) -> io::Result<()> {
     let request = (node.create_request(Action::WatchExit)).ok_or(io::ErrorKind::NotFound)?;
     let mut channel = Channel::for_upstream();
     channel.output.push_message(&request);
-    let (answer, mut stream) = call_peer(&node.options, address, &mut channel).await?;
+    let limit = node.options.timings.call_timeout;
+    let connection = connect_to_peer(&node.options.connector, address, limit);
+    let (answer, mut stream) = call_peer(connection, &mut channel, limit).await?;
     if !matches!(answer, Message::Response(state) if state.role == ReportedRole::Primary) {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }

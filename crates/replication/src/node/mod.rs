@@ -6,6 +6,7 @@
 
 mod driver;
 mod exit_watch;
+mod spare_connections;
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::{
     PeerStream, StageDriver, Unavailable,
 };
 use driver::{Driver, wait_for_value};
+use spare_connections::SpareConnections;
 
 const SENDER_THREAD_COUNT: usize = 2;
 
@@ -51,6 +53,7 @@ impl Node {
             rand::random(),
         )?;
         Self::start_threads(Driver {
+            spare_connections: Arc::new(SpareConnections::new(&state.options)),
             state,
             clock,
             exit_watch_permits: Arc::new(Semaphore::new(exit_watch::MAX_EXIT_WATCH_COUNT)),
