@@ -4,6 +4,7 @@
 //! |---|---|
 //! | a network error, silence, or a transient rejection | reconnects |
 //! | damage in transit | counts it and reconnects, which requests the same bytes again |
+//! | a log that grows faster than a seed receives it | keeps the copied files, and backs off |
 //! | a diverged verdict | saves and removes its last frames, and reconnects |
 //! | a duplicate node id | takes a new one if it is the clone, and reconnects |
 //! | a foreign, forked or ahead verdict | halts, and keeps offering its position |
@@ -80,16 +81,21 @@ impl Follower {
                 (message, Some(Unavailable::Corrupt))
             }
             Interruption::Seed(SeedFailure::Local(error)) => {
-                let mut delay = DISK_ERROR_RETRY_DELAY;
-                if let Some(seed) = &self.seed {
-                    delay = self.seed_retry_delay;
-                    if !seed.has_failed() {
-                        self.seed_retry_delay = (2 * delay).min(MAX_SEED_RETRY_DELAY);
-                    }
-                }
+                let delay = match &self.seed {
+                    None => DISK_ERROR_RETRY_DELAY,
+                    Some(seed) if seed.has_failed() => self.seed_retry_delay,
+                    Some(_) => self.take_seed_retry_delay(),
+                };
                 self.selector.set_next_attempt_time(now + delay);
                 self.fail_seed();
                 (error.to_string(), None)
+            }
+            Interruption::SlowLink(reason) => {
+                let message = describe(&reason);
+                let delay = self.take_seed_retry_delay();
+                self.selector.set_next_attempt_time(now + delay);
+                close_reason = Some(CloseReason::Transient(reason));
+                (message, None)
             }
             Interruption::Seed(SeedFailure::Fatal(error)) => {
                 self.fail_seed();
@@ -110,6 +116,13 @@ impl Follower {
         self.close_link(close_reason);
         self.selector.record_failure(now);
         self.record_error(message, halt);
+    }
+
+    /// Returns the pause after a failed attempt to seed, and doubles the next one.
+    fn take_seed_retry_delay(&mut self) -> Duration {
+        let delay = self.seed_retry_delay;
+        self.seed_retry_delay = (2 * delay).min(MAX_SEED_RETRY_DELAY);
+        delay
     }
 
     /// Takes a new node id, unless this node is the original and has a database.

@@ -33,7 +33,7 @@ pub(crate) struct Follower {
     selector: UpstreamSelector,
     link: Link,
     seed: Option<Seed>,
-    /// The pause after the next copy that fails on the follower's disk.
+    /// The pause after the next copy that fails on the follower's disk or link.
     seed_retry_delay: Duration,
     /// `None` while a probe is running.
     next_probe_at: Option<Duration>,

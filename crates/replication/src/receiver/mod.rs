@@ -37,6 +37,8 @@ pub(crate) enum Interruption {
     /// The upstream closed the connection.
     Closed(CloseReason),
     Seed(SeedFailure),
+    /// The log grows faster than it arrives, so a seed gets no files.
+    SlowLink(String),
 }
 
 impl From<StorageError> for Interruption {
@@ -265,8 +267,7 @@ impl Receiver {
                 self.handle_followers(now, followers)
             }
             (CopyingFiles | Streaming, Message::Heartbeat(heartbeat)) => {
-                self.handle_heartbeat(now, heartbeat, seed);
-                Ok(())
+                self.handle_heartbeat(now, heartbeat, seed)
             }
             _ => Err(Interruption::Connection(
                 "an unexpected message arrived".to_owned(),
@@ -434,7 +435,12 @@ impl Receiver {
         Ok(())
     }
 
-    fn handle_heartbeat(&mut self, now: Duration, heartbeat: Heartbeat, seed: &mut Option<Seed>) {
+    fn handle_heartbeat(
+        &mut self,
+        now: Duration,
+        heartbeat: Heartbeat,
+        seed: &mut Option<Seed>,
+    ) -> Result<(), Interruption> {
         self.last_heartbeat = Some(heartbeat);
         if heartbeat.is_serving {
             self.catch_up_target
@@ -442,7 +448,8 @@ impl Receiver {
         }
         let mut shared = self.node.shared.lock();
         match (seed, &shared.database) {
-            (Some(seed), _) => seed.quorum_lsn = heartbeat.quorum_lsn,
+            (Some(seed), _) => (seed.record_quorum_lsn(now, heartbeat.quorum_lsn))
+                .map_err(Interruption::SlowLink)?,
             (None, Some(database)) => {
                 database.advance_quorum_lsn(heartbeat.quorum_lsn);
                 database.set_awaited_by_primary(heartbeat.awaits_follower);
@@ -457,5 +464,6 @@ impl Receiver {
             let applied_lsn = shared.get_applied_lsn();
             shared.lag.add_mark(mark, applied_lsn);
         }
+        Ok(())
     }
 }

@@ -12,6 +12,7 @@
 //! checkpoint again, and the follower requests only the bytes that it lacks.
 
 mod job;
+mod link_check;
 mod paced_file;
 mod source;
 mod spool;

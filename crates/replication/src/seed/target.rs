@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use waybill_store::{Checkpoint, CheckpointFile};
@@ -15,6 +16,7 @@ use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{FrameBatch, Lsn};
 
 use super::job::{SeedJob, SeedJobResult, Task};
+use super::link_check::LinkCheck;
 use super::paced_file::PacedFile;
 use super::spool::Spool;
 use crate::directory::{
@@ -52,7 +54,8 @@ pub(crate) struct Seed {
     progress: SeedProgress,
     spool: Arc<Mutex<Spool>>,
     /// The upstream's quorum LSN, which applies to the new database only.
-    pub quorum_lsn: Lsn,
+    quorum_lsn: Lsn,
+    link_check: LinkCheck,
     stage: Stage,
     queued_tasks: VecDeque<Task>,
     running_job_count: usize,
@@ -85,7 +88,7 @@ impl Seed {
         previous: Option<Self>,
     ) -> Result<Self, StorageError> {
         let (file_system, directory) = (&node.file_system, &node.options.data_directory);
-        let (mut old_files, old_spool) = match previous {
+        let (mut old_files, old_spool, old_link_check) = match previous {
             Some(previous) if previous.offer.database_id == offer.database_id => {
                 let files = previous
                     .files
@@ -96,11 +99,12 @@ impl Seed {
                         .map(|file| (file.listing.name.clone(), file))
                         .collect(),
                     Some(previous.spool),
+                    previous.link_check,
                 )
             }
             _ => {
                 remove_seed_directories(&**file_system, directory)?;
-                (BTreeMap::new(), None)
+                (BTreeMap::new(), None, LinkCheck::default())
             }
         };
         let mut files = Vec::new();
@@ -127,6 +131,7 @@ impl Seed {
             let range = spool.lock().get_range();
             range.end == offer.stream_after && range.start.lsn <= offer.replay_after.lsn
         });
+        let link_check = old_link_check.restart_check(reusable_spool.is_none());
         let spool = match reusable_spool {
             Some(spool) => spool,
             None => {
@@ -164,6 +169,7 @@ impl Seed {
             progress,
             spool,
             quorum_lsn: 0,
+            link_check,
             stage: Stage::Copying,
             queued_tasks: VecDeque::new(),
             running_job_count: 0,
@@ -221,6 +227,16 @@ impl Seed {
         has_spool_capacity && self.queued_tasks.len() + self.running_job_count < MAX_UNFINISHED_JOBS
     }
 
+    /// Takes the LSN in a heartbeat. Fails with a reason if the log grows faster than it arrives.
+    pub fn record_quorum_lsn(&mut self, now: Duration, lsn: Lsn) -> Result<(), String> {
+        self.quorum_lsn = lsn;
+        if !self.is_copying() {
+            return Ok(());
+        }
+        let frame_count = lsn.saturating_sub(self.get_spool_range().end.lsn);
+        self.link_check.check_backlog(now, frame_count)
+    }
+
     pub fn push_frames(&mut self, batch: &FrameBatch) -> Result<(), StorageError> {
         let write_back = self.spool.lock().push_batch(batch)?;
         // Frames that are about to be drained need not reach the device, and a steady supply of
@@ -250,6 +266,7 @@ impl Seed {
             }
         };
         writer.append(bytes)?;
+        self.link_check.record_chunk();
         file.received_bytes = writer.length;
         self.progress.copied_bytes += bytes.len() as u64;
         if file.received_bytes < file.listing.length {

@@ -99,6 +99,39 @@ fn throttled_reseed_finishes_while_log_is_truncated_in_every_stage() {
 }
 
 #[test]
+fn reseed_on_a_link_slower_than_the_log_backs_off_until_the_load_drops() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(60, 60_000);
+    cluster.start_node(follower).unwrap();
+    // The link carries 0.4 MB/s. The log grows by 1.2 MB/s, and is kept for at most 10 s.
+    cluster.machines[follower].link.bytes_per_tick = Some(2000);
+    let database = cluster.get_database(PRIMARY);
+    let get_start_lsn = || database.get_log().get_start_position().lsn;
+    let initial_start_lsn = get_start_lsn();
+    let mut paused_seconds = 0;
+    for second in 1..=60 {
+        cluster.commit_rows("load", 20, 60_000);
+        cluster.run_for(Duration::from_secs(1));
+        if second % 10 == 0 {
+            cluster.take_checkpoint(PRIMARY);
+        }
+        assert_eq!(cluster.get_status(follower).state, State::Reseeding);
+        if cluster
+            .get_last_error(follower)
+            .contains("the log grows faster")
+        {
+            assert!(
+                get_start_lsn() > initial_start_lsn,
+                "the first attempt must run until a truncation"
+            );
+            paused_seconds += 1;
+        }
+    }
+    assert!(paused_seconds >= 15, "paused_seconds={paused_seconds}");
+    cluster.wait_for_convergence(follower);
+    assert_eq!(cluster.get_status(follower).reseed_count, 1);
+}
+
+#[test]
 fn reseed_resumes_across_connection_losses_and_primary_restart() {
     let (mut cluster, follower) = create_cluster_with_follower_behind_retention(100, 60_000);
     cluster.start_node(follower).unwrap();

@@ -1,6 +1,6 @@
 //! Synchronous followers, promotion, automatic failover, rejoin and membership changes.
 
-use std::thread;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 
@@ -205,6 +205,25 @@ fn destroyed_primaries_are_replaced_and_each_commit_applies_once() {
         }
     });
     assert_all_count(&nodes, count);
+}
+
+#[test]
+fn each_voter_watches_for_the_exit_of_the_current_primary() {
+    let wait_for_watch_count = |node: &Node, expected_count: usize| {
+        let process_id = node.connect().get_info_number("process_id");
+        wait_until("the node holds the expected number of watches", || {
+            let threads = fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+            let names = threads.flat_map(|thread| fs::read(thread?.path().join("comm")));
+            names.filter(|name| name == b"socket-holder\n").count() == expected_count
+        });
+    };
+    let [primary, successor, mut follower] = start_cluster(1, NO_ELECTION);
+    wait_for_watch_count(&primary, 4);
+    promote_node(&successor, "").expect_status(0);
+    wait_for_watch_count(&primary, 0);
+    wait_for_watch_count(&successor, 4);
+    follower.kill();
+    wait_for_watch_count(&successor, 2);
 }
 
 #[test]
