@@ -485,7 +485,7 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 
 - **Symptom:** a live row had only the columns of its last update, on one node and without a fault. An independent model hit it in 1 of 22 runs.
 - **Cause:** a merge across an expiry marker completed a patch into a whole row, so the bottom merge purged the expired base. The next patch still named that base, and its lookup skipped every run with later versions only.
-- **Fix:** a lookup skips no run that has a marker.
+- **Fix:** at first, a lookup skipped no run that had a marker. But the broken invariant was the run's lowest version, which must count every write that went into it. A merge now lowers it to that of each older run from which it takes an entry.
 - **Test:** `patch_finds_the_row_that_a_merge_completed_before_its_base_was_purged`. The store's model test has no operator with base versions, so it cannot find this kind.
 
 ## A restart or a switchover took an extra term

@@ -21,7 +21,7 @@ const MAX_EXPIRED_FRACTION: f64 = 0.3;
 
 /// Assumes that the versions of a run are evenly distributed.
 fn estimate_expired_fraction(run: &Run, expiry_lsn: u64) -> f64 {
-    let start = run.record.min_version.max(run.record.purged_lsn);
+    let start = run.record.estimate_first_version();
     let end = run.totals.max_version.saturating_add(1);
     expiry_lsn.min(end).saturating_sub(start) as f64 / end.saturating_sub(start).max(1) as f64
 }
@@ -93,7 +93,7 @@ pub(crate) fn choose_merge(
         let fraction = estimate_expired_fraction(run, expiry_lsn);
         expired_bytes += fraction * run.totals.length as f64;
         // A base that an earlier merge had to keep expires with its last operand.
-        if oldest.record.purged_lsn > 0 {
+        if oldest.record.purged_lsn > oldest.record.min_version {
             released_base_bytes += fraction * run.totals.operand_count as f64 * base_bytes;
         }
         let freed_bytes =

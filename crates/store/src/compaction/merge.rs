@@ -43,7 +43,7 @@ impl<S> Store<S> {
                 }
                 if entry.value.is_operand() {
                     let (key, folded) = iterator.fold_operands(self.operator, job.is_bottom);
-                    self.complete_fold(job, key, folded)?;
+                    self.complete_fold(job, key, folded, &mut builder)?;
                     let (version, value) = (folded.get_version(), folded.get_value());
                     add_entry_if_needed(
                         &mut builder,
@@ -100,8 +100,13 @@ impl<S> Store<S> {
             let records = inputs.iter().map(|run| &run.record);
             let min_versions = records.clone().map(|record| record.min_version);
             builder.set_min_version(min_versions.fold(u64::MAX, u64::min));
+            let first_versions = records
+                .clone()
+                .map(|record| record.estimate_first_version());
+            let first_version = first_versions.fold(u64::MAX, u64::min);
             let expiry_lsn = records.map(|record| record.expiry_lsn).fold(0, u64::max);
-            builder.set_expiry_lsns(expiry_lsn, if job.is_bottom { job.expiry_lsn } else { 0 });
+            let purged_lsn = if job.is_bottom { job.expiry_lsn } else { 0 };
+            builder.set_expiry_lsns(expiry_lsn, purged_lsn.max(first_version));
         }
         // Otherwise the output would displace the pages that readers use.
         let seed = self.directory.get_next_number();
@@ -112,7 +117,13 @@ impl<S> Store<S> {
     }
 
     /// Makes a row of an operand that cannot move below the expiry markers among the inputs.
-    fn complete_fold(&self, job: &Job, key: &[u8], folded: &mut FoldedEntry) -> Result<()> {
+    fn complete_fold(
+        &self,
+        job: &Job,
+        key: &[u8],
+        folded: &mut FoldedEntry,
+        builder: &mut RunBuilder<'_>,
+    ) -> Result<()> {
         if !folded.needs_older_entries() {
             return Ok(());
         }
@@ -128,6 +139,8 @@ impl<S> Store<S> {
             let entry = run.get(&lookup_key, IoMode::Blocking);
             if let Some(entry) = entry.map_err(ReadError::into_storage_error)? {
                 folded.add_older(self.operator, entry.get_version(), entry.get_value());
+                // The output now has the base of later operands, and `run` may lose it.
+                builder.lower_min_version(run.record.min_version);
             }
             if !folded.get_value().is_operand() || is_deleting(run) {
                 break;

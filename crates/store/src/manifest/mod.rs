@@ -60,11 +60,16 @@ pub(crate) struct RunRecord {
     pub min_version: u64,
     /// The newer layers were written after the rows with a lower version had expired.
     pub expiry_lsn: u64,
-    /// Compaction has removed the expired rows below this version. It serves only for estimates.
+    /// Few rows have a lower version, as after a purge of expired rows. It serves only for estimates.
     pub purged_lsn: u64,
 }
 
 impl RunRecord {
+    /// Returns the version at which nearly all rows start.
+    pub fn estimate_first_version(&self) -> u64 {
+        self.min_version.max(self.purged_lsn)
+    }
+
     pub fn include_suffix(&mut self, suffix: &[u8]) {
         if *suffix > *self.max_suffix {
             suffix.clone_into(&mut self.max_suffix);

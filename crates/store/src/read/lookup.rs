@@ -73,13 +73,8 @@ pub(crate) async fn find_entry<'a>(
                 && layer_index == index
             {
                 candidates.pop();
-                // A merge across an expiry marker can write a whole row, after which its base may be
-                // purged. So a run with a marker may have the only copy.
-                let is_superseded = || {
-                    layer.as_run().is_some_and(|run| {
-                        run.record.min_version > base_version && run.record.expiry_lsn == 0
-                    })
-                };
+                let is_superseded =
+                    || (layer.as_run()).is_some_and(|run| run.record.min_version > base_version);
                 let is_admitted = match line {
                     _ if operands.is_some() && is_superseded() => false,
                     Some(line) => line.admits_key(),

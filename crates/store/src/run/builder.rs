@@ -98,6 +98,11 @@ impl<'a> RunBuilder<'a> {
         self.record.min_version = min_version;
     }
 
+    /// States that a write with `version` goes into the run.
+    pub fn lower_min_version(&mut self, version: u64) {
+        self.record.min_version = self.record.min_version.min(version);
+    }
+
     /// Sets [`RunRecord::expiry_lsn`] and [`RunRecord::purged_lsn`].
     pub fn set_expiry_lsns(&mut self, expiry_lsn: u64, purged_lsn: u64) {
         (self.record.expiry_lsn, self.record.purged_lsn) = (expiry_lsn, purged_lsn);
