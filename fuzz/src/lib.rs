@@ -122,6 +122,7 @@ pub fn get_database_options() -> DatabaseOptions {
         memory_limit_bytes: 1 << 20,
         log: LogOptions {
             segment_size_bytes: 16 << 10,
+            max_plain_group_bytes: 0,
             ..LogOptions::default()
         },
         ..DatabaseOptions::default()

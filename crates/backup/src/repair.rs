@@ -301,7 +301,6 @@ impl Repair<'_> {
             let last_lsn = end_lsn.or_else(|| Some(find_epoch()?.lsn - 1));
             let (batch, rest) = batch.split_after(last_lsn.unwrap_or(Lsn::MAX));
             self.fetched_frame_count += batch.iter().count();
-            self.salvager.add_frames(&batch);
             log.append_batch(batch)?;
             if !rest.is_empty() {
                 break;

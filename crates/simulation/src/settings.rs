@@ -88,6 +88,7 @@ impl Settings {
             log: LogOptions {
                 segment_size_bytes: choose_size(8 << 10..256 << 10),
                 tail_cache_bytes: choose_size(256..1 << 20) as usize,
+                max_plain_group_bytes: [0, 1024][seed as usize % 2],
             },
         };
         let mut settings = Self {

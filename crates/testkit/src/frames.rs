@@ -25,8 +25,13 @@ pub struct DumpedFrame {
     pub path: PathBuf,
     /// The offset of the frame in the segment.
     pub offset: u64,
-    /// The length of the frame in bytes.
+    /// The length of the frame in bytes. The frames in a packed frame have its offset and length.
     pub length: u64,
+    /// The length of the payload before packing.
+    pub payload_length: u64,
+    /// The first LSN that is stored at `offset`, and so the first that damage there makes unreadable.
+    #[serde(skip)]
+    pub first_stored_lsn: u64,
 }
 
 impl DumpedFrame {
@@ -65,9 +70,12 @@ pub fn visit_frames(
     let mut command = Command::new(binary);
     command.args(["wal", "dump", "--json", "--data-dir"]);
     let mut process = Process::spawn(command.arg(data_directory).stdout(Stdio::piped()))?;
+    let mut first_stored: Option<DumpedFrame> = None;
     for line in BufReader::new(process.take_stdout().expect("stdout is piped")).lines() {
         let mut frame: DumpedFrame = serde_json::from_str(&line?)?;
         frame.path = data_directory.join(frame.path);
+        first_stored.take_if(|first| (&first.path, first.offset) != (&frame.path, frame.offset));
+        frame.first_stored_lsn = first_stored.get_or_insert_with(|| frame.clone()).lsn;
         visit(frame);
     }
     let status = process.wait_for_exit()?;

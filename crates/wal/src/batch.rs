@@ -3,10 +3,12 @@
 //! Invariant: a [`FrameBatch`] holds only whole frames that were built or verified in this process.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::frame::Header;
+use crate::packed_frame::{is_packed, unpack_frames};
 use crate::{
     FRAME_HEADER_BYTES, Frame, FrameError, FrameKind, LogPosition, Lsn, MAX_PAYLOAD_BYTES,
 };
@@ -19,11 +21,32 @@ pub(crate) const SMALL_BATCH_BYTES: usize = 32 * 1024;
 const RETAINED_BUILDER_BYTES: usize = 4 << 20;
 
 /// Verified consecutive frames without padding. Cloning does not copy them.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct FrameBatch {
     previous: LogPosition,
     last: LogPosition,
     bytes: Bytes,
+    /// A second form of some of the frames, in LSN order.
+    packed_frames: Vec<PackedFrame>,
+}
+
+/// A packed frame, and the frames of a batch that it holds.
+#[derive(Clone)]
+struct PackedFrame {
+    previous: LogPosition,
+    last: LogPosition,
+    /// The offsets of the plain frames in the batch.
+    offsets: Range<usize>,
+    bytes: Bytes,
+}
+
+impl PackedFrame {
+    fn move_to(&self, offset: usize) -> Self {
+        Self {
+            offsets: offset..offset + self.offsets.len(),
+            ..self.clone()
+        }
+    }
 }
 
 impl FrameBatch {
@@ -32,22 +55,40 @@ impl FrameBatch {
         Self::from_verified(position, position, Bytes::new())
     }
 
-    /// Verifies that `bytes` are whole frames that continue the log after `previous`.
+    /// Verifies that `bytes` are whole frames, plain or packed, that continue the log after `previous`.
     ///
     /// A large batch shares the allocation of `bytes` for as long as the log caches it, so `bytes`
     /// should not be a small fraction of its allocation.
     pub fn verify(previous: LogPosition, mut bytes: Bytes) -> Result<Self, FrameError> {
-        let mut last = previous;
-        let mut rest = &bytes[..];
-        while !rest.is_empty() {
-            let frame = Frame::verify(last, rest)?;
-            last = frame.get_position();
-            rest = &rest[frame.get_length()..];
+        let (mut parts, mut last) = (Vec::new(), previous);
+        loop {
+            let (part, length) = match is_packed(&bytes) {
+                true => unpack_frames(last, &bytes)?,
+                false => Self::verify_plain_frames(last, &bytes)?,
+            };
+            (last, bytes) = (part.last, bytes.slice(length..));
+            parts.push(part);
+            if bytes.is_empty() {
+                return Ok(Self::concatenate(parts));
+            }
         }
-        if bytes.len() < SMALL_BATCH_BYTES {
-            bytes = Bytes::copy_from_slice(&bytes);
+    }
+
+    /// Returns the frames before the first packed one in `bytes`, and their length.
+    fn verify_plain_frames(
+        previous: LogPosition,
+        bytes: &Bytes,
+    ) -> Result<(Self, usize), FrameError> {
+        let (mut last, mut length) = (previous, 0);
+        while length < bytes.len() && !is_packed(&bytes[length..]) {
+            let frame = Frame::verify(last, &bytes[length..])?;
+            (last, length) = (frame.get_position(), length + frame.get_length());
         }
-        Ok(Self::from_verified(previous, last, bytes))
+        let bytes = match length < SMALL_BATCH_BYTES {
+            true => Bytes::copy_from_slice(&bytes[..length]),
+            false => bytes.slice(..length),
+        };
+        Ok((Self::from_verified(previous, last, bytes), length))
     }
 
     pub(crate) fn from_verified(previous: LogPosition, last: LogPosition, bytes: Bytes) -> Self {
@@ -55,7 +96,74 @@ impl FrameBatch {
             previous,
             last,
             bytes,
+            packed_frames: Vec::new(),
         }
+    }
+
+    /// Returns this batch with `bytes` as the packed form of all of it.
+    pub(crate) fn with_packed_frame(self, bytes: Bytes) -> Self {
+        let mut batch = self.clone();
+        batch.add_packed_frame(&self, bytes);
+        batch
+    }
+
+    /// Records `bytes` as the packed form of `frames`, which were split off this batch.
+    pub(crate) fn add_packed_frame(&mut self, frames: &Self, bytes: Bytes) {
+        let start =
+            (self.bytes.element_offset(&frames.bytes[0])).expect("the batch has the frames");
+        let index = (self.packed_frames).partition_point(|packed| packed.offsets.start < start);
+        let packed = PackedFrame {
+            previous: frames.previous,
+            last: frames.last,
+            offsets: start..start + frames.get_length(),
+            bytes,
+        };
+        self.packed_frames.insert(index, packed);
+    }
+
+    /// Returns whether the batch has a packed frame.
+    pub(crate) fn is_packed(&self) -> bool {
+        !self.packed_frames.is_empty()
+    }
+
+    /// Returns non-empty batches, each of which has the frames of one packed frame, or of none.
+    pub(crate) fn split_into_parts(&self) -> Vec<Self> {
+        let (mut parts, mut previous, mut offset) = (Vec::new(), self.previous, 0);
+        let get_part = |previous, last, offsets| {
+            Self::from_verified(previous, last, self.bytes.slice(offsets))
+        };
+        for packed in &self.packed_frames {
+            parts.push(get_part(
+                previous,
+                packed.previous,
+                offset..packed.offsets.start,
+            ));
+            parts.push(Self {
+                packed_frames: vec![packed.move_to(0)],
+                ..get_part(packed.previous, packed.last, packed.offsets.clone())
+            });
+            (previous, offset) = (packed.last, packed.offsets.end);
+        }
+        parts.push(get_part(previous, self.last, offset..self.get_length()));
+        parts.retain(|part| !part.is_empty());
+        parts
+    }
+
+    /// Returns the pieces of the shortest known encoding, which [`Self::verify`] accepts.
+    pub fn list_packed_bytes(&self) -> Vec<Bytes> {
+        let parts = self.split_into_parts().into_iter();
+        (parts.map(|mut part| {
+            part.packed_frames
+                .pop()
+                .map_or(part.bytes, |packed| packed.bytes)
+        }))
+        .collect()
+    }
+
+    /// Returns the total length of the plain and the packed frames.
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        let lengths = self.packed_frames.iter().map(|packed| packed.bytes.len());
+        self.get_length() + lengths.sum::<usize>()
     }
 
     /// Returns the position before the first frame.
@@ -68,12 +176,12 @@ impl FrameBatch {
         self.last
     }
 
-    /// Returns the encoded frames.
+    /// Returns the plain frames.
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
     }
 
-    /// Returns the length of the encoded frames in bytes.
+    /// Returns the length of the plain frames in bytes.
     pub fn get_length(&self) -> usize {
         self.bytes.len()
     }
@@ -115,13 +223,25 @@ impl FrameBatch {
         if batches.len() == 1 {
             return batches.remove(0);
         }
+        assert!(
+            (batches.array_windows()).all(|[left, right]| left.last == right.previous),
+            "the batch does not continue the log"
+        );
         let (previous, last) = (batches[0].previous, batches[batches.len() - 1].last);
         let parts: Vec<&[u8]> = batches.iter().map(|batch| &*batch.bytes).collect();
-        Self::from_verified(previous, last, parts.concat().into())
+        let mut joined = Self::from_verified(previous, last, parts.concat().into());
+        let mut offset = 0;
+        for batch in &batches {
+            let packed_frames = batch.packed_frames.iter();
+            (joined.packed_frames)
+                .extend(packed_frames.map(|packed| packed.move_to(offset + packed.offsets.start)));
+            offset += batch.get_length();
+        }
+        joined
     }
 
     /// Splits before the first frame for which `predicate(frame, end_offset)` is false.
-    fn split_while(&self, predicate: impl Fn(&Frame, usize) -> bool) -> (Self, Self) {
+    pub(crate) fn split_while(&self, predicate: impl Fn(&Frame, usize) -> bool) -> (Self, Self) {
         let mut middle = self.previous;
         let mut offset = 0;
         for frame in self {
@@ -131,12 +251,27 @@ impl FrameBatch {
             middle = frame.get_position();
             offset += frame.get_length();
         }
-        (
-            Self::from_verified(self.previous, middle, self.bytes.slice(..offset)),
-            Self::from_verified(middle, self.last, self.bytes.slice(offset..)),
-        )
+        let mut head = Self::from_verified(self.previous, middle, self.bytes.slice(..offset));
+        let mut rest = Self::from_verified(middle, self.last, self.bytes.slice(offset..));
+        for packed in &self.packed_frames {
+            if packed.offsets.end <= offset {
+                head.packed_frames.push(packed.clone());
+            } else if let Some(start) = packed.offsets.start.checked_sub(offset) {
+                rest.packed_frames.push(packed.move_to(start));
+            }
+        }
+        (head, rest)
     }
 }
+
+/// Batches are equal if their frames are, however they are packed.
+impl PartialEq for FrameBatch {
+    fn eq(&self, other: &Self) -> bool {
+        (self.previous, self.last, &self.bytes) == (other.previous, other.last, &other.bytes)
+    }
+}
+
+impl Eq for FrameBatch {}
 
 impl fmt::Debug for FrameBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -188,11 +323,15 @@ pub struct BatchBuilder {
 impl BatchBuilder {
     /// Creates a builder whose first frame follows `previous`.
     pub fn new(previous: LogPosition) -> Self {
+        Self::with_capacity(previous, 0)
+    }
+
+    pub(crate) fn with_capacity(previous: LogPosition, capacity_bytes: usize) -> Self {
         Self {
             previous,
             last: previous,
             next_lsn: previous.lsn + 1,
-            buffer: Vec::new(),
+            buffer: Vec::with_capacity(capacity_bytes),
         }
     }
 

@@ -11,7 +11,7 @@ use waybill_vfs::StorageError;
 use crate::log::LogState;
 use crate::reader::SegmentReader;
 use crate::segment::Segment;
-use crate::{FrameBatch, Log, LogPosition, Lsn, Result};
+use crate::{Frame, FrameBatch, Log, LogPosition, Lsn, Result};
 
 /// The largest batch that a cursor assembles by copying.
 const MAX_COPIED_BYTES: usize = 4 << 20;
@@ -131,19 +131,17 @@ impl LogCursor {
         if last_lsn == previous.lsn {
             return Ok(FrameBatch::empty(previous));
         }
-        let mut bytes = Vec::new();
+        let mut output = FrameCollector::new(previous);
         let max_bytes = max_bytes.min(MAX_COPIED_BYTES);
         // The frames before a failure are returned first; the next call meets the failure again.
-        match self.copy_frames(&segment, last_lsn, max_bytes, &mut bytes) {
-            Err(_) if bytes.is_empty() && is_discarded(&self.log, self.cut_count, previous.lsn) => {
+        match self.copy_frames(&segment, last_lsn, max_bytes, &mut output) {
+            Err(_)
+                if output.length == 0 && is_discarded(&self.log, self.cut_count, previous.lsn) =>
+            {
                 Err(CursorError::Truncated)
             }
-            Err(error) if bytes.is_empty() => Err(error.into()),
-            _ => {
-                bytes.shrink_to_fit();
-                let last = self.position;
-                Ok(FrameBatch::from_verified(previous, last, bytes.into()))
-            }
+            Err(error) if output.length == 0 => Err(error.into()),
+            _ => Ok(output.finish(self.position)),
         }
     }
 
@@ -161,7 +159,7 @@ impl LogCursor {
         segment: &Arc<Segment>,
         last_lsn: Lsn,
         max_bytes: usize,
-        output: &mut Vec<u8>,
+        output: &mut FrameCollector,
     ) -> Result<()> {
         let mut reader = match self.reader.take() {
             Some(reader) if Arc::ptr_eq(reader.get_segment(), segment) => reader,
@@ -173,19 +171,69 @@ impl LogCursor {
             let offset = reader.get_location().offset;
             return Err(StorageError::corrupt(&segment.path, offset, reason));
         }
-        output.reserve_exact(max_bytes);
         while self.position.lsn < last_lsn {
             reader.advance()?;
             let frame = reader.get_frame();
-            if !output.is_empty() && output.len() + frame.get_length() > max_bytes {
+            // A packed frame is kept whole where the limits allow, so that it can be sent as it is.
+            let packed = (reader.get_packed_frames()).filter(|frames| {
+                frames.get_length() <= max_bytes && frames.get_last().lsn <= last_lsn
+            });
+            let length = packed.map_or(frame.get_length(), FrameBatch::get_length);
+            if output.length > 0 && output.length + length > max_bytes {
                 reader.unread_frame();
                 break;
             }
-            frame.encode(output);
+            match packed.cloned() {
+                Some(frames) => {
+                    reader.seek(frames.get_last().lsn)?;
+                    output.add_packed_frames(frames);
+                }
+                None => output.add_frame(frame),
+            }
             self.position = reader.get_position();
         }
         self.reader = Some(reader);
         Ok(())
+    }
+}
+
+/// Joins single frames and those of whole packed frames into one batch.
+struct FrameCollector {
+    parts: Vec<FrameBatch>,
+    /// The frames after `parts`.
+    plain_bytes: Vec<u8>,
+    length: usize,
+}
+
+impl FrameCollector {
+    fn new(previous: LogPosition) -> Self {
+        Self {
+            parts: vec![FrameBatch::empty(previous)],
+            plain_bytes: Vec::new(),
+            length: 0,
+        }
+    }
+
+    fn add_frame(&mut self, frame: Frame<'_>) {
+        self.length += frame.get_length();
+        frame.encode(&mut self.plain_bytes);
+    }
+
+    fn add_packed_frames(&mut self, frames: FrameBatch) {
+        self.length += frames.get_length();
+        self.end_plain_part(frames.get_previous());
+        self.parts.push(frames);
+    }
+
+    fn end_plain_part(&mut self, last: LogPosition) {
+        let previous = self.parts[self.parts.len() - 1].get_last();
+        let bytes = std::mem::take(&mut self.plain_bytes).into();
+        (self.parts).push(FrameBatch::from_verified(previous, last, bytes));
+    }
+
+    fn finish(mut self, last: LogPosition) -> FrameBatch {
+        self.end_plain_part(last);
+        FrameBatch::concatenate(self.parts)
     }
 }
 

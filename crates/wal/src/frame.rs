@@ -20,10 +20,15 @@ pub const FRAME_HEADER_BYTES: usize = 24;
 /// The length of the part of a header that the header checksum covers.
 const HEADER_BODY_BYTES: usize = FRAME_HEADER_BYTES - size_of::<u32>();
 
-const _: () = assert!(MAX_PAYLOAD_BYTES < 1 << 24);
+/// The code of a [packed frame](crate::packed_frame), which is no kind.
+pub(crate) const PACKED_CODE: u8 = 0xe0;
 
-/// The meaning of a frame's payload. In a segment, the code 0 marks padding, and the codes from 0xe0
-/// mark a packed frame.
+/// The limit on the total length of the frames in a packed frame, and so on its own length.
+pub(crate) const MAX_PACKED_BYTES: usize = 120 << 10;
+
+const _: () = assert!(MAX_PAYLOAD_BYTES < MAX_PACKED_BYTES && MAX_PACKED_BYTES < 1 << 24);
+
+/// The meaning of a frame's payload. In a segment, the code 0 marks padding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[repr(u8)]
 pub enum FrameKind {
@@ -60,7 +65,7 @@ impl FrameKind {
         }
     }
 
-    fn from_code(code: u8) -> Option<Self> {
+    pub(crate) fn from_code(code: u8) -> Option<Self> {
         Some(match code {
             1 => Self::Epoch,
             2 => Self::Commit,
@@ -98,11 +103,13 @@ pub enum FrameError {
         /// The LSN in the header.
         lsn: Lsn,
     },
-    /// The header of a packed frame is damaged, or belongs to another part of the log.
-    #[error("LSN stamp mismatch in the frame after LSN {previous_lsn}")]
-    UnexpectedStamp {
-        /// The LSN of the last valid frame.
-        previous_lsn: Lsn,
+    /// A packed frame is damaged, or belongs to another history.
+    #[error("checksum mismatch in the packed frame with LSNs {first_lsn} to {last_lsn}")]
+    PackedChecksumMismatch {
+        /// The LSN after that of the last valid frame.
+        first_lsn: Lsn,
+        /// The LSN in the header.
+        last_lsn: Lsn,
     },
     /// The payload is damaged, or the frame belongs to another history.
     #[error("checksum mismatch in the frame with LSN {lsn}")]
@@ -175,8 +182,7 @@ impl<'a> Frame<'a> {
     pub(crate) fn verify(previous: LogPosition, bytes: &'a [u8]) -> Result<Self, FrameError> {
         let previous_lsn = previous.lsn;
         let incomplete = FrameError::Incomplete { previous_lsn };
-        let (header, rest) = bytes.split_first_chunk().ok_or(incomplete)?;
-        let header = Header::verify(header).ok_or(FrameError::InvalidHeader { previous_lsn })?;
+        let (header, rest) = Header::take(previous_lsn, bytes)?;
         let Header { code, lsn, .. } = header;
 
         let kind = FrameKind::from_code(code);
@@ -251,12 +257,25 @@ impl Header {
         bytes
     }
 
+    /// Returns the verified header at the start of `bytes`, and the bytes after it.
+    #[inline]
+    pub fn take(previous_lsn: Lsn, bytes: &[u8]) -> Result<(Self, &[u8]), FrameError> {
+        let (header, rest) =
+            (bytes.split_first_chunk()).ok_or(FrameError::Incomplete { previous_lsn })?;
+        let header = Self::verify(header).ok_or(FrameError::InvalidHeader { previous_lsn })?;
+        Ok((header, rest))
+    }
+
     /// Returns the header if its checksum matches and its length is within the limit.
     #[inline]
     pub fn verify(bytes: &[u8; FRAME_HEADER_BYTES]) -> Option<Self> {
         let (body, header_checksum) = bytes.split_at(HEADER_BODY_BYTES);
         let header = Self::decode(bytes);
-        (header.payload_length <= MAX_PAYLOAD_BYTES
+        let max_payload_length = match header.code {
+            PACKED_CODE => MAX_PACKED_BYTES - FRAME_HEADER_BYTES,
+            _ => MAX_PAYLOAD_BYTES,
+        };
+        (header.payload_length <= max_payload_length
             && compute_header_checksum(body) == header_checksum)
             .then_some(header)
     }

@@ -24,8 +24,8 @@ mod frame_volume;
 mod in_flight;
 mod linked_file;
 mod log;
-mod lz4;
 mod options;
+mod packed_frame;
 mod packing;
 mod position;
 mod reader;
@@ -47,6 +47,7 @@ pub use frame::{FRAME_HEADER_BYTES, Frame, FrameError, FrameKind, MAX_PAYLOAD_BY
 pub use in_flight::{FinishedWrite, MAX_WRITES_IN_FLIGHT, PendingWrite};
 pub use log::Log;
 pub use options::LogOptions;
+pub use packing::Packer;
 pub use position::{DatabaseId, LogPosition, Lsn};
 pub use recovery::{OpenedLog, create_log, open_log};
 pub use salvager::LogSalvager;

@@ -17,6 +17,8 @@ pub struct LogOptions {
     pub segment_size_bytes: u64,
     /// The memory for the newest frames, from which cursors read without I/O.
     pub tail_cache_bytes: usize,
+    /// Only longer groups are packed. The default is the block to which a group is padded anyway.
+    pub max_plain_group_bytes: usize,
 }
 
 impl Default for LogOptions {
@@ -24,6 +26,7 @@ impl Default for LogOptions {
         Self {
             segment_size_bytes: 64 << 20,
             tail_cache_bytes: 64 << 20,
+            max_plain_group_bytes: BLOCK_BYTES as usize,
         }
     }
 }

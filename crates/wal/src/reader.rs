@@ -5,7 +5,6 @@
 
 use std::fmt::Display;
 use std::io::ErrorKind;
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,20 +13,20 @@ use waybill_vfs::{
     UnreadableBlock, read_or_zero_blocks,
 };
 
-use crate::packing::{Unpacker, is_packed};
+use crate::frame::MAX_PACKED_BYTES;
+use crate::packed_frame::{is_packed, unpack_frames};
 use crate::segment::{
     BLOCK_BYTES, INDEX_INTERVAL_BYTES, Location, Segment, SegmentHeader, align_down, align_up,
     build_header_error,
 };
-use crate::{FRAME_HEADER_BYTES, Frame, FrameError, LogPosition, Lsn, MAX_PAYLOAD_BYTES, Result};
+use crate::{Frame, FrameBatch, FrameError, LogPosition, Lsn, Result};
 
 /// The first read is small, for seeks. Each further read doubles, up to the maximum.
 const MIN_READ_BYTES: u64 = 128 << 10;
 const MAX_READ_BYTES: u64 = 4 << 20;
 
 // One read covers the block of the previous frame's end and any next frame.
-const _: () =
-    assert!(MIN_READ_BYTES >= BLOCK_BYTES + (FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES) as u64);
+const _: () = assert!(MIN_READ_BYTES >= BLOCK_BYTES + MAX_PACKED_BYTES as u64);
 
 /// Bytes that are not the next frame. Whether that is corruption is for the caller to decide.
 #[derive(Clone, Copy, Debug)]
@@ -61,13 +60,14 @@ pub(crate) struct SegmentReader {
     file_system: SharedFileSystem,
     segment: Arc<Segment>,
     file: Arc<dyn File>,
-    /// The end of the current frame.
+    /// The end of the current frame. All frames in a packed frame have its offsets.
     location: Location,
     /// The end of the frame before the current one.
     previous_location: Location,
     /// The file offset of the current frame.
     frame_offset: u64,
-    unpacker: Unpacker,
+    /// The frames of the packed frame that holds the current one, and the offsets of that one in them.
+    unpacked: Option<(FrameBatch, Range<usize>)>,
     /// The segment's index has the plain frames that this reader passed before this file offset.
     next_index_offset: u64,
     buffer: ReadBuffer,
@@ -97,7 +97,7 @@ impl SegmentReader {
             location,
             previous_location: location,
             frame_offset: location.offset,
-            unpacker: Unpacker::new(),
+            unpacked: None,
             next_index_offset: location.offset + INDEX_INTERVAL_BYTES,
             buffer: ReadBuffer::default(),
             unreadable_block: None,
@@ -120,16 +120,25 @@ impl SegmentReader {
     /// Undoes the last advance.
     pub fn unread_frame(&mut self) {
         self.location = self.previous_location;
-        self.unpacker.unread_frame();
+        self.unpacked.take_if(|(_, offsets)| offsets.start == 0);
+        if let Some((_, offsets)) = &mut self.unpacked {
+            offsets.end = offsets.start;
+        }
     }
 
     /// Returns the frame to which the reader has just advanced.
     #[inline]
     pub fn get_frame(&self) -> Frame<'_> {
-        (self.unpacker).get_frame(
-            self.location.position,
-            self.buffer.get_from(self.frame_offset),
-        )
+        Frame::decode_verified(match &self.unpacked {
+            Some((frames, offsets)) => &frames.as_bytes()[offsets.start..],
+            None => self.buffer.get_from(self.frame_offset),
+        })
+    }
+
+    /// Returns all frames of a packed frame, if the reader has just advanced to the first of them.
+    pub fn get_packed_frames(&self) -> Option<&FrameBatch> {
+        let (frames, offsets) = self.unpacked.as_ref()?;
+        (offsets.start == 0).then_some(frames)
     }
 
     /// Returns the file offsets of the frame to which the reader has just advanced.
@@ -191,6 +200,9 @@ impl SegmentReader {
 
     #[inline]
     fn advance_in_buffer(&mut self) -> Result<(), InvalidFrame> {
+        if self.advance_in_packed_frame() {
+            return Ok(());
+        }
         let mut offset = self.location.offset;
         let mut bytes = self.buffer.get_from(offset);
         if bytes.first() == Some(&0) {
@@ -202,19 +214,44 @@ impl SegmentReader {
                 bytes = rest;
             }
         }
-        let frame = (self.unpacker.verify(self.location.position, bytes))
-            .map_err(|error| InvalidFrame { offset, error })?;
-        if offset >= self.next_index_offset && !is_packed(bytes) {
-            self.segment.add_location(self.location);
+        let (previous, locate_error) = (self.location, |error| InvalidFrame { offset, error });
+        let (position, length) = if is_packed(bytes) {
+            let (frames, length) = unpack_frames(previous.position, bytes).map_err(locate_error)?;
+            let first = Frame::decode_verified(frames.as_bytes());
+            let (position, offsets) = (first.get_position(), 0..first.get_length());
+            self.unpacked = Some((frames, offsets));
+            (position, length)
+        } else {
+            let frame = Frame::verify(previous.position, bytes).map_err(locate_error)?;
+            self.unpacked = None;
+            (frame.get_position(), frame.get_length())
+        };
+        if offset >= self.next_index_offset {
+            self.segment.add_location(previous);
             self.next_index_offset = offset + INDEX_INTERVAL_BYTES;
         }
-        let location = Location {
-            position: frame.position,
-            offset: offset + frame.length as u64,
+        self.location = Location {
+            position,
+            offset: offset + length as u64,
         };
-        self.previous_location = mem::replace(&mut self.location, location);
-        self.frame_offset = offset;
+        (self.previous_location, self.frame_offset) = (previous, offset);
         Ok(())
+    }
+
+    /// Returns `false` unless the current packed frame has another frame.
+    #[inline]
+    fn advance_in_packed_frame(&mut self) -> bool {
+        let Some((frames, offsets)) = &mut self.unpacked else {
+            return false;
+        };
+        if offsets.end == frames.get_length() {
+            return false;
+        }
+        let frame = Frame::decode_verified(&frames.as_bytes()[offsets.end..]);
+        *offsets = offsets.end..offsets.end + frame.get_length();
+        self.previous_location = self.location;
+        self.location.position = frame.get_position();
+        true
     }
 
     fn fill_buffer(&mut self) -> Result<()> {

@@ -2,17 +2,15 @@
 //!
 //! A frame is found by searching its segment for bytes that continue the caller's running checksum.
 //! Reading can therefore resume behind damage, once the caller has the missing frames from elsewhere.
-//! It must pass those to [`LogSalvager::add_frames`], because packed frames refer to their payloads.
 
 use std::path::{Path, PathBuf};
 
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError, read_or_zero_blocks};
 
-use crate::frame::Header;
-use crate::packing::{Unpacker, may_follow};
+use crate::packed_frame::{peek_positions, unpack_frames};
 use crate::segment::{SegmentHeader, list_segments};
 use crate::witness::Witness;
-use crate::{FRAME_HEADER_BYTES, FrameBatch, LogPosition, Lsn, Result};
+use crate::{Frame, FrameBatch, LogPosition, Lsn, Result};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
@@ -28,9 +26,6 @@ pub struct LogSalvager {
     loaded: Option<(usize, Vec<u8>)>,
     /// The last frame that was returned from the loaded segment, and its end offset.
     last_read: Option<(LogPosition, usize)>,
-    unpacker: Unpacker,
-    /// The last frame that `unpacker` has passed.
-    unpacked: Option<LogPosition>,
 }
 
 impl LogSalvager {
@@ -58,8 +53,6 @@ impl LogSalvager {
             witness: witness.map(|(witness, _)| witness),
             loaded: None,
             last_read: None,
-            unpacker: Unpacker::new(),
-            unpacked: None,
         })
     }
 
@@ -84,14 +77,6 @@ impl LogSalvager {
         boundaries.find(|&boundary| boundary > lsn)
     }
 
-    /// Takes the frames that the caller has read from another source.
-    pub fn add_frames(&mut self, batch: &FrameBatch) {
-        batch
-            .iter()
-            .for_each(|frame| self.unpacker.add_frame(&frame));
-        self.unpacked = Some(batch.get_last());
-    }
-
     /// Returns the next frames after `previous`. The batch is empty if no intact frame follows it.
     pub fn read_after(&mut self, previous: LogPosition) -> Result<FrameBatch> {
         let count = (self.segments).partition_point(|segment| segment.0 <= previous.lsn);
@@ -101,23 +86,19 @@ impl LogSalvager {
         self.load_segment(index)?;
         let end_lsn = self.find_segment_boundary(previous.lsn).unwrap_or(Lsn::MAX);
         let (_, bytes) = self.loaded.as_ref().expect("the segment was just loaded");
-        if self.unpacked != Some(previous) && self.segments[index].0 < previous.lsn {
-            unpack_through(&mut self.unpacker, bytes, previous.lsn);
-        }
         let resumed = self.last_read.filter(|last| last.0 == previous);
         let (mut last, mut offset) = resumed.unwrap_or((previous, 0));
         let mut output = Vec::new();
         while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES && offset < bytes.len() {
-            let rest = &bytes[offset..];
-            let frame = may_follow(last.lsn, rest).then(|| self.unpacker.verify(last, rest));
-            let Some(Ok(frame)) = frame else {
+            let Some((position, length)) =
+                copy_frames(last, end_lsn, &bytes[offset..], &mut output)
+            else {
                 offset += 1;
                 continue;
             };
-            (self.unpacker.get_frame(frame.position, rest)).encode(&mut output);
-            (last, offset) = (frame.position, offset + frame.length);
+            (last, offset) = (position, offset + length);
         }
-        (self.last_read, self.unpacked) = (Some((last, offset)), Some(last));
+        self.last_read = Some((last, offset));
         Ok(FrameBatch::from_verified(previous, last, output.into()))
     }
 
@@ -133,32 +114,30 @@ impl LogSalvager {
     }
 }
 
-/// Passes the window of the frame at `last_lsn` to `unpacker`, as far as `segment` has it intact.
-fn unpack_through(unpacker: &mut Unpacker, segment: &[u8], last_lsn: Lsn) {
-    let (mut last, mut offset): (Option<LogPosition>, usize) = (None, 0);
-    while offset < segment.len() && last.is_none_or(|last| last.lsn < last_lsn) {
-        let rest = &segment[offset..];
-        if let Some(previous) = last.filter(|last| may_follow(last.lsn, rest))
-            && let Ok(frame) = unpacker.verify(previous, rest)
-        {
-            (last, offset) = (Some(frame.position), offset + frame.length);
-        } else if let Some(Header {
-            lsn,
-            checksum,
-            payload_length,
-            ..
-        }) = rest.first_chunk().and_then(Header::verify)
-            && lsn <= last_lsn
-            && last.is_none_or(|last| last.lsn < lsn)
-        {
-            // The header of a plain frame states its position, whatever precedes or follows it.
-            unpacker.end_window();
-            last = Some(LogPosition { lsn, checksum });
-            offset += FRAME_HEADER_BYTES + payload_length;
-        } else {
-            offset += 1;
-        }
+/// If `bytes` starts with the frame after `previous`, or with a packed frame that holds it, appends
+/// the frames from there through at most `end_lsn`. Returns the last position and the stored length.
+#[inline]
+fn copy_frames(
+    previous: LogPosition,
+    end_lsn: Lsn,
+    bytes: &[u8],
+    output: &mut Vec<u8>,
+) -> Option<(LogPosition, usize)> {
+    let Some([start, last]) = peek_positions(bytes) else {
+        let frame = Frame::may_follow(previous.lsn, bytes).then(|| Frame::verify(previous, bytes));
+        let frame = frame?.ok()?;
+        frame.encode(output);
+        return Some((frame.get_position(), frame.get_length()));
+    };
+    if !(start.lsn..last.lsn).contains(&previous.lsn) {
+        return None;
     }
+    let (frames, length) = unpack_frames(start, bytes).ok()?;
+    let (frames, _) = frames.split_after(previous.lsn).1.split_after(end_lsn);
+    (frames.get_previous() == previous).then(|| {
+        output.extend_from_slice(frames.as_bytes());
+        (frames.get_last(), length)
+    })
 }
 
 fn ignore_corruption<T>(result: Result<T>) -> Result<Option<T>> {

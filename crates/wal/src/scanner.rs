@@ -20,9 +20,9 @@ pub struct ScannedFrame<'a> {
     pub frame: Frame<'a>,
     /// The segment.
     pub path: &'a Path,
-    /// The file offset of the frame's header.
+    /// The file offset of the frame, or of the packed frame that holds it.
     pub offset: u64,
-    /// The length of the frame in the file.
+    /// The length of that frame in the file.
     pub stored_length: u64,
 }
 

@@ -142,7 +142,7 @@ pub(crate) struct Segment {
     /// The total length of the earlier segments since the log was opened. Byte distances between
     /// frames are differences of `base_offset + offset`.
     pub base_offset: u64,
-    /// Locations of plain frames in ascending order. The writer and the readers add those that they pass.
+    /// Locations outside packed frames, in ascending order. The writer and the readers add those that they pass.
     index: Mutex<Vec<Location>>,
 }
 

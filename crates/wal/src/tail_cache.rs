@@ -27,7 +27,7 @@ impl TailCache {
     }
 
     pub fn push(&mut self, batch: FrameBatch) {
-        self.used_bytes += batch.get_length() + BATCH_OVERHEAD_BYTES;
+        self.used_bytes += batch.get_memory_bytes() + BATCH_OVERHEAD_BYTES;
         self.batches.push_back(batch);
         while self.used_bytes > self.capacity_bytes {
             self.evict_oldest();
@@ -74,7 +74,7 @@ impl TailCache {
 
     fn evict_oldest(&mut self) {
         let batch = self.batches.pop_front().expect("the cache is not empty");
-        self.used_bytes -= batch.get_length() + BATCH_OVERHEAD_BYTES;
+        self.used_bytes -= batch.get_memory_bytes() + BATCH_OVERHEAD_BYTES;
     }
 }
 

@@ -54,7 +54,7 @@ impl Remainder {
             return Self::UnknownKind;
         }
         // Old frames have lower LSNs. A newer write shows in the header of the next frame, or in that
-        // of any later plain frame.
+        // of any later one.
         let is_written = if is_recycled {
             let mut headers = bytes.array_windows().filter_map(Header::verify);
             matches!(error, FrameError::ChecksumMismatch { .. })

@@ -6,16 +6,17 @@
 //! - A segment is synced before its successor exists. The successor's header and name are durable
 //!   before it receives a frame.
 
-use std::mem;
 use std::sync::Arc;
 
 use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, IoContext, OpenMode};
 
+use crate::batch::SMALL_BATCH_BYTES;
 use crate::in_flight::{Lane, WritesInFlight};
 use crate::linked_file::LinkedFile;
 use crate::packing::Packer;
 use crate::segment::{
-    BLOCK_BYTES, Location, Segment, SegmentHeader, align_up, format_segment_name,
+    BLOCK_BYTES, INDEX_INTERVAL_BYTES, Location, Segment, SegmentHeader, align_up,
+    format_segment_name,
 };
 use crate::{
     FinishedWrite, FrameBatch, Log, LogPosition, MAX_WRITES_IN_FLIGHT, PendingWrite, Result,
@@ -25,6 +26,9 @@ use crate::{
 const BUFFER_BYTES: usize = 2 << 20;
 /// A larger deferrable group takes larger writes, or a busy disk would let the backlog grow.
 const MAX_DEFERRABLE_WRITE_COUNT: usize = 8;
+/// Packing delays a group by 2 to 3 µs per kB, so only this much is packed of one that is not
+/// deferrable. Followers pack the rest.
+const MAX_AWAITED_PACKING_BYTES: usize = 128 << 10;
 
 /// Frames that are synced but not yet witnessed, and so must not be acknowledged or shipped.
 #[derive(Clone, Debug)]
@@ -52,8 +56,6 @@ pub struct LogWriter {
     /// The last frame that was copied into `buffer`.
     position: LogPosition,
     packer: Packer,
-    /// The reused output of `packer`.
-    stored_frames: Vec<u8>,
     /// Holds `buffer_length` bytes for the file offset `buffer_offset`, which is block-aligned.
     buffer: AlignedBuffer,
     buffer_offset: u64,
@@ -89,8 +91,7 @@ impl LogWriter {
             },
             segment,
             position: end.position,
-            packer: Packer::new(),
-            stored_frames: Vec::new(),
+            packer: Packer::default(),
             buffer: AlignedBuffer::default(),
             buffer_offset: offset,
             buffer_length: 0,
@@ -101,15 +102,10 @@ impl LogWriter {
         })
     }
 
-    /// Sets whether nothing waits for the next groups. They are then written in smaller requests,
-    /// which lets another process's sync pass between them.
+    /// Sets whether nothing waits for the next groups. They are then packed whole, and written in
+    /// smaller requests, which lets another process's sync pass between them.
     pub fn set_deferrable(&mut self, is_deferrable: bool) {
         self.is_deferrable = is_deferrable;
-    }
-
-    /// Packs only the next `payload_bytes` of frames, until it is called again.
-    pub fn limit_packing(&mut self, payload_bytes: usize) {
-        self.packer.remaining_bytes = payload_bytes;
     }
 
     /// Writes and syncs `batches`, while no other group is in flight. See [`Self::begin_group`].
@@ -137,8 +133,7 @@ impl LogWriter {
     /// If a batch does not continue the log, or if [`Self::can_begin_group`] is false.
     pub fn begin_group(&mut self, batches: &[FrameBatch]) -> Result<PendingWrite> {
         self.in_flight.check_failure()?;
-        let mut batches = batches.to_vec();
-        batches.retain(|batch| !batch.is_empty());
+        let batches = self.pack_group(batches);
         self.max_write_bytes = self.choose_write_bytes(&batches);
         self.append_batches(&batches)
             .inspect_err(|error| self.in_flight.record_failure(error))?;
@@ -166,6 +161,27 @@ impl LogWriter {
         Ok(groups)
     }
 
+    /// Returns the frames of `group` as non-empty batches with their packed frames.
+    fn pack_group(&mut self, group: &[FrameBatch]) -> Vec<FrameBatch> {
+        let is_small =
+            |batch: &FrameBatch| batch.get_length() < SMALL_BATCH_BYTES && !batch.is_packed();
+        let mut batches: Vec<_> = (group.chunk_by(|left, right| is_small(left) && is_small(right)))
+            .map(|batches| FrameBatch::concatenate(batches.to_vec()))
+            .filter(|batch| !batch.is_empty())
+            .collect();
+        let max_plain_bytes = self.log.options.max_plain_group_bytes;
+        if batches.iter().map(FrameBatch::get_length).sum::<usize>() > max_plain_bytes {
+            let mut budget_bytes = match self.is_deferrable {
+                true => usize::MAX,
+                false => MAX_AWAITED_PACKING_BYTES,
+            };
+            for batch in &mut batches {
+                budget_bytes = (self.packer).pack_batch(batch, max_plain_bytes / 4, budget_bytes);
+            }
+        }
+        batches
+    }
+
     fn append_batches(&mut self, batches: &[FrameBatch]) -> Result<()> {
         let file_system = &*self.log.file_system;
         self.file.verify_link(file_system)?;
@@ -174,9 +190,15 @@ impl LogWriter {
             None => Lane::new(self.file.reopen(file_system)?),
         };
         (self.file, self.buffer) = (lane.file, lane.buffer);
-        batches
-            .iter()
-            .try_for_each(|batch| self.append_batch(batch.clone()))
+        for part in batches.iter().flat_map(FrameBatch::split_into_parts) {
+            assert_eq!(
+                part.get_previous(),
+                self.position,
+                "the batch does not continue the log"
+            );
+            self.append_part(part)?;
+        }
+        Ok(())
     }
 
     fn choose_write_bytes(&self, group: &[FrameBatch]) -> usize {
@@ -189,46 +211,34 @@ impl LogWriter {
             .clamp(BULK_REQUEST_BYTES, BUFFER_BYTES)
     }
 
-    fn append_batch(&mut self, mut batch: FrameBatch) -> Result<()> {
-        assert_eq!(
-            batch.get_previous(),
-            self.position,
-            "the batch does not continue the log"
-        );
+    /// Appends the only packed frame of `part`, or else its plain frames.
+    fn append_part(&mut self, mut part: FrameBatch) -> Result<()> {
         loop {
             let offset = self.buffer_offset + self.buffer_length as u64;
             let free_bytes = self.capacity.saturating_sub(offset) as usize;
-            let (head, rest) = if self.position == self.segment.header.previous {
-                // An empty segment accepts any frame, and grows if necessary.
-                batch.split_after_first_or_at_length(free_bytes)
+            // An empty segment accepts any frame, and grows if necessary.
+            let is_segment_empty = self.position == self.segment.header.previous;
+            let max_bytes = if part.is_packed() {
+                usize::MAX
             } else {
-                batch.split_at_length(free_bytes)
+                free_bytes.min(INDEX_INTERVAL_BYTES as usize / 4)
             };
-            self.append_frames(&head, offset)?;
+            let (head, rest) = part.split_after_first_or_at_length(max_bytes);
+            let bytes = &head.list_packed_bytes()[0];
+            if bytes.len() > free_bytes && !is_segment_empty {
+                self.sync_segment()?;
+                self.start_segment()?;
+                continue;
+            }
+            let position = self.position;
+            self.segment.add_location(Location { position, offset });
+            self.append_bytes(bytes)?;
+            self.position = head.get_last();
             if rest.is_empty() {
                 return Ok(());
             }
-            // Packing can leave room for more frames.
-            if head.is_empty() {
-                self.sync_segment()?;
-                self.start_segment()?;
-            }
-            batch = rest;
+            part = rest;
         }
-    }
-
-    /// Appends `frames`, which fit the segment, at the file offset `start_offset`.
-    fn append_frames(&mut self, frames: &FrameBatch, start_offset: u64) -> Result<()> {
-        let mut bytes = mem::take(&mut self.stored_frames);
-        bytes.clear();
-        bytes.shrink_to(BUFFER_BYTES);
-        (self.packer).append_batch(frames, &mut bytes, |position, offset| {
-            let offset = start_offset + offset as u64;
-            self.segment.add_location(Location { position, offset });
-        });
-        self.append_bytes(&bytes)?;
-        (self.stored_frames, self.position) = (bytes, frames.get_last());
-        Ok(())
     }
 
     fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -309,7 +319,6 @@ impl LogWriter {
         let base_offset = self.segment.base_offset + self.synced_offset;
         self.segment = Arc::new(Segment::new(path, header, base_offset));
         self.log.add_segment(self.segment.clone());
-        self.packer.begin_segment();
         self.capacity = spare.length;
         self.buffer_offset = BLOCK_BYTES;
         self.synced_offset = BLOCK_BYTES;

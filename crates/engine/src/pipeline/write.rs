@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use waybill_vfs::StorageError;
 
-use crate::runtime::policy::{FOLLOWER_GROUP_INTERVAL, get_packing_limit};
+use crate::runtime::policy::FOLLOWER_GROUP_INTERVAL;
 use crate::{Database, Stage, StepResult};
 
 impl Database {
@@ -30,11 +30,6 @@ impl Database {
         drop(appended);
         let is_awaited = self.is_sync_awaited();
         writer.set_deferrable(!is_awaited);
-        writer.limit_packing(if is_awaited {
-            get_packing_limit(pipeline.overlap_policy.lock().get_write_time())
-        } else {
-            usize::MAX
-        });
         let start_time = self.clock.get_monotonic_time();
         let write = writer.begin_group(&batches)?;
         let io_start_time = self.clock.get_monotonic_time();

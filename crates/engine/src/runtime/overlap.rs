@@ -38,11 +38,6 @@ impl OverlapPolicy {
         self.is_disk_slow
     }
 
-    /// Returns the median time to write and sync a group that overlaps no other.
-    pub fn get_write_time(&self) -> Duration {
-        self.serial_time
-    }
-
     /// Returns the time between the starts of groups, or `None` if they must not overlap.
     pub fn get_group_interval(&self) -> Option<Duration> {
         let interval = self.serial_time / MAX_WRITES_IN_FLIGHT as u32;

@@ -8,9 +8,6 @@ pub const MAX_INLINE_BYTES: u64 = 1536;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
 /// submission would cost the connections more than the sequencing does.
 const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
-/// What the write thread can pack in a quarter of its time, and in any case.
-const PACKED_BYTES_PER_SECOND: f64 = 75e6;
-const MIN_PACKED_BYTES: usize = 16 << 10;
 /// The rate to which a primary is slowed at a pressure of 0.8. It falls to zero as that nears 1.
 const THROTTLED_BYTES_PER_SECOND: f64 = 30e6;
 const MAX_THROTTLE_SECONDS: f64 = 0.5;
@@ -44,12 +41,6 @@ pub fn get_sequencer_delay(
     }
 }
 
-/// Returns how much of a group that replies wait for is packed, on a disk that takes `write_time`
-/// per group. Packing delays the group, and saves time only where the disk is the limit.
-pub fn get_packing_limit(write_time: Duration) -> usize {
-    MIN_PACKED_BYTES.max((PACKED_BYTES_PER_SECOND * write_time.as_secs_f64()) as usize)
-}
-
 /// Returns the idle time after each bulk request as a multiple of its duration, or `None` if bulk
 /// requests must not be paced. A restart would replay `replay_fraction` of a checkpoint interval.
 pub fn get_bulk_idle_ratio(replay_fraction: f64, pressure: f64) -> Option<f32> {
@@ -72,12 +63,6 @@ mod tests {
             let delay = get_sequencer_delay(300_000, pressure, has_backlog, None);
             assert_eq!(delay.as_micros(), expected_us, "pressure={pressure}");
         }
-    }
-
-    #[test]
-    fn slower_disk_gets_more_packed_frames() {
-        assert_eq!(get_packing_limit(Duration::ZERO), 16_384);
-        assert_eq!(get_packing_limit(Duration::from_millis(4)), 300_000);
     }
 
     #[test]

@@ -14,13 +14,11 @@
 //! releases without a common version can name each other's.
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::io::IoSlice;
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_64;
-use zstd::bulk::Decompressor;
 
 use super::Message;
 
@@ -88,7 +86,6 @@ impl Channel {
             partial: None,
             decoded_bytes: 0,
             max_attachment_bytes,
-            decompressor: LazyDecompressor::default(),
         };
         let output = OutputQueue::default();
         Self { input, output }
@@ -103,17 +100,6 @@ pub struct Decoder {
     /// The received bytes that are in neither `buffer` nor the attachment of `partial`.
     decoded_bytes: u64,
     max_attachment_bytes: usize,
-    decompressor: LazyDecompressor,
-}
-
-/// Most connections never need its memory.
-#[derive(Default)]
-struct LazyDecompressor(Option<Decompressor<'static>>);
-
-impl fmt::Debug for LazyDecompressor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("LazyDecompressor")
-    }
 }
 
 #[derive(Debug)]
@@ -168,40 +154,7 @@ impl Decoder {
         self.decoded_bytes += complete
             .as_ref()
             .map_or(0, |partial| partial.attachment_length as u64);
-        let Some(PartialMessage {
-            message,
-            attachment,
-            ..
-        }) = complete
-        else {
-            return Ok(None);
-        };
-        Ok(Some(match message {
-            Message::CompressedFrames { length } => (
-                Message::Frames,
-                self.decompress_frames(&attachment, length)?,
-            ),
-            message => (message, attachment.freeze()),
-        }))
-    }
-
-    fn decompress_frames(
-        &mut self,
-        attachment: &[u8],
-        length: usize,
-    ) -> Result<Bytes, DecodeError> {
-        if length > self.max_attachment_bytes {
-            return Err(DecodeError::TooLarge {
-                body_length: 0,
-                attachment_length: length,
-            });
-        }
-        let mut frames = Vec::with_capacity(length);
-        let decompressor = self.decompressor.0.get_or_insert_default();
-        match decompressor.decompress_to_buffer(attachment, &mut frames) {
-            Ok(decompressed_length) if decompressed_length == length => Ok(frames.into()),
-            _ => Err(DecodeError::Checksum("attachment")),
-        }
+        Ok(complete.map(|partial| (partial.message, partial.attachment.freeze())))
     }
 
     fn decode_body(&mut self) -> Result<Option<PartialMessage>, DecodeError> {

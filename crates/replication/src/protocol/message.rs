@@ -105,11 +105,6 @@ pub enum Message {
     },
     /// The answer to a `Request`.
     Response(Box<MemberState>),
-    /// `Frames` with a Zstandard frame as its attachment. The decoder converts it to `Frames`.
-    CompressedFrames {
-        /// The length of the decompressed attachment.
-        length: usize,
-    },
     /// The current followers of the primary that sends this.
     Followers(FollowerSet),
     /// The nodes that stream through the follower that sends this. Each may move to the primary.

@@ -1,4 +1,4 @@
-//! Compresses frames while the link to a follower is its bottleneck.
+//! Packs the frames that the log has left plain, while the link to a follower is its bottleneck.
 //!
 //! Compression costs the upstream more CPU than everything else that it does for a follower, so it
 //! stays off on a fast link, and for a follower that is itself too slow. See
@@ -6,13 +6,11 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use zstd::bulk::Compressor;
+use bytes::Buf;
+use waybill_wal::{FrameBatch, Packer};
 
 use crate::protocol::{Message, OutputQueue};
 
-/// The fastest level with entropy coding, without which encoded random bytes do not shrink.
-const COMPRESSION_LEVEL: i32 = 1;
 /// The link is judged once per window.
 const WINDOW: Duration = Duration::from_millis(500);
 /// A faster link is full during every import, which is not worth the CPU time.
@@ -42,8 +40,8 @@ struct Window {
 pub(super) struct FrameCompressor {
     window: Window,
     blocked_since: Option<Duration>,
-    /// While compression is on: its context, and the time at which it ends.
-    active: Option<(Compressor<'static>, Duration)>,
+    /// While compression is on: its state, and the time at which it ends.
+    active: Option<(Packer, Duration)>,
 }
 
 impl FrameCompressor {
@@ -89,12 +87,8 @@ impl FrameCompressor {
         let max_bytes = (max_rate * elapsed.as_secs_f64()) as u64;
         // A follower that reads nothing is frozen or unreachable.
         if self.window.blocked_time > elapsed / 2 && (1..max_bytes).contains(&sent_bytes) {
-            let create_context = || Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
-            let context = self
-                .active
-                .take()
-                .map_or_else(create_context, |active| active.0);
-            self.active = Some((context, now + HOLD_TIME));
+            let (packer, _) = self.active.take().unwrap_or_default();
+            self.active = Some((packer, now + HOLD_TIME));
         }
         self.active.take_if(|(_, end)| now >= *end);
         self.window = Window {
@@ -110,17 +104,14 @@ impl FrameCompressor {
         (self.window.blocked_time, self.active) = (Duration::ZERO, None);
     }
 
-    /// Queues the frames that `parts` hold, compressed if that is on and makes them shorter.
-    pub fn push_frames(&mut self, parts: Vec<Bytes>, output: &mut OutputQueue) {
-        if let Some((context, _)) = &mut self.active {
-            let frames = parts.concat();
-            let mut compressed = Vec::with_capacity(frames.len());
-            if context.compress_to_buffer(&frames, &mut compressed).is_ok() {
-                let message = Message::CompressedFrames {
-                    length: frames.len(),
-                };
-                return output.push_message_with_attachment(&message, vec![compressed.into()]);
+    /// Queues `batches` with their packed frames, and packs the others if compression is on.
+    pub fn push_frames(&mut self, batches: Vec<FrameBatch>, output: &mut OutputQueue) {
+        let mut parts = Vec::new();
+        for mut batch in batches {
+            if let Some((packer, _)) = &mut self.active {
+                packer.pack_batch(&mut batch, 0, usize::MAX);
             }
+            parts.extend(batch.list_packed_bytes());
         }
         output.push_message_with_attachment(&Message::Frames, parts);
     }
@@ -128,8 +119,11 @@ impl FrameCompressor {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+    use waybill_wal::{BatchBuilder, DatabaseId, FrameKind, LogPosition};
+
     use super::*;
-    use crate::protocol::{Channel, DecodeError};
+    use crate::protocol::Channel;
 
     const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -149,19 +143,6 @@ mod tests {
             output.advance((bytes_per_second * POLL_INTERVAL.as_secs_f64()) as usize);
         }
         compressor
-    }
-
-    fn encode_frames(frames: &[u8]) -> Vec<u8> {
-        let mut output = OutputQueue::default();
-        let parts = frames.chunks(300).map(Bytes::copy_from_slice).collect();
-        observe_backlog(1e6).push_frames(parts, &mut output);
-        output.copy_to_bytes(output.remaining()).into()
-    }
-
-    fn decode_frames(bytes: &[u8]) -> Result<Option<(Message, Bytes)>, DecodeError> {
-        let mut input = Channel::for_follower().input;
-        input.push_bytes(bytes);
-        input.decode_message()
     }
 
     #[test]
@@ -193,35 +174,18 @@ mod tests {
     }
 
     #[test]
-    fn decoder_restores_frames_whether_or_not_they_shrink() {
-        let text = b"parcel loaded ".repeat(100);
-        let noise = (0..200_u64).map(|index| xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()));
-        let noise: Vec<u8> = noise.flat_map(u64::to_le_bytes).collect();
-        for (frames, max_length) in [(text, 100), (noise, 1621)] {
-            let bytes = encode_frames(&frames);
-            assert!(bytes.len() <= max_length, "length={}", bytes.len());
-            assert_eq!(
-                decode_frames(&bytes),
-                Ok(Some((Message::Frames, frames.into())))
-            );
-        }
-    }
-
-    /// Other damage reaches the frames, whose own checksums then fail.
-    #[test]
-    fn bit_flip_is_a_checksum_error_or_keeps_the_length() {
-        let frames = b"parcel loaded ".repeat(100);
-        let bytes = encode_frames(&frames);
-        for bit_index in 0..bytes.len() * 8 {
-            let mut damaged = bytes.clone();
-            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-            match decode_frames(&damaged) {
-                Ok(Some((Message::Frames, decoded))) => assert_eq!(decoded.len(), frames.len()),
-                result => assert!(
-                    matches!(result, Err(DecodeError::Checksum(_))),
-                    "{result:?}"
-                ),
-            }
+    fn sends_the_same_frames_in_fewer_bytes_while_active() {
+        let origin = LogPosition::origin(DatabaseId(1));
+        let mut builder = BatchBuilder::new(origin);
+        builder.append(FrameKind::Commit, &[&b"parcel loaded ".repeat(100)]);
+        let batch = builder.take_batch();
+        for (bytes_per_second, lengths) in [(1e6, 0..100), (100e6, 1424..1425)] {
+            let (mut output, mut input) = (OutputQueue::default(), Channel::for_follower().input);
+            observe_backlog(bytes_per_second).push_frames(vec![batch.clone()], &mut output);
+            input.push_bytes(&output.copy_to_bytes(output.remaining()));
+            let (message, attachment) = input.decode_message().unwrap().unwrap();
+            assert!(message == Message::Frames && lengths.contains(&attachment.len()));
+            assert_eq!(FrameBatch::verify(origin, attachment), Ok(batch.clone()));
         }
     }
 }

@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use waybill_store::IoMode;
-use waybill_wal::{CursorError, LogCursor, Lsn};
+use waybill_wal::{CursorError, FrameBatch, LogCursor, Lsn};
 
 use super::compression::FrameCompressor;
 use super::{Failure, SenderStep, fail};
@@ -282,9 +282,9 @@ impl Stream {
         })
     }
 
-    /// Returns the bytes of the next frames, or `None` if `io_mode` forbids the needed disk read.
-    fn read_frames(&mut self, io_mode: IoMode) -> Result<Option<Vec<Bytes>>, Failure> {
-        let (mut parts, mut length) = (Vec::new(), 0);
+    /// Returns the next frames, or `None` if `io_mode` forbids the needed disk read.
+    fn read_frames(&mut self, io_mode: IoMode) -> Result<Option<Vec<FrameBatch>>, Failure> {
+        let (mut batches, mut length) = (Vec::new(), 0);
         let max_length = self.compressor.get_send_bytes();
         while length < max_length {
             let batch = match self.cursor.read_cached(max_length - length) {
@@ -307,9 +307,9 @@ impl Stream {
                 break;
             }
             length += batch.get_length();
-            parts.push(batch.as_bytes().clone());
+            batches.push(batch);
         }
-        Ok(Some(parts))
+        Ok(Some(batches))
     }
 }
 

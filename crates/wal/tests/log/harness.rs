@@ -21,6 +21,7 @@ pub const WITNESS_PATH: &str = "/wal/witness";
 pub const TINY_OPTIONS: LogOptions = LogOptions {
     segment_size_bytes: 16 << 10,
     tail_cache_bytes: 0,
+    max_plain_group_bytes: 0,
 };
 
 pub fn get_origin() -> LogPosition {
@@ -28,7 +29,7 @@ pub fn get_origin() -> LogPosition {
 }
 
 /// Returns a payload without zero bytes that depends on `seed`. Its first 16 bytes do not, so that
-/// packed frames refer to their predecessors. The rest is incompressible.
+/// small frames are packed. The rest is incompressible.
 pub fn build_payload(seed: u64, length: usize) -> Vec<u8> {
     let words = (0u64..).map(|index| xxh3_64_with_seed(&index.to_le_bytes(), seed).to_le_bytes());
     let bytes = b"a shared prefix:".iter().copied().chain(words.flatten());

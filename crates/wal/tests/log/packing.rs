@@ -1,4 +1,4 @@
-//! Packed frames are read back exactly, from any LSN, and their damage is located exactly.
+//! Packed frames are read back exactly, from any LSN, and their damage halts at their first LSN.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -6,7 +6,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_vfs::SealedFormat;
 use waybill_wal::{
     BatchBuilder, DatabaseId, FrameBatch, FrameKind, LogOptions, LogPosition, LogSalvager, Lsn,
-    create_log, open_log,
+    Packer, create_log, open_log,
 };
 
 use crate::harness::*;
@@ -32,6 +32,7 @@ fn build_similar_frames(previous: LogPosition, frame_count: u64) -> FrameBatch {
 /// Returns a log with one witnessed group of similar frames.
 fn create_packed_log(frame_count: u64) -> (FaultFileSystem, TestLog, FrameBatch) {
     let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+    log.opened.writer.set_deferrable(true);
     let batch = build_similar_frames(get_origin(), frame_count);
     let group = log.write_batch(batch.clone()).unwrap();
     log.opened.witness.record(&[group]).unwrap();
@@ -39,19 +40,84 @@ fn create_packed_log(frame_count: u64) -> (FaultFileSystem, TestLog, FrameBatch)
 }
 
 #[test]
-fn frames_beyond_the_packing_limit_stay_plain() -> Result {
+fn only_the_start_of_an_awaited_group_is_packed() -> Result {
     let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
-    let mut written_bytes = Vec::new();
-    for limit_bytes in [usize::MAX, 20_000, 0, usize::MAX] {
+    for (is_deferrable, percentages) in [(false, 75..95), (true, 0..40)] {
         let initial_bytes = log.opened.log.get_written_bytes();
-        log.opened.writer.limit_packing(limit_bytes);
-        let group = log.write_batch(build_similar_frames(log.history.get_last(), 300))?;
+        log.opened.writer.set_deferrable(is_deferrable);
+        let batch = build_similar_frames(log.history.get_last(), 5000);
+        let group = log.write_batch(batch.clone())?;
         log.opened.witness.record(&[group])?;
-        written_bytes.push(log.opened.log.get_written_bytes() - initial_bytes);
+        let written_bytes = log.opened.log.get_written_bytes() - initial_bytes;
+        let percentage = 100 * written_bytes / batch.get_length() as u64;
+        assert!(percentages.contains(&percentage), "{percentage}");
     }
-    assert!(written_bytes[..3].is_sorted_by(|left, right| left < right));
-    assert!(written_bytes[3] < written_bytes[1]);
-    assert_eq!(log.recover(&file_system).opened.report.last.lsn, 1200);
+    assert_eq!(log.recover(&file_system).opened.report.last.lsn, 10_000);
+    Ok(())
+}
+
+#[test]
+fn packed_frames_reach_another_log_unchanged_from_memory_or_disk() -> Result {
+    for tail_cache_bytes in [0, 1 << 20] {
+        let options = LogOptions {
+            tail_cache_bytes,
+            ..OPTIONS
+        };
+        let (source_files, mut source) = TestLog::create_with(0, &options);
+        let group = source.write_batch(build_similar_frames(get_origin(), 1000))?;
+        source.opened.witness.record(&[group])?;
+        let mut cursor = source.opened.log.open_cursor(0)?.unwrap();
+        let sent_bytes = cursor.read_batch(usize::MAX).unwrap().list_packed_bytes();
+
+        let options = LogOptions {
+            max_plain_group_bytes: usize::MAX,
+            ..OPTIONS
+        };
+        let (target_files, mut target) = TestLog::create_with(0, &options);
+        target
+            .write_batch(FrameBatch::verify(get_origin(), sent_bytes.concat().into()).unwrap())?;
+        let path = &list_segments(&source_files)[0];
+        assert!(source_files.read_file(path).unwrap() == target_files.read_file(path).unwrap());
+    }
+    Ok(())
+}
+
+#[test]
+fn packed_frame_follows_only_its_own_predecessor() {
+    let mut batch = build_similar_frames(get_origin(), 10);
+    Packer::default().pack_batch(&mut batch, 0, usize::MAX);
+    let other_origin = LogPosition::origin(DatabaseId(1));
+    let error = FrameBatch::verify(other_origin, batch.list_packed_bytes().remove(0)).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "checksum mismatch in the packed frame with LSNs 1 to 10"
+    );
+}
+
+#[test]
+fn cut_inside_a_packed_frame_discards_its_later_frames() -> Result {
+    let (file_system, mut log, batch) = create_packed_log(100);
+    let (kept, _) = batch.split_after(40);
+    let opened = &mut log.opened;
+    (opened.log).cut(kept.get_last(), &mut opened.writer, &mut opened.witness)?;
+    log.history = History::default();
+    log.history.extend(&kept);
+    assert_eq!(
+        log.recover(&file_system.clone_disk())
+            .opened
+            .report
+            .last
+            .lsn,
+        40
+    );
+    let last = log.commit_frames(&[10; 5])?;
+    log.history.assert_matches(&log.opened.log, last);
+    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    assert_eq!(
+        [0, 40].map(|lsn| salvage_after(&mut salvager, &log, lsn)),
+        [40, 45]
+    );
+    assert_eq!(log.recover(&file_system).opened.report.last, last);
     Ok(())
 }
 
@@ -70,8 +136,8 @@ fn stores_the_documented_example() -> Result {
     let mut opened = open_log(&shared, DIRECTORY.as_ref(), database_id, origin, &OPTIONS)?;
     let mut builder = BatchBuilder::new(origin);
     builder.append(FrameKind::Epoch, &[b"ab"]);
-    builder.append(FrameKind::Commit, &[b"hello, parcel one"]);
-    builder.append(FrameKind::Commit, &[b"hello, parcel number two"]);
+    builder.append(FrameKind::Commit, &[&b"parcel ".repeat(9)]);
+    builder.append(FrameKind::Commit, &[b"parcel two"]);
     let batch = builder.take_batch();
     let group = opened.writer.write_group(std::slice::from_ref(&batch))?;
     opened.witness.record(&[group])?;
@@ -82,8 +148,9 @@ fn stores_the_documented_example() -> Result {
     let hex: String = (segment[4096..].iter().map(|byte| format!("{byte:02x}"))).collect();
     let expected = [
         "01 020000 0100000000000000 5a5ddee7c4be043a 9adb423d 6162",
-        "e013 0200 225c9b2d f002 68656c6c6f2c2070617263656c206f6e65",
-        "e00e 0300 cbd7a8e1 0a 1100 a0 6e756d6265722074776f",
+        "e0 400000 0300000000000000 e177ded12ffd245b 7f4511da",
+        "998fee381aa2aa0d 0100000000000000 5a5ddee7c4be043a",
+        "28b52ffd2051fd0000c8 023f0000 70617263656c20 020a0000 70617263656c2074776f 0100d559bc",
     ];
     assert_eq!(
         hex.trim_end_matches('0'),
@@ -121,10 +188,13 @@ fn cursor_starts_at_any_lsn_through_the_index_of_the_writer_or_a_reader() -> Res
 }
 
 #[test]
-fn every_bit_flip_in_a_packed_frame_halts_at_that_frame() {
-    let (original, _, _) = create_packed_log(12);
-    for lsn in 2..=12 {
+fn every_bit_flip_in_a_packed_frame_halts_at_its_offset_and_first_lsn() -> Result {
+    let (original, mut log, _) = create_packed_log(6);
+    let group = log.write_batch(build_similar_frames(log.history.get_last(), 6))?;
+    log.opened.witness.record(&[group])?;
+    for lsn in [1, 7] {
         let frame = locate_frame(&original, lsn);
+        assert_eq!(locate_frame(&original, lsn + 5).offset, frame.offset);
         for bit_index in frame.offset * 8..frame.end_offset * 8 {
             let file_system = original.clone_disk();
             file_system.flip_bit(&frame.path, bit_index);
@@ -133,31 +203,21 @@ fn every_bit_flip_in_a_packed_frame_halts_at_that_frame() {
             assert!(error.contains(&expected), "bit {bit_index}: {error}");
         }
     }
-}
-
-#[test]
-fn salvager_starts_inside_a_window_also_behind_earlier_damage() -> Result {
-    let (file_system, log, _) = create_packed_log(1000);
-    let damaged = locate_frame(&file_system, 10);
-    file_system.flip_bit(&damaged.path, damaged.end_offset * 8 - 1);
-    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
-    for (after_lsn, expected_lsn) in [(5, 9), (700, 1000), (400, 1000)] {
-        assert_eq!(salvage_after(&mut salvager, &log, after_lsn), expected_lsn);
-    }
     Ok(())
 }
 
 #[test]
-fn salvager_resumes_directly_behind_frames_from_another_source() -> Result {
-    let (original, log, batch) = create_packed_log(1000);
-    for (damaged_lsn, fetched_lsn) in [(1, 1), (10, 10), (10, 30), (10, 900)] {
-        let (file_system, damaged) = (original.clone_disk(), locate_frame(&original, damaged_lsn));
-        file_system.flip_bit(&damaged.path, damaged.end_offset * 8 - 1);
-        let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
-        assert_eq!(salvage_after(&mut salvager, &log, 0), damaged_lsn - 1);
-        let (_, fetched) = (batch.split_after(fetched_lsn).0).split_after(damaged_lsn - 1);
-        salvager.add_frames(&fetched);
-        assert_eq!(salvage_after(&mut salvager, &log, fetched_lsn), 1000);
+fn salvager_starts_inside_a_packed_frame_also_behind_earlier_damage() -> Result {
+    let (file_system, mut log, _) = create_packed_log(100);
+    for _ in 0..2 {
+        let group = log.write_batch(build_similar_frames(log.history.get_last(), 100))?;
+        log.opened.witness.record(&[group])?;
+    }
+    let damaged = locate_frame(&file_system, 150);
+    file_system.flip_bit(&damaged.path, damaged.end_offset * 8 - 1);
+    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    for (after_lsn, expected_lsn) in [(0, 100), (5, 100), (150, 150), (200, 300), (250, 300)] {
+        assert_eq!(salvage_after(&mut salvager, &log, after_lsn), expected_lsn);
     }
     Ok(())
 }
@@ -185,7 +245,11 @@ proptest! {
         for frames in groups {
             let mut builder = BatchBuilder::new(log.history.get_last());
             for (kind_index, length, period) in frames {
-                let kind = if kind_index == 0 { FrameKind::ImportChunk } else { FrameKind::Commit };
+                let kind = [FrameKind::ImportChunk, FrameKind::Epoch].get(kind_index as usize);
+                let kind = kind.copied().unwrap_or(FrameKind::Commit);
+                if kind == FrameKind::Epoch {
+                    builder.jump_to(builder.get_last().lsn + period as u64);
+                }
                 let length = length >> (kind_index % 8);
                 let payload = build_payload(0, period).into_iter().cycle().take(length);
                 builder.append_with(kind, |output| output.extend(payload));

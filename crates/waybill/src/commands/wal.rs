@@ -77,8 +77,9 @@ struct FrameRecord<'a> {
     /// Relative to the data directory.
     file: &'a Path,
     offset: u64,
-    /// In the file, with the frame's header.
+    /// In the file, with the frame's header. The frames in a packed frame have its offset and length.
     length: u64,
+    payload_length: usize,
     checksum: String,
     /// Whether the witness covers the frame. If not, it was never acknowledged or shipped.
     witnessed: bool,
@@ -121,6 +122,7 @@ fn dump_log(
             file: path.strip_prefix(directory).unwrap_or(path),
             offset,
             length: stored_length,
+            payload_length: frame.payload.len(),
             checksum: format!("{:016x}", frame.checksum),
             witnessed: frame.lsn <= witnessed_lsn,
         };

@@ -3,6 +3,7 @@
 use waybill_faultfs::{Fault, Operation, Survival};
 
 use waybill_faultfs::generate_filler;
+use waybill_wal::FRAME_HEADER_BYTES;
 
 use crate::harness::{Connection, Disk, Load, Node, Proxy, TIMEOUT, assert_contains, wait_until};
 
@@ -236,13 +237,14 @@ fn import_of_200_mb_takes_bounded_share_of_each_group() {
     primary.kill();
 
     let frames = primary.dump_frames();
-    let groups = frames.chunk_by(|_, next| next.offset % 4096 != 0);
+    let groups =
+        frames.chunk_by(|_, next| next.offset % 4096 != 0 || next.first_stored_lsn < next.lsn);
     let shares: Vec<u64> = groups
         .map(|group| {
             group
                 .iter()
                 .filter(|frame| frame.kind == "import_chunk")
-                .map(|frame| frame.length)
+                .map(|frame| FRAME_HEADER_BYTES as u64 + frame.payload_length)
                 .sum()
         })
         .collect();

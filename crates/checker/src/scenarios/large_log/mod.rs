@@ -91,7 +91,9 @@ fn expect_halt(primary: &mut Node, frame: &DumpedFrame) -> Result<()> {
             .any(|word| word == number.to_string())
     };
     ensure!(
-        output.contains(file_name) && names_number(frame.offset) && names_number(frame.lsn),
+        output.contains(file_name)
+            && names_number(frame.offset)
+            && names_number(frame.first_stored_lsn),
         "the error does not name {frame:?}{output}"
     );
     ensure!(
@@ -194,7 +196,7 @@ fn check_streaming(
         );
         let follower_lsn = infos[1].get_number("durable_lsn")?;
         ensure!(
-            follower_lsn < frame.lsn && infos[1].get_number("reseed_count")? == 0,
+            follower_lsn < frame.first_stored_lsn && infos[1].get_number("reseed_count")? == 0,
             "the follower passed {frame:?}: {infos:?}"
         );
         ensure!(

@@ -19,6 +19,8 @@ use crate::resp::{Request, Value, format_message, parse_number};
 const WRITER_COUNT: u64 = 4;
 const PIPELINE_LENGTH: u64 = 64;
 const VALUE_BYTES: u64 = 4000;
+/// Each character of a value has six random bits, so a packed one is no shorter than this.
+const STORED_VALUE_BYTES: u64 = VALUE_BYTES * 6 / 8;
 const KEY_COUNT: u64 = 100_000;
 
 /// What a node holds.
@@ -55,7 +57,7 @@ pub fn write_log(
     follower.shut_down()?;
 
     let start = Instant::now();
-    let batch_count = log_bytes.div_ceil(WRITER_COUNT * PIPELINE_LENGTH * VALUE_BYTES);
+    let batch_count = log_bytes.div_ceil(WRITER_COUNT * PIPELINE_LENGTH * STORED_VALUE_BYTES);
     thread::scope(|scope| {
         let address = primary.address;
         let spawn_writer = |_| {
@@ -99,7 +101,9 @@ pub fn write_log(
     let (mut frames, mut last_frame, mut frame_bytes) = (BTreeMap::new(), None, 0);
     let middle_lsn = (follower_lsn + state_lsn) / 2;
     primary.visit_frames(|frame| {
-        frame_bytes += frame.length;
+        if frame.lsn == frame.first_stored_lsn {
+            frame_bytes += frame.length;
+        }
         if [1, follower_lsn + 1, middle_lsn, state_lsn, state_lsn + 1].contains(&frame.lsn) {
             frames.insert(frame.lsn, frame.clone());
         }
