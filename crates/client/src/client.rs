@@ -128,10 +128,11 @@ impl Client {
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
         let mut arguments = Command::default();
         arguments.add_queries(queries);
+        let command = Command::new("READ").keep_reply_encoded();
         let (reply, _) = self
-            .execute_in_session("READ", &arguments, ReadPolicy::default())
+            .execute_in_session(command, &arguments, ReadPolicy::default())
             .await?;
-        let reply = ReadReply::parse(reply, queries)?;
+        let reply = ReadReply::decode(&reply.into_bytes()?, queries)?;
         self.observe_lsn(reply.lsn);
         Ok(reply)
     }
@@ -141,15 +142,14 @@ impl Client {
         self.router.execute_on_primary(command).await.result
     }
 
-    /// Sends the read command `name` with the session's `MINLSN` and `MAXLAG`, followed by `arguments`.
+    /// Sends `command` with the session's `MINLSN` and `MAXLAG`, followed by `arguments`.
     pub(crate) async fn execute_in_session(
         &self,
-        name: &str,
+        mut command: Command,
         arguments: &Command,
         policy: ReadPolicy,
     ) -> Result<(Value, NodeIndex)> {
         let min_lsn = self.get_session_lsn();
-        let mut command = Command::new(name);
         if min_lsn > 0 {
             command.add("MINLSN").add_integer(min_lsn);
         }

@@ -8,6 +8,7 @@ pub struct Command {
     argument_count: usize,
     /// The encoded arguments, without the array header.
     body: Vec<u8>,
+    pub(crate) is_reply_encoded: bool,
 }
 
 impl Command {
@@ -40,6 +41,12 @@ impl Command {
     /// Returns the encoded size of the arguments in bytes.
     pub fn get_length(&self) -> usize {
         self.body.len()
+    }
+
+    /// Makes a connection return the reply, unless it is an error, as one string for a `Decoder`.
+    pub(crate) fn keep_reply_encoded(mut self) -> Self {
+        self.is_reply_encoded = true;
+        self
     }
 
     pub(crate) fn clear(&mut self) {

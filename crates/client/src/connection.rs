@@ -27,7 +27,13 @@ const MAX_UNANSWERED_REQUESTS: usize = 16 * 1024;
 const MAX_UNSENT_BYTES: usize = 256 * 1024;
 const READ_BUFFER_BYTES: usize = 32 * 1024;
 
-type Request = (Vec<u8>, oneshot::Sender<Value>);
+type Request = (Vec<u8>, ReplyTarget);
+
+/// Where a reply goes, and in which form.
+struct ReplyTarget {
+    sender: oneshot::Sender<Value>,
+    is_encoded: bool,
+}
 
 /// A pipelined connection without timeouts or retries. Clones share the socket, which is closed
 /// when the last clone and the last [`PendingReply`] are dropped.
@@ -91,7 +97,7 @@ impl Connection {
     pub async fn execute(&self, arguments: &[&[u8]]) -> Result<Value> {
         let mut request = Vec::new();
         encode_command(&mut request, arguments);
-        self.queue_request(request).await?.await
+        self.queue_request(request, false).await?.await
     }
 
     /// As [`Self::execute`], for a [`Command`].
@@ -101,7 +107,8 @@ impl Connection {
 
     /// Queues `command` behind all earlier ones. Waits only while the queue is full.
     pub async fn send_command(&self, command: &Command) -> Result<PendingReply> {
-        self.queue_request(command.encode()).await
+        self.queue_request(command.encode(), command.is_reply_encoded)
+            .await
     }
 
     /// Returns the node's `INFO` fields.
@@ -137,9 +144,10 @@ impl Connection {
         result.unwrap_or_else(|_| Err(self.close(create_timeout_error("the request", timeout))))
     }
 
-    async fn queue_request(&self, request: Vec<u8>) -> Result<PendingReply> {
+    async fn queue_request(&self, request: Vec<u8>, is_encoded: bool) -> Result<PendingReply> {
         let (sender, receiver) = oneshot::channel();
-        let result = self.0.requests.send((request, sender)).await;
+        let target = ReplyTarget { sender, is_encoded };
+        let result = self.0.requests.send((request, target)).await;
         result.map_err(|_| self.get_failure())?;
         Ok(PendingReply {
             connection: self.clone(),
@@ -176,7 +184,7 @@ impl Future for PendingReply {
 async fn run_io_loop(
     stream: impl AsyncRead + AsyncWrite,
     queue: &mut mpsc::Receiver<Request>,
-    unanswered: &mut VecDeque<oneshot::Sender<Value>>,
+    unanswered: &mut VecDeque<ReplyTarget>,
 ) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (mut input, mut output) = (BytesMut::new(), BytesMut::new());
@@ -192,25 +200,41 @@ async fn run_io_loop(
             // Queued requests are taken first, so that they share one write system call.
             biased;
             request = queue.recv(), if has_capacity => {
-                let Some((bytes, reply_sender)) = request else { return Ok(()) };
+                let Some((bytes, target)) = request else { return Ok(()) };
                 output.extend_from_slice(&bytes);
-                unanswered.push_back(reply_sender);
+                unanswered.push_back(target);
                 has_output = true;
             }
             result = reader.read_buf(&mut input) => {
                 if result? == 0 {
                     return Err(create_closed_error());
                 }
-                while let Some(reply) = parser.parse_reply(&mut input).map_err(io::Error::other)? {
-                    let Some(reply_sender) = unanswered.pop_front() else {
-                        return Err(io::Error::other(format!("unrequested reply {reply:?}")));
-                    };
-                    // This fails only if the caller has dropped its `PendingReply`.
-                    let _ = reply_sender.send(reply);
-                }
+                deliver_replies(&mut parser, &mut input, unanswered)?;
             }
             result = send_output(&mut writer, &mut output), if has_output => has_output = result?,
         }
+    }
+}
+
+/// Passes each complete reply in `input` to the oldest request in `unanswered`.
+fn deliver_replies(
+    parser: &mut ReplyParser,
+    input: &mut BytesMut,
+    unanswered: &mut VecDeque<ReplyTarget>,
+) -> io::Result<()> {
+    loop {
+        let result = match unanswered.front() {
+            Some(target) if target.is_encoded => parser.split_encoded_reply(input),
+            _ => parser.parse_reply(input),
+        };
+        let Some(reply) = result.map_err(io::Error::other)? else {
+            return Ok(());
+        };
+        let Some(target) = unanswered.pop_front() else {
+            return Err(io::Error::other(format!("unrequested reply {reply:?}")));
+        };
+        // This fails only if the caller has dropped its `PendingReply`.
+        let _ = target.sender.send(reply);
     }
 }
 
@@ -238,9 +262,11 @@ mod tests {
     async fn flushes_requests_while_waiting_for_replies() {
         let (stream, mut node) = duplex(2);
         let (requests, mut queue) = mpsc::channel(1);
-        requests
-            .try_send((b"request".to_vec(), oneshot::channel().0))
-            .unwrap();
+        let target = ReplyTarget {
+            sender: oneshot::channel().0,
+            is_encoded: false,
+        };
+        requests.try_send((b"request".to_vec(), target)).unwrap();
         tokio::spawn(async move {
             run_io_loop(BufWriter::new(stream), &mut queue, &mut VecDeque::new()).await
         });

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use tokio::time::Instant;
 
+use crate::decoder::Decoder;
 use crate::router::{ReadPolicy, Router};
 use crate::schema::parse_column_type;
 use crate::{
@@ -56,6 +57,23 @@ pub enum Change {
     Expire { table: String, before_lsn: Lsn },
 }
 
+impl Change {
+    /// Returns the name of the table that the change affects.
+    pub fn get_table(&self) -> &str {
+        match self {
+            Self::CreateTable { table, .. } => &table.name,
+            Self::Put { table, .. }
+            | Self::Merge { table, .. }
+            | Self::PutIfAbsent { table, .. }
+            | Self::Delete { table, .. }
+            | Self::DeleteRange { table, .. }
+            | Self::AddColumn { table, .. }
+            | Self::DropTable { table }
+            | Self::Expire { table, .. } => table,
+        }
+    }
+}
+
 /// A committed transaction, or a part of a large one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedTransaction {
@@ -69,6 +87,37 @@ pub struct FeedTransaction {
     pub changes: Vec<Change>,
     /// `false` if more changes of this transaction start the next page.
     pub is_complete: bool,
+}
+
+/// A page of the change feed, as the node has encoded it.
+#[derive(Clone, Debug)]
+pub struct FeedPage {
+    transactions: Bytes,
+    transaction_count: usize,
+}
+
+impl FeedPage {
+    /// Returns the cursor after the page in `reply`, and that page.
+    fn split_reply(reply: &Bytes) -> Result<(String, Self)> {
+        let mut decoder = Decoder::new(reply);
+        decoder.begin_tuple(2)?;
+        let cursor = decoder.read_string()?;
+        let transaction_count = decoder.begin_array()?;
+        let transactions = decoder.into_unread();
+        Ok((
+            cursor,
+            Self {
+                transactions,
+                transaction_count,
+            },
+        ))
+    }
+
+    /// Decodes one transaction at a time. Items after an error are meaningless.
+    pub fn decode_transactions(&self) -> impl Iterator<Item = Result<FeedTransaction>> {
+        let mut decoder = Decoder::new(&self.transactions);
+        (0..self.transaction_count).map(move |_| decode_transaction(&mut decoder))
+    }
 }
 
 /// A reader of the change feed. It continues on another node when one fails.
@@ -101,6 +150,18 @@ impl ChangeFeed {
     ///
     /// [`ErrorCode::Truncated`] and [`ErrorCode::Diverged`] mean that the feed cannot continue.
     pub async fn read_page(&mut self, timeout: Duration) -> Result<Vec<FeedTransaction>> {
+        let start = self.cursor.clone();
+        let transactions = self
+            .read_encoded_page(timeout)
+            .await?
+            .decode_transactions()
+            .collect::<Result<_>>();
+        transactions.inspect_err(|_| self.cursor = start)
+    }
+
+    /// As [`Self::read_page`], but leaves the decoding to the caller, which can do it on another
+    /// thread while it reads the next page.
+    pub async fn read_encoded_page(&mut self, timeout: Duration) -> Result<FeedPage> {
         let deadline = Instant::now() + timeout.min(self.router.get_options().request_timeout / 2);
         // An isolated node may serve what it has. Only its lack of further commits means nothing.
         let mut needs_current_node = false;
@@ -109,20 +170,18 @@ impl ChangeFeed {
                 wait_timeout: MAX_WAIT_PER_REQUEST.min(deadline - Instant::now()),
                 needs_current_node,
             };
-            let [cursor, transactions] = self.request_page(policy).await?.into_tuple()?;
-            let transactions = transactions.into_array()?.into_iter();
-            let transactions: Vec<_> =
-                transactions.map(parse_transaction).collect::<Result<_>>()?;
-            self.cursor = cursor.into_string()?;
-            if !transactions.is_empty() || (needs_current_node && Instant::now() >= deadline) {
-                return Ok(transactions);
+            let reply = self.request_page(policy).await?.into_bytes()?;
+            let (cursor, page) = FeedPage::split_reply(&reply)?;
+            self.cursor = cursor;
+            if page.transaction_count > 0 || (needs_current_node && Instant::now() >= deadline) {
+                return Ok(page);
             }
             needs_current_node = true;
         }
     }
 
     async fn request_page(&self, policy: ReadPolicy) -> Result<Value> {
-        let mut command = Command::new("FEED.READ");
+        let mut command = Command::new("FEED.READ").keep_reply_encoded();
         command.add(&self.cursor).add("PARTIAL");
         command.add("LIMIT").add_integer(CHANGE_LIMIT);
         command
@@ -139,79 +198,71 @@ impl ChangeFeed {
     }
 }
 
-fn parse_optional<T>(reply: Value, parse: fn(Value) -> Result<T>) -> Result<Option<T>> {
-    (reply != Value::Null).then(|| parse(reply)).transpose()
-}
-
-fn parse_transaction(reply: Value) -> Result<FeedTransaction> {
-    let [lsn, unix_time_us, id, changes, is_complete] = reply.into_tuple()?;
-    let changes = changes.into_array()?.into_iter().map(parse_change);
+fn decode_transaction(decoder: &mut Decoder) -> Result<FeedTransaction> {
+    decoder.begin_tuple(5)?;
     Ok(FeedTransaction {
-        lsn: lsn.into_u64()?,
-        time: SystemTime::UNIX_EPOCH + Duration::from_micros(unix_time_us.into_u64()?),
-        id: parse_optional(id, Value::into_bytes)?,
-        changes: changes.collect::<Result<_>>()?,
-        is_complete: is_complete.into_u64()? != 0,
+        lsn: decoder.read_u64()?,
+        time: SystemTime::UNIX_EPOCH + Duration::from_micros(decoder.read_u64()?),
+        id: decoder.read_optional(Decoder::read_bytes)?,
+        changes: decoder.read_array(decode_change)?,
+        is_complete: decoder.read_u64()? != 0,
     })
 }
 
-fn parse_assignments(reply: Value) -> Result<Vec<(Bytes, Option<Bytes>)>> {
-    reply
-        .into_pairs()?
-        .map(|(name, value)| {
-            Ok((
-                name.into_bytes()?,
-                parse_optional(value, Value::into_bytes)?,
-            ))
-        })
-        .collect()
+fn decode_column_type(decoder: &mut Decoder) -> Result<ColumnType> {
+    parse_column_type(decoder.read_slice()?)
 }
 
-fn parse_change(reply: Value) -> Result<Change> {
-    let mut fields = reply.into_array()?.into_iter();
-    let mut take_field =
-        || (fields.next()).ok_or_else(|| Error::Protocol("a change lacks a field".into()));
-    let (kind, table) = (take_field()?.into_bytes()?, take_field()?);
-    Ok(match &*kind {
-        b"put" => Change::Put {
-            table: table.into_string()?,
-            row: Row::from_reply(Value::Array(fields.collect()))?,
+fn decode_change(decoder: &mut Decoder) -> Result<Change> {
+    let field_count = decoder.begin_array()?;
+    let (kind, table) = (decoder.read_slice()?, decoder.read_string()?);
+    Ok(match (kind, field_count) {
+        (b"put", 5) => Change::Put {
+            table,
+            row: Row::decode_fields(decoder)?,
         },
-        b"put_if_absent" => Change::PutIfAbsent {
-            table: table.into_string()?,
-            row: Row::from_reply(Value::Array(fields.collect()))?,
+        (b"put_if_absent", 5) => Change::PutIfAbsent {
+            table,
+            row: Row::decode_fields(decoder)?,
         },
-        b"merge" => Change::Merge {
-            table: table.into_string()?,
-            key: take_field()?.into_bytes()?,
-            version: take_field()?.into_u64()?,
-            columns: parse_assignments(take_field()?)?,
+        (b"merge", 5) => Change::Merge {
+            table,
+            key: decoder.read_bytes()?,
+            version: decoder.read_u64()?,
+            columns: decoder.read_map(Decoder::read_bytes, |value| {
+                value.read_optional(Decoder::read_bytes)
+            })?,
         },
-        b"delete" => Change::Delete {
-            table: table.into_string()?,
-            key: take_field()?.into_bytes()?,
+        (b"delete", 3) => Change::Delete {
+            table,
+            key: decoder.read_bytes()?,
         },
-        b"delete_range" => Change::DeleteRange {
-            table: table.into_string()?,
-            from: take_field()?.into_bytes()?,
-            before: take_field()?.into_bytes()?,
+        (b"delete_range", 4) => Change::DeleteRange {
+            table,
+            from: decoder.read_bytes()?,
+            before: decoder.read_bytes()?,
         },
-        b"create_table" => Change::CreateTable {
-            table: TableDefinition::from_reply(Value::Array(vec![table, take_field()?]))?,
-            key_prefix_length: parse_optional(take_field()?, Value::into_u64)?,
+        (b"create_table", 4) => Change::CreateTable {
+            table: TableDefinition {
+                name: table,
+                columns: decoder.read_map(Decoder::read_string, decode_column_type)?,
+            },
+            key_prefix_length: decoder.read_optional(Decoder::read_u64)?,
         },
-        b"add_column" => Change::AddColumn {
-            table: table.into_string()?,
-            column: take_field()?.into_string()?,
-            column_type: parse_column_type(take_field()?)?,
+        (b"add_column", 4) => Change::AddColumn {
+            table,
+            column: decoder.read_string()?,
+            column_type: decode_column_type(decoder)?,
         },
-        b"expire" => Change::Expire {
-            table: table.into_string()?,
-            before_lsn: take_field()?.into_u64()?,
+        (b"expire", 3) => Change::Expire {
+            table,
+            before_lsn: decoder.read_u64()?,
         },
-        b"drop_table" => Change::DropTable {
-            table: table.into_string()?,
-        },
-        _ => return Err(Error::Protocol(format!("unknown change {kind:?}"))),
+        (b"drop_table", 2) => Change::DropTable { table },
+        _ => {
+            let kind = kind.escape_ascii();
+            let message = format!("unknown change \"{kind}\" with {field_count} fields");
+            return Err(Error::Protocol(message));
+        }
     })
 }

@@ -1,12 +1,10 @@
-//! The incremental reply parser. It accepts the RESP2 and RESP3 types that a node sends.
+//! The incremental reply parser.
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 
-use crate::value::parse_decimal;
+use crate::token::{Token, skip_elements, split_token};
 use crate::{Error, Result, ServerError, Value};
 
-const MAX_LINE_BYTES: usize = 1 << 20;
-const MAX_STRING_BYTES: usize = 1 << 29;
 const MAX_DEPTH: usize = 32;
 /// Bounds the memory that an array header can reserve before its elements have arrived.
 const MAX_RESERVED_ELEMENTS: usize = 1024;
@@ -16,36 +14,57 @@ const MAX_RESERVED_ELEMENTS: usize = 1024;
 pub struct ReplyParser {
     /// The expected length and the parsed elements of each incomplete array, outermost first.
     open_arrays: Vec<(usize, Vec<Value>)>,
-}
-
-enum Token {
-    Value(Value),
-    /// The header of a non-empty array of this length.
-    ArrayStart(usize),
+    /// The length of the complete tokens of an incomplete encoded reply, and the elements that it lacks.
+    encoded_progress: Option<(usize, usize)>,
 }
 
 impl ReplyParser {
     /// Consumes bytes from `input`. Returns `None` if the next reply is incomplete. After an
     /// error the position in the stream is lost, and the connection must be closed.
     pub fn parse_reply(&mut self, input: &mut BytesMut) -> Result<Option<Value>> {
-        while let Some(token) = parse_token(input)? {
-            match token {
-                Token::ArrayStart(_) if self.open_arrays.len() == MAX_DEPTH => {
+        while let Some((token, rest)) = split_token(input)? {
+            let rest_length = rest.len();
+            let value = match token {
+                Token::Null => Some(Value::Null),
+                Token::Integer(integer) => Some(Value::Integer(integer)),
+                Token::Error(text) => Some(Value::Error(ServerError::parse(text))),
+                Token::String(bytes) => {
+                    let length = bytes.len();
+                    input.advance(input.len() - rest_length - b"\r\n".len() - length);
+                    Some(Value::String(input.split_to(length).freeze()))
+                }
+                Token::Array(0) => Some(Value::Array(Vec::new())),
+                Token::Array(_) if self.open_arrays.len() == MAX_DEPTH => {
                     let message = format!("arrays are nested more than {MAX_DEPTH} deep");
                     return Err(Error::Protocol(message));
                 }
-                Token::ArrayStart(length) => {
+                Token::Array(length) => {
                     let elements = Vec::with_capacity(length.min(MAX_RESERVED_ELEMENTS));
                     self.open_arrays.push((length, elements));
+                    None
                 }
-                Token::Value(value) => {
-                    if let Some(reply) = self.add_value(value) {
-                        return Ok(Some(reply));
-                    }
-                }
+            };
+            input.advance(input.len() - rest_length);
+            if let Some(reply) = value.and_then(|value| self.add_value(value)) {
+                return Ok(Some(reply));
             }
         }
         Ok(None)
+    }
+
+    /// As [`Self::parse_reply`], but returns any reply except an error as a string of its encoding.
+    /// It consumes nothing until the reply is complete.
+    pub(crate) fn split_encoded_reply(&mut self, input: &mut BytesMut) -> Result<Option<Value>> {
+        if input.starts_with(b"-") {
+            return self.parse_reply(input);
+        }
+        let (start, mut element_count) = self.encoded_progress.take().unwrap_or((0, 1));
+        let length = input.len() - skip_elements(&input[start..], &mut element_count)?.len();
+        if element_count > 0 {
+            self.encoded_progress = Some((length, element_count));
+            return Ok(None);
+        }
+        Ok(Some(Value::String(input.split_to(length).freeze())))
     }
 
     /// Adds `value` to the innermost array. Returns the reply if that completes it.
@@ -60,63 +79,6 @@ impl ReplyParser {
         }
         Some(value)
     }
-}
-
-/// Consumes one token, or nothing if it is incomplete.
-fn parse_token(input: &mut BytesMut) -> Result<Option<Token>> {
-    let Some(newline_index) = input.iter().position(|&byte| byte == b'\n') else {
-        if input.len() > MAX_LINE_BYTES {
-            let message = format!("a line is longer than {MAX_LINE_BYTES} bytes");
-            return Err(Error::Protocol(message));
-        }
-        return Ok(None);
-    };
-    let line = &input[..newline_index];
-    let reject_line = || Error::Protocol(format!("invalid line \"{}\"", line.escape_ascii()));
-    let [type_byte, text @ .., b'\r'] = line else {
-        return Err(reject_line());
-    };
-    let parse_length = || parse_decimal::<u32>(text).ok_or_else(reject_line);
-    let token = match (type_byte, text) {
-        (b'+', _) => Token::Value(Value::String(Bytes::copy_from_slice(text))),
-        (b'-', _) => Token::Value(Value::Error(ServerError::parse(text))),
-        (b':', _) => Token::Value(Value::Integer(parse_decimal(text).ok_or_else(reject_line)?)),
-        (b'_', b"") | (b'$' | b'*', b"-1") => Token::Value(Value::Null),
-        (b'*' | b'%', _) => match parse_length()? as usize {
-            0 => Token::Value(Value::Array(Vec::new())),
-            length if *type_byte == b'%' => Token::ArrayStart(2 * length),
-            length => Token::ArrayStart(length),
-        },
-        (b'$', _) => {
-            let length = parse_length()? as usize;
-            let string = parse_bulk_string(input, newline_index + 1, length)?;
-            return Ok(string.map(|bytes| Token::Value(Value::String(bytes))));
-        }
-        _ => return Err(reject_line()),
-    };
-    input.advance(newline_index + 1);
-    Ok(Some(token))
-}
-
-fn parse_bulk_string(
-    input: &mut BytesMut,
-    header_length: usize,
-    length: usize,
-) -> Result<Option<Bytes>> {
-    let reject = |reason| Error::Protocol(format!("a string of {length} bytes {reason}"));
-    if length > MAX_STRING_BYTES {
-        return Err(reject("is too long"));
-    }
-    let end = header_length + length;
-    match input.get(end..end + 2) {
-        None => return Ok(None),
-        Some(b"\r\n") => {}
-        Some(_) => return Err(reject("does not end with CRLF")),
-    }
-    input.advance(header_length);
-    let bytes = input.split_to(length).freeze();
-    input.advance(2);
-    Ok(Some(bytes))
 }
 
 #[cfg(test)]
@@ -143,6 +105,25 @@ mod tests {
             }
             assert_eq!(reply.as_ref(), Some(&expected));
             assert!(input.is_empty());
+        }
+    }
+
+    #[test]
+    fn splits_encoded_replies_at_every_chunk_size() {
+        let array = "*3\r\n%1\r\n$4\r\n-a\r\n\r\n_\r\n*0\r\n-ERR x\r\n";
+        let encoded = format!("{array}-ERR y\r\n{array}");
+        let array = Value::String(array.into());
+        let error = Value::Error(ServerError::parse(b"ERR y"));
+        for chunk_size in 1..=encoded.len() {
+            let (mut parser, mut input) = (ReplyParser::default(), BytesMut::new());
+            let mut replies = Vec::new();
+            for chunk in encoded.as_bytes().chunks(chunk_size) {
+                input.extend_from_slice(chunk);
+                while let Some(reply) = parser.split_encoded_reply(&mut input).unwrap() {
+                    replies.push(reply);
+                }
+            }
+            assert_eq!(replies, [array.clone(), error.clone(), array.clone()]);
         }
     }
 

@@ -1,8 +1,10 @@
 //! The queries of a read, and their results.
 
 use bytes::Bytes;
+use waybill_protocol::{ProtocolVersion, ReplyWriter};
 
-use crate::{Command, Error, FromRow, Lsn, Result, Row, Value};
+use crate::decoder::Decoder;
+use crate::{Command, FromRow, Lsn, Result, Row, Value};
 
 /// A range of rows of one table. All bounds are in key order, also for a reverse scan.
 #[derive(Clone, Debug)]
@@ -110,13 +112,11 @@ impl Query {
         }
     }
 
-    fn parse_result(&self, result: Value) -> Result<Vec<Row>> {
-        let rows = match result {
-            result if self.is_scan => result.into_array()?,
-            Value::Null => Vec::new(),
-            row => vec![row],
-        };
-        rows.into_iter().map(Row::from_reply).collect()
+    fn decode_result(&self, decoder: &mut Decoder) -> Result<Vec<Row>> {
+        if self.is_scan {
+            return decoder.read_array(Row::decode);
+        }
+        Ok(Vec::from_iter(decoder.read_optional(Row::decode)?))
     }
 }
 
@@ -132,19 +132,27 @@ pub struct ReadReply {
 impl ReadReply {
     /// Parses the reply to a `READ` of `queries`.
     pub fn parse(reply: Value, queries: &[Query]) -> Result<Self> {
-        let [lsn, results] = reply.into_tuple()?;
-        let results = results.into_array()?;
-        if results.len() != queries.len() {
-            let message = format!("expected {} results, got {}", queries.len(), results.len());
-            return Err(Error::Protocol(message));
-        }
-        let results = queries.iter().zip(results);
+        let mut encoded = Vec::new();
+        reply.encode(&mut ReplyWriter::new(&mut encoded, ProtocolVersion::Resp2))?;
+        Self::decode(&encoded.into(), queries)
+    }
+
+    pub(crate) fn decode(reply: &Bytes, queries: &[Query]) -> Result<Self> {
+        let (lsn, mut decoder) = Self::decode_header(reply, queries.len())?;
+        let results = (queries.iter()).map(|query| query.decode_result(&mut decoder));
         Ok(Self {
-            lsn: lsn.into_u64()?,
-            results: results
-                .map(|(query, result)| query.parse_result(result))
-                .collect::<Result<_>>()?,
+            lsn,
+            results: results.collect::<Result<_>>()?,
         })
+    }
+
+    /// Returns the LSN of `reply`, and a decoder at its first result.
+    pub(crate) fn decode_header(reply: &Bytes, query_count: usize) -> Result<(Lsn, Decoder<'_>)> {
+        let mut decoder = Decoder::new(reply);
+        decoder.begin_tuple(2)?;
+        let lsn = decoder.read_u64()?;
+        decoder.begin_tuple(query_count)?;
+        Ok((lsn, decoder))
     }
 
     /// Removes and converts the rows of the query at `query_index`.

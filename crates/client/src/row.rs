@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 
+use crate::decoder::Decoder;
 use crate::value::parse_decimal;
-use crate::{Error, Result, Value};
+use crate::{Error, Result};
 
 /// The column names and values of a row to write. Columns that are left out are null.
 pub type Columns<'a> = [(&'a str, ColumnValue<'a>)];
@@ -52,16 +53,39 @@ impl Row {
         })
     }
 
-    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
-        let [key, version, columns] = reply.into_tuple()?;
-        let columns = columns
-            .into_pairs()?
-            .map(|(name, value)| Ok((name.into_bytes()?, value.into_bytes()?)));
+    pub(crate) fn decode(decoder: &mut Decoder) -> Result<Self> {
+        decoder.begin_tuple(3)?;
+        Self::decode_fields(decoder)
+    }
+
+    pub(crate) fn decode_fields(decoder: &mut Decoder) -> Result<Self> {
         Ok(Self {
-            key: key.into_bytes()?,
-            version: version.into_u64()?,
-            columns: columns.collect::<Result<_>>()?,
+            key: decoder.read_bytes()?,
+            version: decoder.read_u64()?,
+            columns: decoder.read_map(Decoder::read_bytes, Decoder::read_bytes)?,
         })
+    }
+}
+
+/// As [`Row`], but borrowed from a [`RowPage`](crate::RowPage).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are those of `Row`")]
+pub struct RowRef<'a> {
+    pub key: &'a [u8],
+    pub version: u64,
+    pub columns: Vec<(&'a [u8], &'a [u8])>,
+}
+
+impl<'a> RowRef<'a> {
+    /// Replaces this row with the next one of `decoder`, and reuses the allocation of `columns`.
+    pub(crate) fn decode_next(&mut self, decoder: &mut Decoder<'a>) -> Result<()> {
+        decoder.begin_tuple(3)?;
+        (self.key, self.version) = (decoder.read_slice()?, decoder.read_u64()?);
+        self.columns.clear();
+        for _ in 0..decoder.begin_map()? {
+            (self.columns).push((decoder.read_slice()?, decoder.read_slice()?));
+        }
+        Ok(())
     }
 }
 

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use crate::{Client, ColumnType, Command, Error, LogMode, Lsn, Result, Value};
 
-pub(crate) fn parse_column_type(reply: Value) -> Result<ColumnType> {
-    let keyword = reply.into_bytes()?;
-    ColumnType::parse(&keyword)
+pub(crate) fn parse_column_type(keyword: &[u8]) -> Result<ColumnType> {
+    ColumnType::parse(keyword)
         .ok_or_else(|| Error::Protocol(format!("unknown column type {}", keyword.escape_ascii())))
 }
 
@@ -20,11 +19,14 @@ pub struct TableDefinition {
 }
 
 impl TableDefinition {
-    pub(crate) fn from_reply(reply: Value) -> Result<Self> {
+    fn from_reply(reply: Value) -> Result<Self> {
         let [name, columns] = reply.into_tuple()?;
-        let columns = columns
-            .into_pairs()?
-            .map(|(name, column_type)| Ok((name.into_string()?, parse_column_type(column_type)?)));
+        let columns = columns.into_pairs()?.map(|(name, column_type)| {
+            Ok((
+                name.into_string()?,
+                parse_column_type(&column_type.into_bytes()?)?,
+            ))
+        });
         Ok(Self {
             name: name.into_string()?,
             columns: columns.collect::<Result<_>>()?,

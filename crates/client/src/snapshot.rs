@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 
+use crate::decoder::Decoder;
 use crate::router::{NodeIndex, ReadPolicy};
 use crate::{
-    Client, Command, Error, FromRow, Lsn, Query, ReadReply, Result, Scan, TableDefinition,
+    Client, Command, Error, FromRow, Lsn, Query, ReadReply, Result, Row, RowRef, Scan,
+    TableDefinition,
 };
 
 const REPLY_LIMIT_MESSAGE: &str = "the reply exceeds";
@@ -31,7 +33,7 @@ impl Client {
             ..ReadPolicy::default()
         };
         let (reply, node) = self
-            .execute_in_session("SNAPSHOT.OPEN", &arguments, policy)
+            .execute_in_session(Command::new("SNAPSHOT.OPEN"), &arguments, policy)
             .await?;
         let [lsn, id] = reply.into_tuple()?;
         Ok(Snapshot {
@@ -51,10 +53,14 @@ impl Snapshot {
 
     /// Runs `queries` on the snapshot.
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
-        let mut command = Command::new("READ");
+        ReadReply::decode(&self.read_encoded(queries).await?, queries)
+    }
+
+    async fn read_encoded(&self, queries: &[Query]) -> Result<Bytes> {
+        let mut command = Command::new("READ").keep_reply_encoded();
         command.add("SNAPSHOT").add(&self.id).add_queries(queries);
         let router = self.client.get_router();
-        ReadReply::parse(router.execute_on_node(self.node, &command).await?, queries)
+        (router.execute_on_node(self.node, &command).await?).into_bytes()
     }
 
     /// Returns the tables that the snapshot's node has now, which needs no primary.
@@ -96,11 +102,21 @@ impl PagedScan<'_> {
     /// Returns the next non-empty page, or `None` at the end of the range. Pages become shorter if
     /// one would exceed the size limit of a reply.
     pub async fn next_page<T: FromRow>(&mut self) -> Result<Option<Vec<T>>> {
+        let start = self.remainder.clone();
+        let page = self.next_encoded_page().await?;
+        let rows = page.map(|page| page.decode_rows()).transpose();
+        // A caller that continues after a failed conversion must not skip the page.
+        rows.inspect_err(|_| self.remainder = start)
+    }
+
+    /// As [`Self::next_page`], but leaves the decoding to the caller, which can do it on another
+    /// thread and without an allocation per row.
+    pub async fn next_encoded_page(&mut self) -> Result<Option<RowPage>> {
         let Some(scan) = &mut self.remainder else {
             return Ok(None);
         };
-        let mut reply = loop {
-            match self.snapshot.read(&[Query::scan(scan)]).await {
+        let reply = loop {
+            match self.snapshot.read_encoded(&[Query::scan(scan)]).await {
                 Err(Error::Server(error))
                     if scan.limit > 1 && error.message.contains(REPLY_LIMIT_MESSAGE) =>
                 {
@@ -109,11 +125,64 @@ impl PagedScan<'_> {
                 result => break result?,
             }
         };
-        let rows = &reply.results[0];
-        let last_row = rows.last().filter(|_| rows.len() == scan.limit);
-        let remainder = last_row.map(|row| scan.clone().continue_after(&row.key));
-        let page = reply.take_rows(0)?;
-        self.remainder = remainder;
-        Ok((!page.is_empty()).then_some(page))
+        let (row_count, mut decoder) = begin_rows(&reply)?;
+        self.remainder = if row_count == scan.limit && row_count > 0 {
+            decoder.skip_elements(row_count - 1)?;
+            Some(scan.clone().continue_after(&Row::decode(&mut decoder)?.key))
+        } else {
+            None
+        };
+        Ok((row_count > 0).then_some(RowPage { reply, row_count }))
     }
+
+    /// Sets the maximum number of rows of the following pages.
+    pub fn set_limit(&mut self, limit: usize) {
+        if let Some(scan) = &mut self.remainder {
+            scan.limit = limit;
+        }
+    }
+}
+
+/// A page of a scan, as the node has encoded it.
+#[derive(Clone, Debug)]
+pub struct RowPage {
+    reply: Bytes,
+    row_count: usize,
+}
+
+impl RowPage {
+    /// Returns the number of rows.
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Returns the encoded size in bytes.
+    pub fn get_length(&self) -> usize {
+        self.reply.len()
+    }
+
+    /// Calls `visit_row` with each row, until it fails.
+    pub fn visit_rows<'a, E: From<Error>>(
+        &'a self,
+        mut visit_row: impl FnMut(&RowRef<'a>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (row_count, mut decoder) = begin_rows(&self.reply)?;
+        let mut row = RowRef::default();
+        for _ in 0..row_count {
+            row.decode_next(&mut decoder)?;
+            visit_row(&row)?;
+        }
+        Ok(())
+    }
+
+    fn decode_rows<T: FromRow>(&self) -> Result<Vec<T>> {
+        let (row_count, mut decoder) = begin_rows(&self.reply)?;
+        decoder.read_items(row_count, |decoder| T::from_row(Row::decode(decoder)?))
+    }
+}
+
+/// Returns the number of rows in the `reply` to one scan, and a decoder at the first one.
+fn begin_rows(reply: &Bytes) -> Result<(usize, Decoder<'_>)> {
+    let (_, mut decoder) = ReadReply::decode_header(reply, 1)?;
+    Ok((decoder.begin_array()?, decoder))
 }

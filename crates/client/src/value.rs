@@ -1,6 +1,7 @@
 //! An untyped reply.
 
 use bytes::Bytes;
+use waybill_protocol::ReplyWriter;
 
 use crate::{Error, Result, ServerError};
 
@@ -78,6 +79,19 @@ impl Value {
             _ => None,
         };
         value.ok_or_else(|| self.into_mismatch("a non-negative integer"))
+    }
+
+    /// Writes this value for a `Decoder`, with integers in decimal. Fails if it contains an error.
+    pub(crate) fn encode(self, writer: &mut ReplyWriter) -> Result<()> {
+        match self {
+            Self::Null => writer.write_null(),
+            Self::Array(elements) => {
+                writer.begin_array(elements.len());
+                (elements.into_iter()).try_for_each(|element| element.encode(writer))?;
+            }
+            value => writer.write_bytes(&value.into_bytes()?),
+        }
+        Ok(())
     }
 
     fn into_mismatch(self, expected: &str) -> Error {
