@@ -14,7 +14,7 @@ use std::path::Path;
 
 pub use export::{ExportOptions, ExportReport, export_tables};
 pub use import::{ImportOptions, ImportReport, import_files};
-pub use notation::format_text;
+pub use notation::{write_json_string, write_json_text};
 
 /// The file name that stands for standard input or standard output.
 const STANDARD_STREAM: &str = "-";

@@ -57,6 +57,41 @@ pub fn format_text(bytes: &[u8]) -> Cow<'_, str> {
     text.map_or_else(|| format_bytes(bytes).into(), Cow::Borrowed)
 }
 
+/// Appends the result of [`format_text`] as a JSON string.
+#[inline]
+pub fn write_json_text(output: &mut Vec<u8>, bytes: &[u8]) {
+    if has_byte(bytes, |byte| needs_json_escape(byte) | !byte.is_ascii()) {
+        return write_json_string(output, &format_text(bytes));
+    }
+    write_quoted(output, bytes);
+}
+
+/// Appends `text` as a JSON string.
+pub fn write_json_string(output: &mut Vec<u8>, text: &str) {
+    if has_byte(text.as_bytes(), needs_json_escape) {
+        return serde_json::to_writer(output, text).expect("a write to a vector cannot fail");
+    }
+    write_quoted(output, text.as_bytes());
+}
+
+#[inline]
+pub fn write_quoted(output: &mut Vec<u8>, bytes: &[u8]) {
+    output.push(b'"');
+    output.extend_from_slice(bytes);
+    output.push(b'"');
+}
+
+#[inline]
+fn needs_json_escape(byte: u8) -> bool {
+    (byte < b' ') | (byte == b'"') | (byte == b'\\')
+}
+
+/// Unlike `any`, a fold has no early exit, so the compiler vectorizes it.
+#[inline]
+fn has_byte(bytes: &[u8], is_match: impl Fn(u8) -> bool) -> bool {
+    (bytes.iter()).fold(0, |found, &byte| found | u8::from(is_match(byte))) != 0
+}
+
 pub fn parse_bytes(text: &str) -> Result<Vec<u8>> {
     let digits = text.trim().strip_prefix(HEX_PREFIX);
     let bytes = digits.and_then(|digits| hex::decode(digits).ok());
@@ -69,10 +104,11 @@ pub fn parse_bytes(text: &str) -> Result<Vec<u8>> {
 /// Returns `key` itself if that is printable and reads back as the same key, and otherwise its
 /// hexadecimal form. A key equal to `key_name` would read as a repeated header.
 pub fn format_key<'a>(key: &'a [u8], key_name: &str) -> Cow<'a, str> {
+    let is_printable_ascii = !has_byte(key, |byte| !(b' '..=b'~').contains(&byte));
     let is_literal = |text: &&str| {
         *text != key_name
             && !is_total_label(text)
-            && !text.contains(char::is_control)
+            && (is_printable_ascii || !text.contains(char::is_control))
             && parse_key(text).is_ok_and(|parsed| *parsed == *key)
     };
     let literal = str::from_utf8(key).ok().filter(is_literal);
@@ -148,7 +184,11 @@ pub fn needs_quotes(cell: &str, delimiter: u8) -> bool {
         b',' | b';' => delimiter == b',' || is_formula(&cell[index + 1..]),
         _ => byte == delimiter,
     };
-    cell.is_empty() || cell.bytes().enumerate().any(is_special)
+    let may_be_special = |byte: u8| {
+        (byte < b' ') | (byte == b'"') | (byte == b',') | (byte == b';') | (byte == delimiter)
+    };
+    cell.is_empty()
+        || has_byte(cell.as_bytes(), may_be_special) && cell.bytes().enumerate().any(is_special)
 }
 
 /// Reverses [`escape_cell`]. Other leading apostrophes are data, as in `'s-Hertogenbosch`.

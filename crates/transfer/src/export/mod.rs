@@ -1,25 +1,28 @@
-//! Writes tables as of one snapshot. The caller's task fetches pages while a thread writes them.
+//! Writes tables as of one snapshot. The caller's task fetches pages, several threads format them,
+//! and one writes them in order.
 
+mod chunks;
 mod destination;
 mod rows;
 
 use std::fmt;
 use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flate2::Compression;
-use flate2::write::GzEncoder;
-use tokio::sync::mpsc;
-use waybill_client::{Client, ErrorCode, Lsn, Query, Row, Scan, Snapshot, TableDefinition};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use waybill_client::{Client, Lsn, PagedScan, RowPage, Scan, Snapshot, TableDefinition};
 
+use self::chunks::{Chunk, ChunkEncoder, ChunkWriter};
 use self::destination::Destination;
-use self::rows::{CsvOptions, RowWriter};
+use self::rows::{CsvOptions, RowFormatter};
 use crate::job::{Job, KeyOptions, plan_jobs};
 use crate::{Format, STANDARD_STREAM, get_content_extension, has_gzip_extension};
 
-const QUEUE_CAPACITY: usize = 2;
+/// The number of pages that are being formatted, or that wait for the output.
+const QUEUE_CAPACITY: usize = 4;
 const PAGE_BYTES: usize = 1 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 4096;
 /// CSV under such a name would be a file that its program cannot open.
@@ -128,15 +131,19 @@ async fn write_files(
         let format = choose_format(&job.file, options.format)?;
         let (destination, file) =
             Destination::open(&job.file).with_context(|| describe_file(job))?;
-        let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
-        let writer = tokio::task::spawn_blocking({
-            let job = job.clone();
-            let csv_options = options.csv;
-            move || write_file(&file, format, csv_options, &job, pages).map(|()| file)
-        });
+        let formatter = Arc::new(RowFormatter::new(format, options.csv, job));
+        let encoder = ChunkEncoder {
+            terminator: formatter.get_terminator(),
+            is_gzip: has_gzip_extension(&job.file),
+        };
+        let header = formatter.format_header();
+        let (part_sender, parts) = mpsc::channel(QUEUE_CAPACITY);
+        let writer =
+            spawn_blocking(move || write_file(&file, encoder, header, parts).map(|()| file));
         let prefix = options.prefix.as_deref().unwrap_or_default();
-        let table = &job.table.name;
-        let fetched = fetch_pages(snapshot, table, prefix, page_sender, &report_progress).await;
+        let pages = snapshot.scan_pages(Scan::new(&job.table.name, 1).with_prefix(prefix));
+        let encode_page = move |page| Ok(encoder.encode_lines(formatter.format_page(&page)?)?);
+        let fetched = fetch_pages(pages, encode_page, part_sender, &report_progress).await;
         let file = writer.await?.with_context(|| describe_file(job))?;
         row_count += fetched?;
         complete_files.push((destination, file));
@@ -150,81 +157,52 @@ async fn write_files(
     })
 }
 
-struct Page {
-    rows: Vec<Row>,
-    is_last: bool,
+enum OutputPart {
+    /// A page that is being formatted.
+    Chunk(oneshot::Receiver<Result<Chunk>>),
+    End,
 }
 
-/// If `pages` closes before its last page, the output stays unterminated and the sender has the error.
+/// If `parts` closes before its end, the output stays unterminated and the sender has the error.
 fn write_file(
-    mut file: &File,
-    format: Format,
-    options: CsvOptions,
-    job: &Job,
-    mut pages: mpsc::Receiver<Page>,
+    file: &File,
+    encoder: ChunkEncoder,
+    header: Vec<u8>,
+    mut parts: mpsc::Receiver<OutputPart>,
 ) -> Result<()> {
-    let mut compressor =
-        has_gzip_extension(&job.file).then(|| GzEncoder::new(file, Compression::fast()));
-    let output: &mut dyn Write = match &mut compressor {
-        Some(compressor) => compressor,
-        None => &mut file,
-    };
-    let mut writer = RowWriter::start(output, format, options, job)?;
+    let mut writer = ChunkWriter::start(file, encoder)?;
+    if !header.is_empty() {
+        writer.write_chunk(&encoder.encode_lines(header)?)?;
+    }
     loop {
-        let Some(page) = pages.blocking_recv() else {
-            return Ok(());
-        };
-        page.rows.iter().try_for_each(|row| writer.write_row(row))?;
-        if page.is_last {
-            break;
+        match parts.blocking_recv() {
+            Some(OutputPart::Chunk(chunk)) => writer.write_chunk(&chunk.blocking_recv()??)?,
+            Some(OutputPart::End) => return Ok(writer.finish().map(drop)?),
+            None => return Ok(()),
         }
     }
-    writer.finish()?;
-    compressor.map(GzEncoder::finish).transpose()?;
-    Ok(())
 }
 
 /// Returns the number of rows. Each page's limit follows from the size of the previous rows.
 async fn fetch_pages(
-    snapshot: &Snapshot,
-    table: &str,
-    prefix: &str,
-    page_sender: mpsc::Sender<Page>,
+    mut pages: PagedScan<'_>,
+    encode_page: impl FnOnce(RowPage) -> Result<Chunk> + Clone + Send + 'static,
+    part_sender: mpsc::Sender<OutputPart>,
     report_progress: impl Fn(u64),
 ) -> Result<u64> {
-    let mut row_count = 0;
-    let mut limit = 1;
-    let mut last_key = None;
-    loop {
-        let mut scan = Scan::new(table, limit).with_prefix(prefix);
-        if let Some(key) = &last_key {
-            scan = scan.start_after(key);
-        }
-        let rows: Vec<Row> = match snapshot.read(&[Query::scan(&scan)]).await {
-            // Larger rows than before can exceed the limit of a reply. One row never does.
-            Err(error) if error.get_code() == Some(ErrorCode::Invalid) && limit > 1 => {
-                limit = 1;
-                continue;
-            }
-            reply => reply?.take_rows(0)?,
-        };
-        let is_last = rows.len() < limit;
-        let page_bytes: usize = rows.iter().map(get_row_size).sum();
-        limit = (limit * PAGE_BYTES / page_bytes.max(1)).clamp(1, MAX_PAGE_ROW_COUNT);
-        last_key = rows.last().map(|row| row.key.clone());
-        row_count += rows.len() as u64;
-        report_progress(rows.len() as u64);
-        page_sender.send(Page { rows, is_last }).await?;
-        if is_last {
-            return Ok(row_count);
-        }
+    let mut total_row_count = 0;
+    while let Some(page) = pages.next_encoded_page().await? {
+        let row_count = page.get_row_count();
+        pages.set_limit((row_count * PAGE_BYTES / page.get_length()).clamp(1, MAX_PAGE_ROW_COUNT));
+        total_row_count += row_count as u64;
+        report_progress(row_count as u64);
+        let (chunk_sender, chunk) = oneshot::channel();
+        part_sender.send(OutputPart::Chunk(chunk)).await?;
+        let encode_page = encode_page.clone();
+        spawn_blocking(move || chunk_sender.send(encode_page(page)));
     }
-}
-
-fn get_row_size(row: &Row) -> usize {
-    let columns = row.columns.iter();
-    let columns = columns.map(|(name, value)| name.len() + value.len());
-    row.key.len() + columns.sum::<usize>()
+    part_sender.send(OutputPart::End).await?;
+    Ok(total_row_count)
 }
 
 #[cfg(test)]

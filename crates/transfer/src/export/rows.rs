@@ -1,23 +1,19 @@
-//! Writes rows in either format. Every column appears in every row, so that an import of the
+//! Formats rows in either format. Every column appears in every row, so that an import of the
 //! file omits none.
-//!
-//! The end of each line is written only with the next line, or by [`RowWriter::finish`]. An import
-//! therefore refuses what a failed export leaves in a pipe.
 
 use std::borrow::Cow;
-use std::io::{self, BufWriter, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use memchr::memmem;
-use waybill_client::{ColumnType, Row};
+use waybill_client::{ColumnType, RowPage, RowRef};
 
 use crate::Format;
 use crate::job::Job;
 use crate::notation::{
     escape_cell, format_bytes, format_key, format_text, needs_quotes, parse_integer, quote_excerpt,
+    write_json_string, write_quoted,
 };
 
-const BUFFER_BYTES: usize = 256 << 10;
 /// A JSON parser that uses doubles, as JavaScript's does, rounds integers above this magnitude.
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -36,126 +32,136 @@ pub struct CsvOptions {
 
 enum Value<'a> {
     Null,
-    Digits(&'a str),
+    Digits(&'a [u8]),
     Text(Cow<'a, str>),
 }
 
-pub struct RowWriter<W: Write> {
-    output: BufWriter<W>,
+pub struct RowFormatter {
     format: Format,
     options: CsvOptions,
     job: Job,
     /// For each column, the part of the key whose field has its name and so stands for both.
     key_part_indexes: Vec<Option<usize>>,
-    /// The name of each field, as a JSON string.
-    json_names: Vec<String>,
-    /// The end of the last line.
-    pending_terminator: &'static [u8],
+    field_names: Vec<String>,
+    /// The bytes that precede the value of each field in a JSON object.
+    json_prefixes: Vec<Vec<u8>>,
 }
 
-impl<W: Write> RowWriter<W> {
-    /// Writes the header, if the format has one.
-    pub fn start(output: W, format: Format, options: CsvOptions, job: &Job) -> Result<Self> {
+impl RowFormatter {
+    pub fn new(format: Format, options: CsvOptions, job: &Job) -> Self {
         let columns = job.table.columns.iter().map(|(name, _)| name);
         let find_key_part =
             |name: &String| job.key_names.iter().position(|key_name| key_name == name);
         let other_columns = columns.clone().filter(|name| find_key_part(name).is_none());
-        let names: Vec<_> = job.key_names.iter().chain(other_columns).collect();
-        let json_names = names.iter().map(serde_json::to_string);
-        let mut writer = Self {
-            output: BufWriter::with_capacity(BUFFER_BYTES, output),
+        let field_names: Vec<_> = job.key_names.iter().chain(other_columns).cloned().collect();
+        let json_prefixes = field_names.iter().enumerate().map(|(index, name)| {
+            let mut prefix = vec![if index == 0 { b'{' } else { b',' }];
+            write_json_string(&mut prefix, name);
+            prefix.push(b':');
+            prefix
+        });
+        Self {
             format,
             options,
             job: job.clone(),
             key_part_indexes: columns.map(find_key_part).collect(),
-            json_names: json_names.collect::<Result<_, _>>()?,
-            pending_terminator: b"",
-        };
-        if format != Format::Jsonl {
-            if options.byte_order_mark {
-                writer.output.write_all(BYTE_ORDER_MARK.as_bytes())?;
+            json_prefixes: json_prefixes.collect(),
+            field_names,
+        }
+    }
+
+    /// Returns the last bytes of every line, without which an import refuses the line.
+    pub fn get_terminator(&self) -> &'static [u8] {
+        match self.format {
+            Format::Csv | Format::Tsv => b"\n",
+            Format::Jsonl => b"}\n",
+        }
+    }
+
+    /// Returns the header line, which is empty for a format that has none.
+    pub fn format_header(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        if self.format != Format::Jsonl {
+            if self.options.byte_order_mark {
+                output.extend_from_slice(BYTE_ORDER_MARK.as_bytes());
             }
-            let header = names.into_iter().map(|name| Value::Text(name.into()));
-            writer.write_csv_line(&header.collect::<Vec<_>>())?;
+            let names = self.field_names.iter().map(|name| Value::Text(name.into()));
+            self.write_line(&mut output, &names.collect::<Vec<_>>());
         }
-        Ok(writer)
+        output
     }
 
-    pub fn write_row(&mut self, row: &Row) -> Result<()> {
-        let values = self.get_values(row);
-        let values =
-            values.with_context(|| format!("row {}", quote_excerpt(&format_text(&row.key))))?;
-        self.output.write_all(self.pending_terminator)?;
-        if self.format == Format::Jsonl {
-            return self.write_json_line(&values);
+    /// Returns one line for each row of `page`.
+    pub fn format_page(&self, page: &RowPage) -> Result<Vec<u8>> {
+        let mut output = Vec::with_capacity(page.get_length());
+        let mut values = Vec::new();
+        page.visit_rows(|row| {
+            values.clear();
+            (self.collect_values(row, &mut values))
+                .with_context(|| format!("row {}", quote_excerpt(&format_text(row.key))))?;
+            self.write_line(&mut output, &values);
+            anyhow::Ok(())
+        })?;
+        Ok(output)
+    }
+
+    fn write_line(&self, output: &mut Vec<u8>, values: &[Value]) {
+        match self.format {
+            Format::Csv => self.write_cells(output, values, b','),
+            Format::Tsv => self.write_cells(output, values, b'\t'),
+            Format::Jsonl => self.write_members(output, values),
         }
-        Ok(self.write_csv_line(&values)?)
+        output.extend_from_slice(self.get_terminator());
     }
 
-    /// Ends the last line, which marks the output as complete.
-    pub fn finish(mut self) -> io::Result<W> {
-        self.output.write_all(self.pending_terminator)?;
-        (self.output.into_inner()).map_err(io::IntoInnerError::into_error)
-    }
-
-    fn write_csv_line(&mut self, values: &[Value]) -> io::Result<()> {
-        let delimiter = if self.format == Format::Tsv {
-            b'\t'
-        } else {
-            b','
-        };
+    fn write_cells(&self, output: &mut Vec<u8>, values: &[Value], delimiter: u8) {
         for (index, value) in values.iter().enumerate() {
             if index > 0 {
-                self.output.write_all(&[delimiter])?;
+                output.push(delimiter);
             }
             let cell = match value {
                 Value::Null => continue,
-                Value::Digits(digits) => Cow::Borrowed(*digits),
+                Value::Digits(digits) => {
+                    output.extend_from_slice(digits);
+                    continue;
+                }
                 Value::Text(text) if self.options.verbatim => Cow::Borrowed(&**text),
                 Value::Text(text) => escape_cell(text),
             };
             if needs_quotes(&cell, delimiter) {
-                write!(self.output, "\"{}\"", cell.replace('"', "\"\""))?;
+                write_quoted(output, cell.replace('"', "\"\"").as_bytes());
             } else {
-                self.output.write_all(cell.as_bytes())?;
+                output.extend_from_slice(cell.as_bytes());
             }
         }
-        self.pending_terminator = b"\n";
-        Ok(())
     }
 
-    fn write_json_line(&mut self, values: &[Value]) -> Result<()> {
-        let output = &mut self.output;
-        for (index, (name, value)) in self.json_names.iter().zip(values).enumerate() {
-            output.write_all(if index == 0 { b"{" } else { b"," })?;
-            output.write_all(name.as_bytes())?;
-            output.write_all(b":")?;
+    fn write_members(&self, output: &mut Vec<u8>, values: &[Value]) {
+        for (prefix, value) in self.json_prefixes.iter().zip(values) {
+            output.extend_from_slice(prefix);
             match value {
-                Value::Null => output.write_all(b"null")?,
-                Value::Digits(digits) => match digits.parse::<i64>()?.unsigned_abs() {
-                    ..=MAX_SAFE_INTEGER => output.write_all(digits.as_bytes())?,
-                    _ => write!(output, "\"{digits}\"")?,
-                },
-                // As an `io::Error`, a closed pipe is recognized by the caller.
-                Value::Text(text) => {
-                    serde_json::to_writer(&mut *output, text).map_err(io::Error::from)?;
+                Value::Null => output.extend_from_slice(b"null"),
+                Value::Digits(digits) if is_safe_integer(digits) => {
+                    output.extend_from_slice(digits)
                 }
+                Value::Digits(digits) => write_quoted(output, digits),
+                Value::Text(text) => write_json_string(output, text),
             }
         }
-        self.pending_terminator = b"}\n";
-        Ok(())
     }
 
-    /// Returns the value of each field. A reply lists columns in the table's order.
-    fn get_values<'a>(&self, row: &'a Row) -> Result<Vec<Value<'a>>> {
-        let mut values = Vec::with_capacity(self.json_names.len());
-        self.split_key(&row.key, &mut values)?;
+    /// Appends the value of each field to `values`. A reply lists columns in the table's order.
+    fn collect_values<'a>(&self, row: &RowRef<'a>, values: &mut Vec<Value<'a>>) -> Result<()> {
+        self.split_key(row.key, values)?;
         let mut stored = row.columns.iter().peekable();
         let columns = self.job.table.columns.iter().zip(&self.key_part_indexes);
         for ((column, column_type), key_part_index) in columns {
-            let value = match (stored.next_if(|(name, _)| name == column), column_type) {
+            let value = match (
+                stored.next_if(|(name, _)| *name == column.as_bytes()),
+                column_type,
+            ) {
                 (None, _) => Value::Null,
-                (Some((_, bytes)), ColumnType::Int) => Value::Digits(str::from_utf8(bytes)?),
+                (Some((_, bytes)), ColumnType::Int) => Value::Digits(bytes),
                 (Some((_, bytes)), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
                 (Some((_, bytes)), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
             };
@@ -172,7 +178,7 @@ impl<W: Write> RowWriter<W> {
             let name = String::from_utf8_lossy(name);
             bail!("column {name} is not in the table's definition");
         }
-        Ok(values)
+        Ok(())
     }
 
     fn split_key<'a>(&self, mut key: &'a [u8], values: &mut Vec<Value<'a>>) -> Result<()> {
@@ -191,12 +197,21 @@ impl<W: Write> RowWriter<W> {
     }
 }
 
+fn parse_digits(digits: &[u8]) -> Option<i64> {
+    str::from_utf8(digits).ok()?.parse().ok()
+}
+
+fn is_safe_integer(digits: &[u8]) -> bool {
+    digits.len() <= MAX_SAFE_INTEGER.ilog10() as usize
+        || parse_digits(digits).is_some_and(|integer| integer.unsigned_abs() <= MAX_SAFE_INTEGER)
+}
+
 /// Returns whether an import of the field `key_part` would give a column the value `column`.
 fn is_same_value(key_part: &Value, column: &Value) -> bool {
     match (key_part, column) {
         (Value::Text(part), Value::Text(text)) => part == text,
         (Value::Text(part), Value::Digits(digits)) => {
-            parse_integer(part).is_ok_and(|integer| digits.parse() == Ok(integer))
+            parse_integer(part).is_ok_and(|integer| parse_digits(digits) == Some(integer))
         }
         _ => false,
     }

@@ -1,80 +1,11 @@
 //! The lines that `waybill tail` prints.
 
-use std::borrow::Cow;
 use std::io::{self, Write};
 
-use serde::{Serialize, Serializer};
 use waybill_client::{Change, FeedTransaction, Row};
-use waybill_transfer::format_text;
+use waybill_transfer::{write_json_string, write_json_text};
 
 use super::cursor::Cursor;
-
-/// The members of a line that do not depend on the changes behind it.
-#[derive(Serialize)]
-struct Line<'a> {
-    lsn: u64,
-    time: &'a str,
-    id: Option<Cow<'a, str>>,
-    table: &'a str,
-    #[serde(flatten)]
-    change: ChangeFields<'a>,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "change", rename_all = "snake_case")]
-enum ChangeFields<'a> {
-    Put(RowFields<'a>),
-    PutIfAbsent(RowFields<'a>),
-    Merge(RowFields<'a>),
-    Delete {
-        key: Cow<'a, str>,
-    },
-    DeleteRange {
-        from: Cow<'a, str>,
-        before: Cow<'a, str>,
-    },
-    CreateTable {
-        #[serde(serialize_with = "serialize_pairs")]
-        columns: Vec<(&'a str, &'a str)>,
-        key_prefix_length: Option<u64>,
-    },
-    AddColumn {
-        column: &'a str,
-        column_type: &'a str,
-    },
-    DropTable,
-    Expire {
-        before_lsn: u64,
-    },
-}
-
-#[derive(Serialize)]
-struct RowFields<'a> {
-    key: Cow<'a, str>,
-    version: u64,
-    #[serde(serialize_with = "serialize_pairs")]
-    columns: Vec<(Cow<'a, str>, Option<Cow<'a, str>>)>,
-}
-
-impl<'a> RowFields<'a> {
-    fn new(
-        key: &'a [u8],
-        version: u64,
-        columns: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    ) -> Self {
-        let columns = columns.map(|(name, value)| (format_text(name), value.map(format_text)));
-        Self {
-            key: format_text(key),
-            version,
-            columns: columns.collect(),
-        }
-    }
-
-    fn from_row(row: &'a Row) -> Self {
-        let columns = (row.columns.iter()).map(|(name, value)| (&name[..], Some(&value[..])));
-        Self::new(&row.key, row.version, columns)
-    }
-}
 
 /// Prints the selected changes. Each line waits for the next one or for the end of its
 /// transaction, because only that shows whether it is the transaction's last.
@@ -86,6 +17,8 @@ pub struct LineWriter<'a, W> {
     start: Cursor,
     /// The changes of the current transaction so far, whether selected or not.
     change_count: u64,
+    /// The members with which every line of the current transaction starts.
+    line_prefix: Vec<u8>,
     /// The waiting line, without its closing brace.
     pending_line: Vec<u8>,
     /// The position after the waiting line, if there is one.
@@ -100,6 +33,7 @@ impl<'a, W: Write> LineWriter<'a, W> {
             tables,
             start,
             change_count: 0,
+            line_prefix: Vec::new(),
             pending_line: Vec::new(),
             pending_cursor: None,
             is_between_transactions: true,
@@ -117,11 +51,11 @@ impl<'a, W: Write> LineWriter<'a, W> {
     /// Writes a transaction, or the next part of one.
     pub fn write_transaction(&mut self, transaction: &FeedTransaction) -> io::Result<()> {
         let lsn = transaction.lsn;
-        let time = humantime::format_rfc3339_micros(transaction.time).to_string();
+        self.line_prefix.clear();
         for change in &transaction.changes {
             self.change_count += 1;
             let cursor = Cursor::inside_transaction(lsn, self.change_count);
-            let (table, change) = convert_change(change);
+            let table = change.get_table();
             let is_selected =
                 self.tables.is_empty() || self.tables.iter().any(|name| name == table);
             if !is_selected || cursor <= self.start {
@@ -130,15 +64,16 @@ impl<'a, W: Write> LineWriter<'a, W> {
             if let Some(previous_cursor) = self.pending_cursor.replace(cursor) {
                 self.write_pending_line(previous_cursor, false)?;
             }
-            let line = Line {
-                lsn,
-                time: &time,
-                id: transaction.id.as_deref().map(format_text),
-                table,
-                change,
-            };
-            serde_json::to_writer(&mut self.pending_line, &line)?;
-            self.pending_line.pop();
+            if self.line_prefix.is_empty() {
+                let time = humantime::format_rfc3339_micros(transaction.time);
+                write!(self.line_prefix, r#"{{"lsn":{lsn},"time":"{time}""#)?;
+                write_optional_text(
+                    Members(&mut self.line_prefix).begin_member("id"),
+                    transaction.id.as_deref(),
+                );
+            }
+            self.pending_line.extend_from_slice(&self.line_prefix);
+            Members(&mut self.pending_line).add_change(change);
         }
         self.is_between_transactions = transaction.is_complete;
         if transaction.is_complete {
@@ -163,76 +98,107 @@ impl<'a, W: Write> LineWriter<'a, W> {
     }
 }
 
-fn convert_change(change: &Change) -> (&str, ChangeFields<'_>) {
-    match change {
-        Change::Put { table, row } => (table, ChangeFields::Put(RowFields::from_row(row))),
-        Change::PutIfAbsent { table, row } => {
-            (table, ChangeFields::PutIfAbsent(RowFields::from_row(row)))
-        }
-        Change::Merge {
-            table,
-            key,
-            version,
-            columns,
-        } => {
-            let columns = (columns.iter()).map(|(name, value)| (&name[..], value.as_deref()));
-            (
+/// Appends to an open JSON object that has at least one member.
+struct Members<'a>(&'a mut Vec<u8>);
+
+impl Members<'_> {
+    fn add_change(&mut self, change: &Change) -> &mut Self {
+        write_json_string(self.begin_member("table"), change.get_table());
+        match change {
+            Change::Put { row, .. } => self.add_text("change", "put").add_row(row),
+            Change::PutIfAbsent { row, .. } => {
+                self.add_text("change", "put_if_absent").add_row(row)
+            }
+            Change::Merge {
+                key,
+                version,
+                columns,
+                ..
+            } => self
+                .add_text("change", "merge")
+                .add_text("key", key)
+                .add_integer("version", Some(*version))
+                .add_columns(columns.iter().map(|(name, value)| (name, value.as_deref()))),
+            Change::Delete { key, .. } => self.add_text("change", "delete").add_text("key", key),
+            Change::DeleteRange { from, before, .. } => self
+                .add_text("change", "delete_range")
+                .add_text("from", from)
+                .add_text("before", before),
+            Change::CreateTable {
                 table,
-                ChangeFields::Merge(RowFields::new(key, *version, columns)),
-            )
+                key_prefix_length,
+            } => {
+                let columns = (table.columns.iter())
+                    .map(|(name, column_type)| (name, Some(column_type.as_str().as_bytes())));
+                self.add_text("change", "create_table")
+                    .add_columns(columns)
+                    .add_integer("key_prefix_length", *key_prefix_length)
+            }
+            Change::AddColumn {
+                column,
+                column_type,
+                ..
+            } => self
+                .add_text("change", "add_column")
+                .add_text("column", column)
+                .add_text("column_type", column_type.as_str()),
+            Change::Expire { before_lsn, .. } => self
+                .add_text("change", "expire")
+                .add_integer("before_lsn", Some(*before_lsn)),
+            Change::DropTable { .. } => self.add_text("change", "drop_table"),
         }
-        Change::Delete { table, key } => {
-            let key = format_text(key);
-            (table, ChangeFields::Delete { key })
+    }
+
+    fn add_row(&mut self, row: &Row) -> &mut Self {
+        self.add_text("key", &row.key)
+            .add_integer("version", Some(row.version))
+            .add_columns((row.columns.iter()).map(|(name, value)| (name, Some(&value[..]))))
+    }
+
+    fn add_columns<'a>(
+        &mut self,
+        columns: impl Iterator<Item = (impl AsRef<[u8]>, Option<&'a [u8]>)>,
+    ) -> &mut Self {
+        let output = self.begin_member("columns");
+        output.push(b'{');
+        for (index, (name, value)) in columns.enumerate() {
+            if index > 0 {
+                output.push(b',');
+            }
+            write_json_text(output, name.as_ref());
+            output.push(b':');
+            write_optional_text(output, value);
         }
-        Change::DeleteRange {
-            table,
-            from,
-            before,
-        } => {
-            let (from, before) = (format_text(from), format_text(before));
-            (table, ChangeFields::DeleteRange { from, before })
-        }
-        Change::CreateTable {
-            table,
-            key_prefix_length,
-        } => {
-            let columns = table.columns.iter();
-            let fields = ChangeFields::CreateTable {
-                columns: (columns.map(|(name, column_type)| (&**name, column_type.as_str())))
-                    .collect(),
-                key_prefix_length: *key_prefix_length,
-            };
-            (&table.name, fields)
-        }
-        Change::AddColumn {
-            table,
-            column,
-            column_type,
-        } => {
-            let column_type = column_type.as_str();
-            (
-                table,
-                ChangeFields::AddColumn {
-                    column,
-                    column_type,
-                },
-            )
-        }
-        Change::Expire { table, before_lsn } => (
-            table,
-            ChangeFields::Expire {
-                before_lsn: *before_lsn,
-            },
-        ),
-        Change::DropTable { table } => (table, ChangeFields::DropTable),
+        output.push(b'}');
+        self
+    }
+
+    #[inline]
+    fn add_text(&mut self, name: &str, value: impl AsRef<[u8]>) -> &mut Self {
+        write_json_text(self.begin_member(name), value.as_ref());
+        self
+    }
+
+    #[inline]
+    fn add_integer(&mut self, name: &str, value: Option<u64>) -> &mut Self {
+        let result = serde_json::to_writer(self.begin_member(name), &value);
+        result.expect("a write to a vector cannot fail");
+        self
+    }
+
+    /// Writes `name`, which needs no escapes, and returns the output for its value.
+    #[inline]
+    fn begin_member(&mut self, name: &str) -> &mut Vec<u8> {
+        self.0.extend_from_slice(b",\"");
+        self.0.extend_from_slice(name.as_bytes());
+        self.0.extend_from_slice(b"\":");
+        self.0
     }
 }
 
-/// Writes an object whose members keep their order.
-fn serialize_pairs<S: Serializer>(
-    pairs: &[(impl Serialize, impl Serialize)],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.collect_map(pairs.iter().map(|(name, value)| (name, value)))
+fn write_optional_text(output: &mut Vec<u8>, value: Option<&[u8]>) {
+    match value {
+        Some(bytes) => write_json_text(output, bytes),
+        None => output.extend_from_slice(b"null"),
+    }
 }
