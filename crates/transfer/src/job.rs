@@ -53,6 +53,16 @@ fn choose_key_name(table: &TableDefinition) -> String {
     key_name
 }
 
+/// Returns the same path for all spellings of a file, which need not exist.
+fn resolve_path(path: &Path) -> PathBuf {
+    let resolve_parent = || {
+        let path = std::path::absolute(path).ok()?;
+        Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+    };
+    let resolved = path.canonicalize().ok().or_else(resolve_parent);
+    resolved.unwrap_or_else(|| path.to_owned())
+}
+
 /// Returns the job of `first`, which is a table and its file, and that of each pair of `others`.
 pub fn plan_jobs(
     tables: &[TableDefinition],
@@ -92,7 +102,11 @@ pub fn plan_jobs(
         })?;
         for job in &jobs {
             ensure!(job.table != *table, "table {name} is listed twice");
-            ensure!(job.file != file, "file {} is listed twice", file.display());
+            ensure!(
+                resolve_path(&job.file) != resolve_path(file),
+                "file {} is listed twice",
+                file.display()
+            );
         }
         let job = Job::new(table.clone(), file, fields, &options.key_separator);
         for (index, field) in job.key_names.iter().enumerate() {

@@ -492,3 +492,14 @@ async fn import_merges_into_existing_rows_or_skips_them() {
         ["a,1,changed", "b,2,", "c,,new", "d,4,"]
     );
 }
+
+#[tokio::test]
+async fn export_refuses_two_spellings_of_one_file() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.create_table("u").await;
+    std::os::unix::fs::symlink(".", fixture.get_path("link")).unwrap();
+    for spelling in ["./rows.csv", "link/rows.csv"] {
+        let output = fixture.run(&format!("export t rows.csv u {spelling}"));
+        assert_contains(&output.expect_status(1).stderr, "is listed twice");
+    }
+}
