@@ -75,7 +75,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 /// Returns the primary of the highest term, or else a follower in that term.
 async fn find_newest_node(nodes: &AddressOptions, connector: &Connector) -> Result<(String, Info)> {
     let get_rank = |info: &Info| (info.get_u64("term"), info.is_primary());
-    let nodes = nodes.discover_nodes(connector).await.into_iter();
+    let nodes = nodes.discover_database(connector).await?.into_iter();
     let newest = nodes.max_by_key(|node| node.info.as_ref().ok().map(get_rank));
     let newest = newest.expect("--address has at least one value");
     Ok((newest.address, newest.info.context("no node answers")?))

@@ -377,8 +377,11 @@ fn export_ignores_another_database_at_the_address_of_the_primary() {
     let export = |flags: String| run_command(&mut build_command(&format!("export t {flags}")));
     let output = export(format!("--allow-stale --address {}", follower.address));
     assert_eq!(output.expect_status(0).stdout, "key,n,s\nown,,\n");
-    let output = export(format!("--address {},{}", follower.address, other.address));
-    assert_contains(&output.expect_status(1).stderr, "hold different databases");
+    for command in ["export t", "member sync-followers 0"] {
+        let arguments = format!("{command} --address {},{}", follower.address, other.address);
+        let output = run_command(&mut build_command(&arguments));
+        assert_contains(&output.expect_status(1).stderr, "hold different databases");
+    }
 }
 
 #[tokio::test]
