@@ -11,6 +11,7 @@ use anyhow::Result;
 use waybill_client::ColumnType::{self, Int, Text};
 use waybill_client::{Client, Command, Query, ReadReply, Row, Transaction};
 
+use super::options::IfExists;
 use super::{ImportOptions, ImportReport};
 use crate::job::Job;
 
@@ -25,7 +26,7 @@ pub async fn create_table(client: &Client) -> Result<()> {
 }
 
 pub struct Receipt {
-    /// `TABLES/CONTENT_HASHES/RUN_ID`
+    /// `TABLES/CONTENT_HASHES[+MODE]/RUN_ID`
     key: String,
     file_names: String,
 }
@@ -38,9 +39,14 @@ impl Receipt {
         let tables: Vec<_> = sorted.keys().copied().collect();
         let hashes: Vec<_> = sorted.values().map(|hash| format!("{hash:032x}")).collect();
         let run_id = options.run_id.as_deref().unwrap_or_default();
+        let mode = match options.if_exists {
+            IfExists::Replace => "",
+            IfExists::Merge => "+merge",
+            IfExists::Skip => "+skip",
+        };
         let file_names: Vec<_> = jobs.iter().map(|job| job.file.to_string_lossy()).collect();
         Self {
-            key: format!("{}/{}/{run_id}", tables.join(","), hashes.join(",")),
+            key: format!("{}/{}{mode}/{run_id}", tables.join(","), hashes.join(",")),
             file_names: file_names.join(", "),
         }
     }

@@ -506,3 +506,17 @@ async fn export_refuses_two_spellings_of_one_file() {
         assert_contains(&output.expect_status(1).stderr, "is listed twice");
     }
 }
+
+#[tokio::test]
+async fn import_in_another_mode_is_no_repetition() {
+    let fixture = Fixture::start().await;
+    for (mode, input) in [
+        ("replace", "key,n\na,1\n"),
+        ("skip", "key,n\na,2\n"),
+        ("replace", "key,n\na,2\n"),
+    ] {
+        let arguments = format!("import t - --run-id r --if-exists {mode}");
+        (fixture.run_with_input(&arguments, input.as_bytes())).expect_status(0);
+    }
+    assert_eq!(fixture.run("export t").stdout, "key,n\na,2\n");
+}
