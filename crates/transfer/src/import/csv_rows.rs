@@ -17,6 +17,8 @@ use crate::notation::{
 const DELIMITERS: [u8; 4] = *b"|\t;,";
 /// Files with these delimiters are often written without any quoting.
 const PLAIN_DELIMITERS: [u8; 2] = *b"|\t";
+/// A disk sector that a crashed or incomplete copy has not written.
+const UNWRITTEN_SECTOR: [u8; 512] = [0; 512];
 
 /// Reads all rows of `input`, which starts with `sample`.
 pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> Result<()> {
@@ -39,6 +41,7 @@ pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> R
 
     let mut record = Record::default();
     while reader.read_record(&mut record)? {
+        check_nul_runs(&record, options)?;
         check_quotes(&record, &fields)?;
         check_termination(&record, options)?;
         check_cells(&record, &names, &fields)?;
@@ -70,6 +73,22 @@ pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> R
             Ok((!cell.is_empty()).then(|| unescape_cell(cell)))
         })?;
     }
+    Ok(())
+}
+
+/// The cells before and after an unwritten range of the file can form a valid row.
+fn check_nul_runs(record: &Record, options: &ImportOptions) -> Result<()> {
+    let bytes = record.cells.as_slice();
+    ensure!(
+        bytes.len() < UNWRITTEN_SECTOR.len()
+            || options.allow_nul_runs
+            || memchr::memchr(0, bytes).is_none()
+            || memchr::memmem::find(bytes, &UNWRITTEN_SECTOR).is_none(),
+        "line {}: the row has {} consecutive NUL bytes, so the file may be an incomplete copy; \
+         if they are data, pass --allow-nul-runs",
+        record.line,
+        UNWRITTEN_SECTOR.len()
+    );
     Ok(())
 }
 

@@ -32,6 +32,9 @@ pub struct ImportOptions {
     /// Accept a CSV file whose last row has no line break, although it may be truncated.
     #[arg(long)]
     pub(super) allow_missing_final_newline: bool,
+    /// Accept a CSV file with 512 consecutive NUL bytes, although they may have replaced rows.
+    #[arg(long)]
+    pub(super) allow_nul_runs: bool,
     /// Set the columns that the file omits to null, also in rows that exist.
     #[arg(long, conflicts_with = "if_exists")]
     pub(super) erase_missing_columns: bool,

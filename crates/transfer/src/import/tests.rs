@@ -374,3 +374,16 @@ fn composite_key_joins_its_fields_in_the_listed_order() {
     let message = encode(&[], b"id,at\na:,b\n", "--key id,at --key-separator ::").unwrap_err();
     assert!(message.contains("contains the separator"), "{message}");
 }
+
+#[test]
+fn refuses_a_zeroed_sector_that_joins_two_rows() {
+    let create_file = |length| format!("key,scan_count,city\na,1,x{}y\n", "\0".repeat(length));
+    let file = create_file(512);
+    assert_refused(
+        &COLUMNS,
+        file.as_bytes(),
+        "line 2: the row has 512 consecutive NUL",
+    );
+    encode(&COLUMNS, file.as_bytes(), "--allow-nul-runs").unwrap();
+    encode(&COLUMNS, create_file(511).as_bytes(), "").unwrap();
+}
