@@ -71,22 +71,23 @@ pub struct ServeOptions {
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
     pub disk_reserve: u64,
     /// Time of service for which a commit id is remembered
-    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_nonzero_duration)]
     pub commit_id_retention: Duration,
     /// Abort an import after this long without a part
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_nonzero_duration)]
     pub import_timeout: Duration,
     /// Abort an import once the log has grown by this much since it began
     #[arg(long, value_name = "SIZE", default_value = "32GiB", value_parser = parse_size)]
     pub import_log_limit: u64,
     /// Close a snapshot after this long without a read
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_nonzero_duration)]
     pub snapshot_timeout: Duration,
     /// Pause between two verifications of all stored files
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     pub scrub_interval: Duration,
     /// Maximum number of client connections. It is lowered to fit the limit on open files
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
+    #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_connections: usize,
     /// Threads that serve connections [default: the number of cores, at most 8]
     #[arg(long, value_name = "COUNT")]
@@ -174,6 +175,13 @@ fn parse_size(text: &str) -> Result<u64, String> {
         return Err(EXPECTED.to_owned());
     }
     parse_size::parse_size(text).map_err(|error| format!("{error}; {EXPECTED}"))
+}
+
+fn parse_nonzero_duration(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        Duration::ZERO => Err("expected more than 0s".to_owned()),
+        duration => Ok(duration),
+    }
 }
 
 fn parse_election_timeout(text: &str) -> Result<Duration, String> {

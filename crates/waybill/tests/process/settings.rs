@@ -128,3 +128,19 @@ fn bash_completes_options() {
         "--config\n"
     );
 }
+
+#[test]
+fn limit_of_zero_is_a_usage_error() {
+    for option in [
+        "--commit-id-retention=0s",
+        "--import-timeout=0s",
+        "--snapshot-timeout=0s",
+        "--max-connections=0",
+    ] {
+        let mut command = build_command(&format!("serve --data-dir absent {option}"));
+        assert_contains(
+            &run_command(&mut command).expect_status(2).stderr,
+            "invalid value",
+        );
+    }
+}
