@@ -6,7 +6,7 @@ use waybill_entry::EntryValue;
 use waybill_vfs::{OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{BlockBuilder, PackedValue, get_common_length};
-use crate::compression::ValueCompressor;
+use crate::compression::{Codes, SymbolTable, ValueCompressor};
 use crate::extent::Extent;
 use crate::filter::FilterBuilder;
 use crate::footer::Properties;
@@ -56,6 +56,11 @@ impl SstableBuilder {
         })
     }
 
+    /// Makes the file use `symbols` unless others suit its first entries much better.
+    pub fn suggest_symbols(&mut self, symbols: &SymbolTable) {
+        self.compressor.suggested_symbols = Some(Box::new(symbols.clone()));
+    }
+
     /// Appends an entry.
     ///
     /// # Panics
@@ -65,6 +70,17 @@ impl SstableBuilder {
         key: &[u8],
         version: u64,
         value: EntryValue<&[u8]>,
+    ) -> Result<(), StorageError> {
+        self.add_with_codes(key, version, value, None)
+    }
+
+    /// As [`Self::add`]. `codes` stand for `value`, and are copied if their file has the same symbols.
+    pub fn add_with_codes(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        value: EntryValue<&[u8]>,
+        codes: Option<Codes<'_>>,
     ) -> Result<(), StorageError> {
         let value_length = value.into_bytes().map_or(0, <[u8]>::len);
         assert!(
@@ -89,7 +105,7 @@ impl SstableBuilder {
         self.data.history_prefix = self.filter.get_history_prefix();
         self.info.entry_count += 1;
         self.info.tombstone_count += u64::from(value.is_tombstone());
-        (self.compressor).add_entry(key, version, value, |key, version, value| {
+        (self.compressor).add_entry(key, version, value, codes, |key, version, value| {
             self.data.add_entry(key, version, value)
         })
     }

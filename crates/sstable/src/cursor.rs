@@ -6,6 +6,7 @@ use waybill_prefetch::interleave::yield_after_prefetch;
 use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
 use crate::block::{Block, Group, Record, copy_key};
+use crate::compression::Codes;
 use crate::extent::{self, Extent};
 use crate::index::Candidates;
 use crate::reader::ExtentReader;
@@ -75,6 +76,21 @@ impl<'a> Cursor<'a> {
             false => &self.block[record.get_value_range()],
         });
         Some((&self.decoded.key, record.version, value))
+    }
+
+    /// Returns the current key, which has no meaning at the end.
+    #[inline]
+    pub fn get_key(&self) -> &[u8] {
+        &self.decoded.key
+    }
+
+    /// Returns the stored form of the current value, if that is compressed.
+    #[inline]
+    pub fn get_codes(&self) -> Option<Codes<'_>> {
+        let record =
+            (self.decoded.group.get(self.record_index)).filter(|record| record.is_compressed())?;
+        let symbols = self.reader.footer.symbol_table.as_ref()?;
+        Some(symbols.create_codes(&self.block[record.get_value_range()]))
     }
 
     /// Moves to the next entry in the direction of the scan. Does nothing at the end.

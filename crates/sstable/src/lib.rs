@@ -39,6 +39,7 @@ use waybill_vfs::StorageError;
 
 pub use builder::SstableBuilder;
 pub use cache::{BlockCache, DEFAULT_DESCRIPTOR_LIMIT};
+pub use compression::{Codes, SymbolTable};
 pub use cursor::Cursor;
 pub use filter::{FilterLine, HashedKey};
 pub use key_prefix::KeyPrefix;

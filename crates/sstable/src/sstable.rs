@@ -10,6 +10,7 @@ use waybill_prefetch::defer_prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
 use crate::block::{Block, Record, Search};
+use crate::compression::SymbolTable;
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent, PAGE_BYTES};
@@ -84,6 +85,11 @@ impl Sstable {
         let offset = get_footer_range(info.length).start;
         let _ = (file_system.open(path, OpenMode::Read))
             .and_then(|file| file.advise(Advice::WillNeed, offset, info.length - offset));
+    }
+
+    /// Returns the symbols of the compressed values, if the file has any.
+    pub fn get_symbol_table(&self) -> Option<&SymbolTable> {
+        self.reader.footer.symbol_table.as_deref()
     }
 
     /// Returns the description that the file was opened with.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use waybill_sstable::Codes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::compaction::scheduler::Job;
@@ -53,9 +54,10 @@ impl<S> Store<S> {
                             version,
                             value,
                         },
+                        None,
                     )?;
                 } else {
-                    add_entry_if_needed(&mut builder, job, entry)?;
+                    add_entry_if_needed(&mut builder, job, entry, iterator.get_codes())?;
                 }
                 iterator.advance().map_err(ReadError::into_storage_error)?;
             }
@@ -92,6 +94,7 @@ impl<S> Store<S> {
             file_bytes,
             input_bytes,
         );
+        builder.inherit_symbols(&job.runs);
         let mut inputs = &job.runs[..];
         if inputs[0].record.merge_input_count > 0 {
             builder.resume(&inputs[0]);
@@ -157,6 +160,7 @@ fn add_entry_if_needed(
     builder: &mut RunBuilder<'_>,
     job: &Job,
     entry: IteratorEntry<'_>,
+    codes: Option<Codes<'_>>,
 ) -> Result<()> {
     if job.is_bottom && entry.value.is_tombstone() {
         return Ok(());
@@ -168,7 +172,7 @@ fn add_entry_if_needed(
             return Ok(());
         }
     }
-    builder.add_entry(entry)
+    builder.add_entry(entry, codes)
 }
 
 /// Returns whether the page cache lacks most of a sample of the longest of `inputs`. A probe can

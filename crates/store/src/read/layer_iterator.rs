@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use waybill_entry::EntryValue;
 use waybill_memtable::{Entry, Scan};
 use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
-use waybill_sstable::ReadError;
+use waybill_sstable::{Codes, Cursor, ReadError};
 
 use crate::key::abbreviate_key;
 use crate::layer::Layer;
@@ -89,7 +89,20 @@ impl<'a> LayerIterator<'a> {
 
     #[inline]
     pub fn get_key(&self) -> &[u8] {
-        self.get_entry().expect("the source is valid").key
+        let key = match &self.cursor {
+            LayerCursor::Memory(_, entry) => entry.as_ref().map(|entry| entry.key),
+            LayerCursor::Run(cursor) => cursor.get_file_cursor().map(Cursor::get_key),
+        };
+        key.expect("the source is valid")
+    }
+
+    /// Returns the stored form of the current value, if that is compressed.
+    #[inline]
+    pub fn get_codes(&self) -> Option<Codes<'_>> {
+        match &self.cursor {
+            LayerCursor::Memory(..) => None,
+            LayerCursor::Run(cursor) => cursor.get_file_cursor()?.get_codes(),
+        }
     }
 
     /// Returns whether `fragment`, which covers the entry and is in the same layer, is newer.

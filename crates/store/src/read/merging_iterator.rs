@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use smallvec::SmallVec;
 use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_prefetch::interleave::run_to_completion;
-use waybill_sstable::{IoMode, ReadError};
+use waybill_sstable::{Codes, IoMode, ReadError};
 
 use crate::layer::Layer;
 use crate::range_tombstones::{Fragment, RangeTombstones};
@@ -107,6 +107,12 @@ impl<'a> MergingIterator<'a> {
     #[inline]
     pub fn get_entry(&self) -> Option<IteratorEntry<'_>> {
         self.sources[*self.order.last()?].get_entry()
+    }
+
+    /// Returns the stored form of the value of [`Self::get_entry`], if that is compressed.
+    #[inline]
+    pub fn get_codes(&self) -> Option<Codes<'_>> {
+        self.sources[*self.order.last()?].get_codes()
     }
 
     /// Returns the entry that has the effect of all entries of the current key. It is never an operand

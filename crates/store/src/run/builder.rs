@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use waybill_entry::EntryValue;
-use waybill_sstable::{KeyPrefix, SstableBuilder};
+use waybill_sstable::{Codes, KeyPrefix, SstableBuilder, SymbolTable};
 
 use crate::Result;
 use crate::key::get_suffix;
@@ -61,6 +61,8 @@ pub(crate) struct RunBuilder<'a> {
     open_file: Option<FileBuilder>,
     written_bytes: u64,
     is_cold: bool,
+    /// Suggested to each new file.
+    symbols: Option<SymbolTable>,
 }
 
 impl<'a> RunBuilder<'a> {
@@ -85,6 +87,7 @@ impl<'a> RunBuilder<'a> {
             open_file: None,
             written_bytes: 0,
             is_cold: false,
+            symbols: None,
         }
     }
 
@@ -92,6 +95,12 @@ impl<'a> RunBuilder<'a> {
     pub fn resume(&mut self, run: &Run) {
         self.record = RunRecord::clone(&run.record);
         self.files = run.files.clone();
+    }
+
+    /// Prefers the symbols of the first of `runs` that has any, so that merges can copy its codes.
+    pub fn inherit_symbols<'b>(&mut self, runs: impl IntoIterator<Item = &'b Arc<Run>>) {
+        let find_symbols = |run: &'b Arc<Run>| run.files.last()?.sstable.get_symbol_table();
+        self.symbols = runs.into_iter().find_map(find_symbols).cloned();
     }
 
     pub fn set_min_version(&mut self, min_version: u64) {
@@ -122,7 +131,8 @@ impl<'a> RunBuilder<'a> {
         self.written_bytes
     }
 
-    pub fn add_entry(&mut self, entry: IteratorEntry<'_>) -> Result<()> {
+    /// Adds `entry`, for whose value `codes` stand.
+    pub fn add_entry(&mut self, entry: IteratorEntry<'_>, codes: Option<Codes<'_>>) -> Result<()> {
         let file = match &mut self.open_file {
             Some(file) => file,
             none => {
@@ -130,14 +140,15 @@ impl<'a> RunBuilder<'a> {
                     .expected_bytes
                     .saturating_sub(self.written_bytes)
                     .min(self.file_bytes);
-                none.insert(FileBuilder::create(
-                    self.directory,
-                    self.key_prefix,
-                    expected_length,
-                )?)
+                let mut file =
+                    FileBuilder::create(self.directory, self.key_prefix, expected_length)?;
+                if let Some(symbols) = &self.symbols {
+                    file.sstable.suggest_symbols(symbols);
+                }
+                none.insert(file)
             }
         };
-        file.sstable.add(entry.key, entry.version, entry.value)?;
+        (file.sstable).add_with_codes(entry.key, entry.version, entry.value, codes)?;
         file.max_version = file.max_version.max(entry.version);
         file.operand_count += u64::from(entry.value.is_operand());
         if let Some(suffix) = get_suffix(self.key_prefix, entry.key) {
@@ -198,6 +209,9 @@ impl<'a> RunBuilder<'a> {
             file.sstable.load_index_and_filter()?;
             if self.is_cold {
                 file.sstable.evict_data_pages();
+            }
+            if let Some(symbols) = file.sstable.get_symbol_table() {
+                self.symbols = Some(symbols.clone());
             }
             self.written_bytes += file.get_length();
             self.files.push(file);

@@ -46,6 +46,12 @@ impl<'a> RunCursor<'a> {
         })
     }
 
+    /// Returns the cursor in the open file.
+    #[inline]
+    pub fn get_file_cursor(&self) -> Option<&Cursor<'a>> {
+        Some(&self.cursor.as_ref()?.1)
+    }
+
     #[inline]
     pub fn advance(&mut self, options: &IteratorOptions<'_>) -> Result<(), ReadError> {
         if let Some((sstable, cursor)) = &mut self.cursor {

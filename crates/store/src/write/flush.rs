@@ -187,6 +187,9 @@ impl<S> Store<S> {
         if let Layer::Memory(memtable, _) = &layers[0] {
             builder.set_min_version(memtable.get_min_version());
         }
+        if let Some(table) = self.load_view().find_table(slot.table) {
+            builder.inherit_symbols(table.layers.iter().filter_map(Layer::as_run));
+        }
         if let Some(origin) = slot.origin {
             builder.set_origin(origin);
         }
@@ -194,7 +197,7 @@ impl<S> Store<S> {
         let mut iterator =
             MergingIterator::open(&layers, options).map_err(ReadError::into_storage_error)?;
         while let Some(entry) = iterator.get_entry() {
-            builder.add_entry(entry)?;
+            builder.add_entry(entry, None)?;
             iterator.advance().map_err(ReadError::into_storage_error)?;
         }
         let (run, written_bytes) = builder.finish([layers[0].get_range_tombstones()], 0)?;
