@@ -44,8 +44,21 @@ cd "$copy"
 git init --quiet
 git add --all
 
+test_command=(cargo test --locked --package waybill-simulation --test seeds)
+
 run_tests() {
-    cargo test --locked --package waybill-simulation --test seeds "$@" >output.log 2>&1
+    "${test_command[@]}" "$@" >output.log 2>&1
+}
+
+# As run_tests, but stops at the first violation.
+run_tests_until_violation() {
+    : >output.log
+    setsid "${test_command[@]}" -- --nocapture >output.log 2>&1 &
+    while kill -0 $! 2>/dev/null && ! grep --quiet ' violated' output.log; do
+        sleep 0.5
+    done
+    kill -- -$! 2>/dev/null
+    wait $!
 }
 
 # Runs the directed test of patch $1, and succeeds if its result is $2 or the patch names none.
@@ -71,7 +84,7 @@ run_tests || exit_with_output "the tests fail without a mutation"
 for name in "${names[@]}"; do
     apply_patch "$name"
     run_tests --no-run || exit_with_output "$name.patch no longer compiles"
-    if run_tests; then
+    if run_tests_until_violation; then
         exit_with_error "the tests pass with $name.patch"
     fi
     checks=$(grep -oE '[A-Za-z]+ violated' output.log | cut -d' ' -f1 | sort -u | paste -sd' ') ||

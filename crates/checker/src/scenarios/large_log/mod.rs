@@ -56,6 +56,10 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
             let store = primary.disk.get_data_directory().join("store");
             fs::remove_dir_all(&store)?;
             copy_directory(&empty_store, &store)?;
+            // Otherwise each restart would wait for the stopped follower.
+            primary
+                .arguments
+                .push("--trust-copied-directory".to_owned());
             check_recovery(&mut primary, &log, &mut random)?;
             check_streaming(cluster, &mut primary, &mut follower, &log, &mut random)
         },
