@@ -37,7 +37,7 @@ pub use layer::Row;
 pub use options::{StoreOptions, TableOptions};
 pub use read::scan::ScanOptions;
 pub use read::view::{LOOKUP_BATCH_LENGTH, View};
-pub use row_cache::RowCacheStatistics;
+pub use row_cache::{CachedRows, RowCacheStatistics};
 pub use store::{CacheUsage, Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
 pub use waybill_memtable::{get_spare_page_bytes, prepare_spare_page, release_spare_pages};

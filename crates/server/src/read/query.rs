@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use waybill_engine::{Table, View};
 use waybill_protocol::{Arguments, Error, ProtocolVersion, Query, ReplyWriter};
-use waybill_store::{IoMode, Row, ScanOptions, run_alone};
+use waybill_store::{CachedRows, IoMode, Row, ScanOptions, run_alone};
 
 use super::Interruption;
 use super::rows::write_row;
@@ -16,7 +16,7 @@ const MAX_SHORT_SCAN_ROW_COUNT: u64 = 64;
 const MAX_SHORT_SCAN_BYTES: usize = 32 << 10;
 const TYPICAL_SCAN_BYTES: usize = 2048;
 /// After this many rows, an I/O thread abandons a scan whose `LIMIT` would make the reply too long.
-const SAMPLED_ROW_COUNT: u64 = 128;
+const SAMPLED_ROW_COUNT: usize = 128;
 
 /// What all queries of a `READ` share.
 #[derive(Clone, Copy)]
@@ -35,7 +35,8 @@ pub struct BoundQuery<'a> {
 /// What the first phase of a query has found.
 pub enum Lookup<'a> {
     Row(Option<Row<'a>>),
-    /// The result of a short scan, which grows while other lookups run.
+    CachedRows(CachedRows),
+    /// The result of another short scan, which grows while other lookups run.
     EncodedRows(Vec<u8>),
     /// A long scan has no first phase, nor has a query that must wait for the disk.
     Skipped,
@@ -59,6 +60,11 @@ impl<'a> BoundQuery<'a> {
             }
             Query::Scan { limit, .. } if limit > MAX_SHORT_SCAN_ROW_COUNT => Ok(Lookup::Skipped),
             Query::Scan { .. } => {
+                if let Some(scan) = self.get_scan_options()
+                    && let Some(rows) = context.view.find_cached_rows(self.table.id, scan).await
+                {
+                    return Ok(Lookup::CachedRows(rows));
+                }
                 let mut rows = Vec::with_capacity(TYPICAL_SCAN_BYTES);
                 let mut writer = ReplyWriter::new(&mut rows, context.version);
                 let check_length =
@@ -86,6 +92,17 @@ impl<'a> BoundQuery<'a> {
                 check_length(writer.get_offset() + value_length)?;
                 self.write_found_row(writer, row);
             }
+            Lookup::CachedRows(rows) => {
+                writer.begin_array(rows.get_row_count());
+                let flow = rows.visit_rows(|key, version, value| {
+                    if let Err(interruption) = check_length(writer.get_offset() + value.len()) {
+                        return ControlFlow::Break(interruption);
+                    }
+                    write_row(writer, self.table, key, version, value);
+                    ControlFlow::Continue(())
+                });
+                flow.break_value().map_or(Ok(()), Err)?;
+            }
             Lookup::EncodedRows(rows) => writer.write_encoded(&rows),
             Lookup::Skipped if let Query::Get { key, .. } = self.query => {
                 let row = run_alone(context.view.find_row(self.table.id, key, context.io_mode))?;
@@ -105,28 +122,42 @@ impl<'a> BoundQuery<'a> {
         }
     }
 
+    /// Returns `None` unless the query is a scan whose range can have a key.
+    #[inline]
+    fn get_scan_options(&self) -> Option<ScanOptions<'_>> {
+        match self.query {
+            Query::Scan {
+                ref range,
+                is_reverse,
+                limit,
+                ..
+            } if !range.is_empty() => Some(ScanOptions {
+                lower: &range.lower,
+                upper: range.upper.as_deref(),
+                is_reverse,
+                limit: limit as usize,
+            }),
+            _ => None,
+        }
+    }
+
     async fn write_scan(
         &self,
         ReadContext { view, io_mode, .. }: ReadContext<'_>,
         writer: &mut ReplyWriter<'_>,
         mut check_length: impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
-        let Query::Scan {
-            ref range,
-            is_reverse,
-            limit,
-            ..
-        } = self.query
-        else {
-            unreachable!("the query is a SCAN");
+        let Some(scan) = self.get_scan_options() else {
+            writer.begin_array(0);
+            return Ok(());
         };
         let (table, start_offset) = (self.table, writer.get_offset());
-        let rows = writer.begin_unsized_array(limit as usize);
+        let rows = writer.begin_unsized_array(scan.limit);
         let (mut row_count, mut result) = (0, Ok(()));
         let visit_row = |key: &[u8], version, value: &[u8]| {
             let mut length = writer.get_offset() - start_offset;
             if io_mode == IoMode::CacheOnly && row_count == SAMPLED_ROW_COUNT {
-                length = length.saturating_mul((limit / row_count) as usize);
+                length = length.saturating_mul(scan.limit / row_count);
             }
             if let Err(interruption) =
                 check_length(length.saturating_add(start_offset + value.len()))
@@ -138,17 +169,9 @@ impl<'a> BoundQuery<'a> {
             row_count += 1;
             ControlFlow::Continue(())
         };
-        if !range.is_empty() {
-            let scan = ScanOptions {
-                lower: &range.lower,
-                upper: range.upper.as_deref(),
-                is_reverse,
-                limit: limit as usize,
-            };
-            view.visit_rows(table.id, scan, io_mode, visit_row).await?;
-        }
+        view.visit_rows(table.id, scan, io_mode, visit_row).await?;
         result?;
-        writer.end_unsized_array(rows, row_count as usize);
+        writer.end_unsized_array(rows, row_count);
         Ok(())
     }
 }

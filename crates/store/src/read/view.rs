@@ -17,7 +17,7 @@ use crate::read::iterator_options::{Access, IteratorOptions};
 use crate::read::lookup::find_entry;
 use crate::read::scan::{ScanOptions, scan_layers};
 use crate::read::tombstone_spans::{SpanQueue, SpanReport};
-use crate::row_cache::{Fill, Probe, TableCache};
+use crate::row_cache::{CachedRows, Fill, Probe, TableCache};
 use crate::{SequenceNumber, TableId};
 
 /// The number of lookups whose cache misses one core can overlap.
@@ -166,7 +166,7 @@ impl<S> View<S> {
         };
         let mut fill = match table.cache.find_scan(scan, self.sequence).await {
             Probe::Hit(entry) => {
-                entry.visit_rows(visit);
+                let _ = CachedRows::new(entry, scan.limit).visit_rows(visit);
                 return Ok(());
             }
             Probe::Miss(fill) => Some(fill),
@@ -183,6 +183,20 @@ impl<S> View<S> {
             fill.finish();
         }
         Ok(())
+    }
+
+    /// Returns the rows of `scan` if the row cache has them, as a future for [`run_interleaved`]. Unlike
+    /// those of [`Self::visit_rows`], they can be kept without a copy.
+    pub async fn find_cached_rows(
+        &self,
+        table: TableId,
+        scan: ScanOptions<'_>,
+    ) -> Option<CachedRows> {
+        let cache = &self.find_table(table)?.cache;
+        match cache.find_scan(scan, self.sequence).await {
+            Probe::Hit(entry) => Some(CachedRows::new(entry, scan.limit)),
+            _ => None,
+        }
     }
 
     /// Leaves it to `visit` to stop at the limit of `scan`.

@@ -4,10 +4,9 @@
 //! version, the lengths of its key suffix and its value, and those two.
 
 use std::cmp::Ordering;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use smallvec::SmallVec;
 use waybill_entry::{FoldedEntry, MergeOperator};
 use waybill_memtable::Entry;
 use waybill_prefetch::CACHE_LINE_BYTES;
@@ -125,6 +124,11 @@ impl CacheEntry {
         header.is_complete || limit <= header.row_count.into()
     }
 
+    #[inline]
+    pub fn get_row_count(&self) -> usize {
+        self.get_header().row_count.into()
+    }
+
     /// Returns the start of the allocation without reading it.
     #[inline]
     pub fn get_address(&self) -> *const u8 {
@@ -157,18 +161,6 @@ impl CacheEntry {
                 value,
             })
         })
-    }
-
-    /// Calls `visit` with the key, version and value of each row until it returns `Break`.
-    #[inline]
-    pub fn visit_rows(&self, mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<()>) {
-        let name = self.get_name();
-        let mut key = SmallVec::<[u8; 128]>::from_slice(name);
-        let _ = self.iter_rows().try_for_each(|row| {
-            key.truncate(name.len());
-            key.extend_from_slice(row.suffix);
-            visit(&key, row.version, row.value)
-        });
     }
 
     /// Applies `write`, whose key must start with the name. Returns `false` if the entry has become

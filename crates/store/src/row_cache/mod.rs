@@ -28,6 +28,7 @@ use self::change_log::ChangeLog;
 pub(crate) use self::entry::CacheEntry;
 use self::entry::{EntryKey, EntryKind};
 pub(crate) use self::key_filter::KeyFilter;
+pub use self::reads::CachedRows;
 pub(crate) use self::reads::{Fill, Probe};
 use self::set_table::{SetGuard, SetTable};
 use crate::{KeyPrefix, TableId, TableOptions};

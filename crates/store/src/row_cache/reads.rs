@@ -3,8 +3,10 @@
 //! A full cache admits an entry only at its second miss within a short time, so that rows that are
 //! read once displace nothing and cost no copy.
 
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
 
+use smallvec::SmallVec;
 use waybill_prefetch::interleave::yield_after_prefetch;
 
 use super::TableCache;
@@ -16,6 +18,44 @@ pub(crate) enum Probe<'a> {
     Miss(Fill<'a>),
     /// No entry can answer the query.
     Uncacheable,
+}
+
+/// The result of a scan that the row cache has answered.
+pub struct CachedRows {
+    entry: CacheEntry,
+    row_count: usize,
+}
+
+impl CachedRows {
+    #[inline]
+    pub(crate) fn new(entry: CacheEntry, limit: usize) -> Self {
+        let row_count = entry.get_row_count().min(limit);
+        Self { entry, row_count }
+    }
+
+    /// Returns the number of rows.
+    #[inline]
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Calls `visit` with the key, version and value of each row until it returns `Break`.
+    #[inline]
+    pub fn visit_rows<B>(
+        &self,
+        mut visit: impl FnMut(&[u8], u64, &[u8]) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        let name = self.entry.get_name();
+        let mut key = SmallVec::<[u8; 128]>::from_slice(name);
+        self.entry
+            .iter_rows()
+            .take(self.row_count)
+            .try_for_each(|row| {
+                key.resize(name.len() + row.suffix.len(), 0);
+                key[name.len()..].copy_from_slice(row.suffix);
+                visit(&key, row.version, row.value)
+            })
+    }
 }
 
 /// Collects the rows of a query that has missed. Dropping it abandons the entry.
