@@ -15,6 +15,8 @@ const FIXED_OVERHEAD_BYTES: u64 = 128 * MIB;
 const MIN_HEADROOM_BYTES: u64 = 100 * MIB;
 /// Below this limit, the caches need the memory more than larger memtables or a free heap do.
 const MIN_LARGE_LIMIT_BYTES: u64 = 2048 * MIB;
+/// Under such a limit, each import evicts cached rows of twice this size: a staging and its spill.
+const MAX_SMALL_STAGING_BYTES: u64 = 32 * MIB;
 
 /// The budgets that follow from one memory limit.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +51,7 @@ impl MemoryPlan {
         self.limit_bytes / 64
     }
 
-    /// Returns the resident memory above which all unused memory returns to the kernel.
+    /// Returns the resident memory above which unused memory returns to the kernel.
     pub fn get_high_watermark_bytes(self) -> u64 {
         self.limit_bytes - self.get_headroom_bytes()
     }
@@ -106,7 +108,11 @@ impl MemoryPlan {
 impl MemoryPlan {
     /// Returns the budgets of the store, while nothing else takes from the pool.
     pub(crate) fn get_store_options(self) -> StoreOptions {
-        StoreOptions::with_memory_limit(self.get_pool_bytes())
+        let mut options = StoreOptions::with_memory_limit(self.get_pool_bytes());
+        if !self.is_large() {
+            options.staging_bytes = options.staging_bytes.min(MAX_SMALL_STAGING_BYTES);
+        }
+        options
     }
 
     /// Returns the size at which memtables are sealed, if checkpoints are `scale` times as large as

@@ -93,10 +93,13 @@ impl Governor {
             true => HEAP_RELEASE_INTERVAL,
             false => SMALL_LIMIT_HEAP_RELEASE_INTERVAL,
         };
-        if resident_bytes > high_bytes {
-            release_spare_pages(plan.get_page_reserve_bytes());
+        let excess_bytes = resident_bytes.saturating_sub(high_bytes) as usize;
+        let kept_bytes = get_spare_page_bytes().saturating_sub(excess_bytes);
+        if excess_bytes > 0 {
+            release_spare_pages(kept_bytes.max(plan.get_page_reserve_bytes()));
         }
-        if resident_bytes > high_bytes || now - self.heap_release_time >= release_interval {
+        let has_excess = excess_bytes > 0 && kept_bytes < plan.get_page_reserve_bytes();
+        if has_excess || now - self.heap_release_time >= release_interval {
             (self.release_free_heap)();
             self.heap_release_time = now;
         }

@@ -1,28 +1,32 @@
 //! Refuses the cold reads that exceed the capacity of the disk, so that the others stay fast.
 //!
 //! By Little's law, reads take at most the target latency while no more are pending than complete
-//! within that time. That number is the limit. It applies only after it was exceeded without
-//! interruption for [`PERSISTENCE_INTERVAL_COUNT`] intervals, so a burst or a short stall of the disk
-//! delays reads but fails none.
+//! within that time. That number is the limit. It applies only after a multiple of it was exceeded
+//! without interruption for [`PERSISTENCE_INTERVAL_COUNT`] intervals, so a burst or a short stall of the
+//! disk delays reads but fails none.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::Node;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// The consecutive intervals with a standing queue that begin an overload, and those without a
-/// refusal that end it.
+/// The consecutive intervals with a standing queue that begin an overload, and those with few
+/// refusals that end it.
 const PERSISTENCE_INTERVAL_COUNT: u32 = 5;
-const TARGET_LATENCY: Duration = Duration::from_millis(10);
+const TARGET_LATENCY: Duration = Duration::from_millis(3);
+/// A queue stands while it exceeds the limit by this factor.
+const STANDING_QUEUE_FACTOR: usize = 4;
+/// The refusals are few below this fraction of the completed reads. Bursts alone cause some.
+const FEW_REFUSALS_DIVISOR: usize = 20;
 /// Keeps a disk busy whose latency is above the target even without a queue.
-const MIN_LIMIT: f64 = 32.0;
+const MIN_LIMIT: f64 = 16.0;
 /// The limit shrinks by this factor as the merge pressure rises to 1. The requests of merges and of
 /// the log then wait behind fewer reads.
-const MIN_LIMIT_SCALE: f64 = 1.0 / 32.0;
+const MIN_LIMIT_SCALE: f64 = 1.0 / 8.0;
 /// The weight of the last interval in the mean completion rate.
 const RATE_WEIGHT: f64 = 0.3;
 
@@ -34,7 +38,7 @@ pub struct ReadAdmission {
     /// These three describe the current interval.
     min_pending_count: AtomicUsize,
     completed_count: AtomicUsize,
-    has_refused: AtomicBool,
+    refused_count: AtomicUsize,
 }
 
 /// Counts one read as pending until it is dropped.
@@ -47,7 +51,7 @@ impl ReadAdmission {
             limit: AtomicUsize::new(usize::MAX),
             min_pending_count: AtomicUsize::new(0),
             completed_count: AtomicUsize::new(0),
-            has_refused: AtomicBool::new(false),
+            refused_count: AtomicUsize::new(0),
         })
     }
 
@@ -55,7 +59,7 @@ impl ReadAdmission {
         let limit = self.limit.load(Relaxed);
         let increment = |count| (count < limit).then_some(count + 1);
         if let Err(count) = self.pending_count.fetch_update(Relaxed, Relaxed, increment) {
-            self.has_refused.store(true, Relaxed);
+            self.refused_count.fetch_add(1, Relaxed);
             let message = format_args!("the disk is overloaded: {count} reads are waiting for it");
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
@@ -75,11 +79,12 @@ impl ReadAdmission {
             tokio::time::sleep(INTERVAL).await;
             let database = node.get_database();
             let pending_count = self.pending_count.load(Relaxed);
+            let completed_count = self.completed_count.swap(0, Relaxed);
+            let refused_count = self.refused_count.swap(0, Relaxed);
             let limit = controller.add_sample(Sample {
-                completion_rate: self.completed_count.swap(0, Relaxed) as f64
-                    / start_time.elapsed().as_secs_f64(),
+                completion_rate: completed_count as f64 / start_time.elapsed().as_secs_f64(),
                 min_pending_count: self.min_pending_count.swap(pending_count, Relaxed),
-                has_refused: self.has_refused.swap(false, Relaxed),
+                has_many_refusals: refused_count > completed_count / FEW_REFUSALS_DIVISOR,
                 merge_pressure: database.map_or(0.0, |database| database.get_merge_pressure()),
             });
             self.limit.store(limit.unwrap_or(usize::MAX), Relaxed);
@@ -101,7 +106,7 @@ struct Sample {
     /// Reads per second.
     completion_rate: f64,
     min_pending_count: usize,
-    has_refused: bool,
+    has_many_refusals: bool,
     merge_pressure: f64,
 }
 
@@ -120,7 +125,8 @@ impl LimitController {
             RATE_WEIGHT * (sample.completion_rate - self.mean_completion_rate);
         let limit = (self.mean_completion_rate * TARGET_LATENCY.as_secs_f64()).max(MIN_LIMIT);
         let limit = (limit * MIN_LIMIT_SCALE.powf(sample.merge_pressure.min(1.0))).ceil() as usize;
-        let is_congested = sample.has_refused || sample.min_pending_count > limit;
+        let is_congested =
+            sample.has_many_refusals || sample.min_pending_count > STANDING_QUEUE_FACTOR * limit;
         self.contrary_interval_count = match is_congested == self.is_overloaded {
             true => 0,
             false => self.contrary_interval_count + 1,
@@ -139,7 +145,7 @@ mod tests {
     const QUEUED: Sample = Sample {
         completion_rate: 10_000.0,
         min_pending_count: 1000,
-        has_refused: false,
+        has_many_refusals: false,
         merge_pressure: 0.0,
     };
 
@@ -164,7 +170,7 @@ mod tests {
             assert_eq!(controller.add_sample(drained), None);
         }
         let limit = repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
-        assert_eq!(limit, Some(100));
+        assert_eq!(limit, Some(30));
     }
 
     #[test]
@@ -172,11 +178,11 @@ mod tests {
         let mut controller = LimitController::default();
         repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
         let mut sample = Sample {
-            has_refused: true,
+            has_many_refusals: true,
             ..Sample::default()
         };
-        assert_eq!(repeat_sample(&mut controller, sample, 50), Some(32));
-        sample.has_refused = false;
+        assert_eq!(repeat_sample(&mut controller, sample, 50), Some(16));
+        sample.has_many_refusals = false;
         let limit = repeat_sample(&mut controller, sample, PERSISTENCE_INTERVAL_COUNT);
         assert_eq!(limit, None);
     }
@@ -190,7 +196,7 @@ mod tests {
             };
             repeat_sample(&mut LimitController::default(), sample, 50)
         });
-        assert_eq!(limits, [100, 18, 4, 4].map(Some));
+        assert_eq!(limits, [30, 11, 4, 4].map(Some));
     }
 
     #[test]
