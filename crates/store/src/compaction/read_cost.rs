@@ -1,15 +1,16 @@
 //! Counts the disk reads that cold scans would not need if their prefix were in one run. The
-//! [merge policy](super::tiering) spends as many bytes on merges as those reads have cost.
+//! [merge policy](super::tiering) spends as much on merges as those reads have cost.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use waybill_sstable::{HashedKey, IoMode};
-use waybill_vfs::BLOCK_SIZE_BYTES;
 
 use crate::key::AbbreviatedKey;
 use crate::layer::Layer;
 use crate::run::Run;
 
+/// A random read of one block occupies a disk for about as long as this many sequential bytes.
+const MERGED_BYTES_PER_READ: u64 = 16 << 10;
 /// The scheduler looks for a job each time that a run has had this many more surplus reads.
 const READS_PER_SCHEDULING: u64 = 256;
 
@@ -32,7 +33,7 @@ pub(crate) fn record_cold_scan(layers: &[Layer], prefix: &HashedKey) -> bool {
     is_scheduling_due
 }
 
-/// Returns the bytes that the surplus reads of `run` have taken from the disk, at least.
+/// Returns the length of a merge that costs as much as the surplus reads of `run` have.
 pub(crate) fn get_surplus_read_bytes(run: &Run) -> u64 {
-    run.surplus_read_count.load(Relaxed) * BLOCK_SIZE_BYTES as u64
+    run.surplus_read_count.load(Relaxed) * MERGED_BYTES_PER_READ
 }

@@ -18,7 +18,7 @@ pub(crate) const MAX_MERGE_INPUT_COUNT: usize = 64;
 const IDLE_MERGE_RATIO: f64 = 1.25;
 const IDLE_FILES_PER_RUN: u64 = 4;
 /// Runs that have cost cold scans as many bytes as their merge writes are merged at this ratio.
-const PAID_MERGE_RATIO: f64 = 2.5;
+const PAID_MERGE_RATIO: f64 = 1.5;
 /// Longer runs are older, so fewer reads reach them, and their ratio is higher by the factor.
 const MAX_SHORT_RUN_FILE_COUNT: u64 = 16;
 const LONG_RUN_RATIO_FACTOR: f64 = 4.0;
@@ -96,7 +96,7 @@ pub(crate) fn choose_merge(
     ratios.find_map(|ratio| find_widest_range(lengths, |merge| merge.has_ratio(ratio)))
 }
 
-/// Returns the runs whose merge would write no more bytes than cold scans have read because they
+/// Returns the runs whose merge would cost no more than cold scans have lost because they
 /// are separate. `surplus_read_bytes` is parallel to `lengths`.
 pub(crate) fn choose_paid_merge(
     lengths: &[u64],
