@@ -223,6 +223,21 @@ impl NodeState {
             }
         }
         if role == Role::Primary && hello.purpose != Purpose::Probe {
+            let set = &self.get_record().followers;
+            let is_former_member =
+                hello.followers.contains(follower.node_id) && !set.contains(follower.node_id);
+            // As a member, it would be taken for the replacement of the one with its address.
+            if is_former_member
+                && !source.database.is_synchronous()
+                && set
+                    .list_announced()
+                    .any(|peer| peer.address == follower.address)
+            {
+                return postpone(
+                    "another follower had this address, and may hold the last commits; start it, or \
+                     run `waybill member remove --lost` if its disk never runs again",
+                );
+            }
             self.update_record(|record| {
                 if record.role == Role::Primary {
                     record.add_follower(follower);

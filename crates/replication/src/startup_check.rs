@@ -25,8 +25,8 @@ pub(crate) struct StartupCheck {
     node_id: NodeId,
     /// The newest set of this primary that it or a follower knows.
     followers: FollowerSet,
-    /// The followers that hold no frame that the primary lacks.
-    reports: BTreeMap<NodeId, (Peer, Process)>,
+    /// The followers that hold no frame that the primary lacks, and their sets.
+    reports: BTreeMap<NodeId, (Peer, Process, FollowerSet)>,
     /// The addresses at which a node without the database has answered.
     lost_addresses: BTreeSet<String>,
     /// The addresses that have answered or refused a call. No process is paused there.
@@ -51,7 +51,8 @@ pub(crate) struct StartupCheck {
 impl StartupCheck {
     /// Records that `peer` holds no frame that the primary lacks, and last received `followers`.
     pub fn record_report(&mut self, peer: &Peer, process: Process, followers: &FollowerSet) {
-        self.reports.insert(peer.node_id, (peer.clone(), process));
+        self.reports
+            .insert(peer.node_id, (peer.clone(), process, followers.clone()));
         self.is_unconfirmed_copy &= followers.primary_id != Some(self.node_id);
         self.adopt_followers(followers);
     }
@@ -80,19 +81,20 @@ impl StartupCheck {
     /// Returns the followers that have not reported. One that has lost its disk has a new node id,
     /// and is recognized by its address. One that has moved may have left its address to a later
     /// member, so that address must answer or refuse connections.
-    pub fn list_unreported(&self) -> Vec<Peer> {
+    fn list_unreported(&self) -> Vec<Peer> {
         let is_replaced = |member: &Peer| {
-            let peers = self.reports.values().map(|(peer, _)| peer);
-            let mut replacements = peers.filter(|peer| self.followers.is_replacement(peer, member));
+            let mut replacements = self.reports.values().filter(|(peer, _, set)| {
+                peer.address == member.address && !self.followers.has_moved(peer, set)
+            });
             match self.is_copy {
-                true => replacements.any(|peer| self.followers.contains(peer.node_id)),
+                true => replacements.any(|(peer, ..)| self.followers.contains(peer.node_id)),
                 false => {
                     replacements.next().is_some() || self.lost_addresses.contains(&member.address)
                 }
             }
         };
         let has_reported = |member: &Peer| match self.reports.get(&member.node_id) {
-            Some((peer, _)) => peer == member || self.probed_addresses.contains(&member.address),
+            Some((peer, ..)) => peer == member || self.probed_addresses.contains(&member.address),
             None => self.is_standalone || is_replaced(member),
         };
         let members = self.followers.peers.iter();
@@ -100,6 +102,13 @@ impl StartupCheck {
             .filter(|peer| !has_reported(peer))
             .cloned()
             .collect()
+    }
+
+    /// Returns the members that have not reported from their addresses. An unreported one may be there.
+    pub fn list_unconfirmed(&self) -> Vec<Peer> {
+        let mut members = self.followers.peers.clone();
+        members.retain(|member| self.reports.values().all(|(peer, ..)| peer != member));
+        members
     }
 
     fn has_passed(&self, now: Duration) -> bool {
@@ -143,7 +152,10 @@ impl NodeState {
     /// Returns the followers that have reported, once a recovered primary may start its epoch.
     pub(crate) fn finish_startup_check(&self, now: Duration) -> Option<Vec<(Peer, Process)>> {
         let (followers, unreported, reports) = self.update_startup_check(|check| {
-            let reports = check.reports.values().cloned();
+            let reports = check
+                .reports
+                .values()
+                .map(|(peer, process, _)| (peer.clone(), *process));
             let create_result = || {
                 (
                     check.followers.clone(),

@@ -22,6 +22,8 @@ use crate::{
     SeedJobResult,
 };
 
+const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// What the caller of [`Supervisor::poll`] must do before it polls again.
 pub enum SupervisorStep {
     /// Start opening a connection to this upstream, and call [`Supervisor::finish_connect`] when
@@ -59,6 +61,7 @@ pub struct Supervisor {
     survey: Survey,
     role_state: RoleState,
     wait_log: WaitLog,
+    next_file_check_at: Duration,
 }
 
 enum RoleState {
@@ -87,6 +90,7 @@ impl Supervisor {
             follower,
             role_state,
             wait_log: WaitLog::default(),
+            next_file_check_at: now,
         }
     }
 
@@ -109,6 +113,10 @@ impl Supervisor {
         }
         let deadline = self.poll_role(now);
         self.wait_log.poll(now, &self.node);
+        if now >= self.next_file_check_at {
+            self.next_file_check_at = now + FILE_CHECK_INTERVAL;
+            self.node.restore_deleted_node_file();
+        }
         if let Some(call) = self.survey.take_call() {
             return Ok(SupervisorStep::StartCall(call));
         }
@@ -365,7 +373,7 @@ impl Supervisor {
             }
             (Action::PauseWrites, _) => return,
             (Action::StoreFollowers(followers), _) => self.node.try_update_record(|record| {
-                if record.role == Role::Follower {
+                if record.role == Role::Follower && followers.contains(record.node_id) {
                     record.followers.adopt_if_later(&followers);
                 }
             }),

@@ -22,9 +22,8 @@ impl Nodes {
         self.find_node(peer).is_none()
     }
 
-    fn find_occupant(&self, address: &str) -> Option<&Peer> {
-        let mut peers = self.0.iter().map(|state| &state.peer);
-        peers.find(|peer| peer.address == address)
+    fn find_occupant(&self, address: &str) -> Option<&MemberState> {
+        self.0.iter().find(|state| state.peer.address == address)
     }
 
     /// Returns whether the remaining voters are too few to elect a primary or to commit.
@@ -36,7 +35,9 @@ impl Nodes {
             ..
         } = membership;
         let lost: Vec<&Peer> = voters.iter().filter(|peer| self.is_lost(peer)).collect();
-        let has_replacement = (lost.iter()).any(|peer| self.find_occupant(&peer.address).is_some());
+        let has_replacement = (lost.iter())
+            .filter_map(|peer| self.find_occupant(&peer.address))
+            .any(|state| membership.find_voter(state.peer.node_id).is_none());
         let has_restart = (voters.iter().filter_map(|peer| self.find_node(peer)))
             .any(|state| process_ids.get(&state.peer.node_id) != Some(&state.process.id));
         let election_size =
@@ -53,7 +54,7 @@ impl Nodes {
             .max_by_key(|set| set.get_rank());
         let is_awaited = status.state == State::WaitingForFollowers || status.followers.is_empty();
         newest.filter(|_| is_awaited).is_some_and(|set| {
-            let has_moved = |peer: &Peer| set.contains(peer.node_id) && !set.peers.contains(peer);
+            let has_moved = |state: &MemberState| set.has_moved(&state.peer, &state.followers);
             (set.peers.iter()).any(|peer| {
                 self.is_lost(peer) && self.find_occupant(&peer.address).is_none_or(has_moved)
             })

@@ -46,14 +46,14 @@ impl AbsentFollowers {
         let timeout = node.options.timings.election_timeout;
         let previous = std::mem::take(&mut self.0);
         let mut dropped_ids = Vec::new();
-        for member @ Peer { node_id, .. } in &record.followers.peers {
+        for Peer { node_id, address } in &record.followers.peers {
             if is_connected(*node_id) || record.followers.unannounced_ids.contains(node_id) {
                 continue;
             }
             let (since, lsn) = *previous.get(node_id).unwrap_or(&(now, durable_lsn));
             let is_covered = live.iter().any(|other| other.report.durable_lsn >= lsn);
-            let is_replaced =
-                (connected.iter()).any(|peer| record.followers.is_replacement(peer, member));
+            let is_replaced = (connected.iter())
+                .any(|peer| peer.address == *address && record.followers.peers.contains(peer));
             if is_replaced || (is_covered && now >= since + timeout) {
                 dropped_ids.push(*node_id);
             } else {

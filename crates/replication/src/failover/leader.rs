@@ -253,8 +253,8 @@ impl Leader {
                 if state.followers == record.followers {
                     announce_followers(&self.node, &state.peer, state.followers.version);
                 }
-                let is_replaced = |member| record.followers.is_replacement(&state.peer, member);
-                if record.followers.list_announced().any(is_replaced) {
+                let node_id = state.peer.node_id;
+                if !(record.followers.contains(node_id) || state.followers.contains(node_id)) {
                     self.node.drop_lost_follower(&state.peer.address);
                 }
             }
@@ -310,13 +310,13 @@ impl Leader {
         let startup_addresses = self.node.update_startup_check(|check| {
             (
                 check.get_awaited_address().map(str::to_owned),
-                check.list_unreported(),
+                check.list_unconfirmed(),
             )
         });
         let mut peers = match startup_addresses {
             // Asked alone, so that the followers of an original are not called away from it.
             Some((Some(address), _)) => return [address].into(),
-            Some((None, unreported)) => unreported,
+            Some((None, members)) => members,
             None => Vec::new(),
         };
         peers.extend(self.node.create_membership(&self.database).voters);

@@ -150,9 +150,9 @@ impl NodeRecord {
     pub fn update_followers(&mut self, change: impl FnOnce(&mut FollowerSet)) {
         let previous = self.followers.clone();
         change(&mut self.followers);
-        self.followers.primary_id = Some(self.node_id);
+        (self.followers.primary_id, self.followers.term) = (Some(self.node_id), self.term);
         if self.followers != previous {
-            (self.followers.term, self.followers.version) = (self.term, previous.version + 1);
+            self.followers.version += 1;
         }
     }
 

@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
-use waybill_engine::{Clock, Database, Workers};
+use waybill_engine::{Clock, Database, LOG_DIRECTORY_NAME, Workers};
 use waybill_vfs::{SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
 use crate::directory::{self, DirectoryLock};
 use crate::failover::Event;
-use crate::node_file::{Contents, NodeRecord, Resumption};
+use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord, Resumption};
 use crate::protocol::Process;
 use crate::revocable_file_system::RevocableFileSystem;
 use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable};
@@ -272,6 +272,21 @@ impl NodeState {
     pub(crate) fn try_update_record(&self, change: impl FnOnce(&mut NodeRecord)) {
         if let Err(error) = self.update_record(change) {
             tracing::warn!(%error, "cannot update the node file");
+        }
+    }
+
+    /// Writes the node file again if it was deleted from beside its database, because nothing else
+    /// can restore it.
+    pub(crate) fn restore_deleted_node_file(&self) {
+        let exists = |name| {
+            self.file_system
+                .exists(&self.options.data_directory.join(name))
+                .ok()
+        };
+        if exists(NODE_FILE_NAME) == Some(false) && exists(LOG_DIRECTORY_NAME) == Some(true) {
+            tracing::warn!("the node file was deleted; writing it again");
+            *self.written_record.lock() = None;
+            self.try_update_record(|_| {});
         }
     }
 

@@ -86,11 +86,10 @@ impl FollowerSet {
         is_later
     }
 
-    /// Returns whether `peer` is a new node at the address of `member`, whose disk therefore counts
-    /// as lost. Another member that has moved there shows nothing about that disk.
-    pub fn is_replacement(&self, peer: &Peer, member: &Peer) -> bool {
-        peer.address == member.address
-            && peer.node_id != member.node_id
-            && (self.peers.contains(peer) || !self.contains(peer.node_id))
+    /// Returns whether `peer`, which has stored `peer_set`, was a follower before it took its present
+    /// address. Unlike a new node, it does not show that the disk which had that address is lost.
+    pub fn has_moved(&self, peer: &Peer, peer_set: &Self) -> bool {
+        !self.peers.contains(peer)
+            && (self.contains(peer.node_id) || peer_set.contains(peer.node_id))
     }
 }

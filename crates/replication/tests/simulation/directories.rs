@@ -169,3 +169,14 @@ fn repeated_initialization_syncs_ancestors_that_a_killed_attempt_created() {
         assert_eq!(stored_id.ok(), Some(database_id), "step_index={step_index}");
     }
 }
+
+#[test]
+fn running_node_restores_its_deleted_node_file() {
+    let mut cluster = Cluster::new();
+    let path = Path::new(DATA_DIRECTORY).join("node");
+    let file_system = cluster.machines[PRIMARY].disk.to_shared();
+    file_system.remove_file(&path).unwrap();
+    cluster.wait_until(|_| file_system.exists(&path).unwrap());
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+}

@@ -170,6 +170,40 @@ fn follower_that_moves_to_the_address_of_another_does_not_answer_for_it() {
 }
 
 #[test]
+fn former_follower_that_moves_to_the_address_of_a_member_does_not_replace_it() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(FOLLOWER);
+    cluster.run_for(ABSENCE_TIME);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    set_address(&mut cluster, FOLLOWER, "2");
+    set_address(&mut cluster, OTHER_FOLLOWER, "1");
+    assert_rollback_awaits(&mut cluster, backup, OTHER_FOLLOWER, &[FOLLOWER]);
+}
+
+#[test]
+fn voter_that_moves_to_the_address_of_another_does_not_count_twice() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.crash_node(OTHER_FOLLOWER);
+    set_address(&mut cluster, FOLLOWER, "2");
+    set_address(&mut cluster, OTHER_FOLLOWER, "1");
+    cluster.restart_node(FOLLOWER, None);
+    cluster.restart_node(PRIMARY, None);
+    cluster.assert_node_waits(PRIMARY, "one more voter is needed");
+}
+
+#[test]
+fn primary_that_is_rolled_back_to_before_its_reelection_resumes() {
+    let mut cluster = create_cluster(1, 0);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    for count in [1, 0] {
+        cluster.machines[PRIMARY].options.sync_follower_count = Some(count);
+        cluster.restart_node(PRIMARY, None);
+        cluster.run_for(ABSENCE_TIME);
+    }
+    assert_rollback_awaits(&mut cluster, backup, FOLLOWER, &[]);
+}
+
+#[test]
 fn moved_follower_does_not_hide_a_frozen_replacement_at_its_previous_address() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();

@@ -5,6 +5,7 @@ mod cascading;
 mod cluster;
 mod directories;
 mod failover;
+mod follower_set_model;
 mod follower_sets;
 mod handover;
 mod low_disks;

@@ -19,7 +19,7 @@ use crate::protocol::{FollowerSet, MemberState, Process};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Absent,
-    /// A node with another id has the voter's address, so the voter's disk is lost.
+    /// A node that is no voter has the voter's address, so the voter's disk is lost.
     Replaced,
     /// The process has the voter's node id, but the membership names another one.
     Restarted,
@@ -69,12 +69,6 @@ impl<'a> Tally<'a> {
     fn add_answer(&mut self, peer: &Peer, process: Process) {
         if let Some((index, standing)) = find_standing(self.membership, peer, process) {
             self.standings[index] = self.standings[index].max(standing);
-        }
-        // A voter can have moved to the address of a lost one.
-        for (voter, standing) in self.membership.voters.iter().zip(&mut self.standings) {
-            if voter.address == peer.address {
-                *standing = Standing::Replaced.max(*standing);
-            }
         }
     }
 
@@ -279,7 +273,9 @@ impl Support<'_> {
     fn includes_follower(&self, set: &FollowerSet, peer: &Peer) -> bool {
         self.includes(peer.node_id)
             || self.empty_addresses.contains(&peer.address)
-            || (self.supporters.iter()).any(|state| set.is_replacement(&state.peer, peer))
+            || (self.supporters.iter()).any(|state| {
+                state.peer.address == peer.address && !set.has_moved(&state.peer, &state.followers)
+            })
     }
 
     fn holds_in_each(&self, condition: impl Fn(&Membership) -> bool) -> bool {

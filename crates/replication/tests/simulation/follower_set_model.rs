@@ -1,0 +1,160 @@
+//! Followers join, stop, move and are removed at random. Then the primary's disk is rolled back.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use waybill_faultfs::FaultFileSystem;
+use waybill_replication::AdminCommand;
+use waybill_store::IoMode;
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::create_cluster;
+use crate::support::format_put;
+
+const MAX_NODE_COUNT: usize = 5;
+
+struct History {
+    cluster: Cluster,
+    random: StdRng,
+    /// Disks of the primary from times at which a follower was streaming.
+    backups: Vec<FaultFileSystem>,
+    /// Row `index` is the only row of commit `index`.
+    commit_count: usize,
+    has_removals: bool,
+    has_synchronous_commits: bool,
+    /// Any other node would declare the disk that had its new address lost, which is a second fault.
+    movable_indexes: BTreeSet<usize>,
+}
+
+impl History {
+    fn run_step(&mut self) {
+        let node_count = self.cluster.machines.len();
+        let [index, other] = [(); 2].map(|()| self.random.random_range(1..node_count));
+        let address = self.cluster.machines[index]
+            .options
+            .advertise_address
+            .clone();
+        match self.random.random_range(0..16) {
+            0..3 if node_count < MAX_NODE_COUNT => {
+                let index = self
+                    .cluster
+                    .add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+                if self.random.random_ratio(1, 3) {
+                    self.cluster.machines[index].options.follow = Some(address);
+                }
+                self.cluster.start_node(index).unwrap();
+            }
+            3..8 => self.cluster.crash_node(index),
+            8 if self.has_removals => self.submit_command(AdminCommand::RemoveVoter(address)),
+            9 if self.has_synchronous_commits => {
+                let count = self.random.random_range(0..2);
+                self.submit_command(AdminCommand::SetSyncFollowerCount(count));
+            }
+            10 if self.movable_indexes.is_superset(&[index, other].into()) => {
+                self.exchange_command_lines(index, other)
+            }
+            11 => self.cluster.restart_node(PRIMARY, None),
+            _ => self.cluster.restart_node(index, None),
+        }
+        if self.cluster.get_node(PRIMARY).get_writable().is_ok() {
+            let put = format_put(&self.commit_count.to_string(), 10);
+            self.cluster.log_command(&format!("COMMIT - {put}"));
+            self.commit_count += 1;
+        }
+        let duration_ms = [10, 40, 150, 400, 1500].choose(&mut self.random).unwrap();
+        self.cluster.run_for(Duration::from_millis(*duration_ms));
+        if !self.cluster.get_status(PRIMARY).followers.is_empty() {
+            self.backups
+                .push(self.cluster.machines[PRIMARY].disk.clone_disk());
+        }
+    }
+
+    fn is_movable(&self, index: usize) -> bool {
+        let status = self.cluster.get_status(index);
+        let is_voter = (status.membership)
+            .is_some_and(|membership| membership.find_voter(status.node_id).is_some());
+        !self.has_synchronous_commits || (is_voter && !self.has_removals)
+    }
+
+    fn submit_command(&self, command: AdminCommand) {
+        drop(self.cluster.get_node(PRIMARY).submit_command(command));
+    }
+
+    fn exchange_command_lines(&mut self, index: usize, other: usize) {
+        self.cluster.crash_node(index);
+        self.cluster.crash_node(other);
+        if let Ok([left, right]) = self.cluster.machines.get_disjoint_mut([index, other]) {
+            std::mem::swap(&mut left.options, &mut right.options);
+        }
+    }
+
+    /// Returns the last commit that a read on the node at `index` shows.
+    fn find_last_commit(&self, index: usize) -> Option<usize> {
+        let node = self.cluster.machines[index].state.as_ref()?;
+        let view = node.get_readable().ok()?.get_view();
+        let table = view.get_schema().list_tables().next()?.id;
+        (0..self.commit_count).rfind(|commit| {
+            view.get(table, commit.to_string().as_bytes(), IoMode::Blocking)
+                .unwrap()
+                .is_some()
+        })
+    }
+}
+
+/// Checks that no primary lacks a commit that a follower has shown, in whichever order they return.
+fn check_rollback(seed: u64) {
+    let cluster = create_cluster(1, 0);
+    let mut history = History {
+        backups: vec![cluster.machines[PRIMARY].disk.clone_disk()],
+        cluster,
+        random: StdRng::seed_from_u64(seed),
+        commit_count: 0,
+        has_removals: seed % 3 != 1,
+        has_synchronous_commits: seed % 3 != 2,
+        movable_indexes: BTreeSet::new(),
+    };
+    let mut shown_commit = None;
+    for _ in 0..history.random.random_range(4..24) {
+        history.run_step();
+        for index in 1..history.cluster.machines.len() {
+            let commit = history.find_last_commit(index);
+            if commit.is_some() && history.is_movable(index) {
+                history.movable_indexes.insert(index);
+            }
+            shown_commit = shown_commit.max(commit);
+        }
+    }
+    let mut indexes: Vec<usize> = (1..history.cluster.machines.len()).collect();
+    indexes.shuffle(&mut history.random);
+    indexes
+        .iter()
+        .for_each(|&index| history.cluster.crash_node(index));
+    let backup = history
+        .backups
+        .choose(&mut history.random)
+        .unwrap()
+        .clone_disk();
+    history.cluster.restart_node(PRIMARY, Some(backup));
+    for index in indexes {
+        history.cluster.run_for(Duration::from_secs(2));
+        if history.cluster.get_node(PRIMARY).get_writable().is_ok() {
+            assert!(history.find_last_commit(PRIMARY) >= shown_commit);
+        }
+        history.cluster.start_node(index).unwrap();
+    }
+    let primary = history.cluster.wait_for_primary();
+    assert!(history.find_last_commit(primary) >= shown_commit);
+}
+
+#[test]
+fn rollback_after_random_changes_of_the_followers_loses_no_commit() {
+    let seed_count =
+        std::env::var("WAYBILL_SEED_COUNT").map_or(300, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed={seed}");
+        check_rollback(seed);
+    }
+}
