@@ -90,6 +90,15 @@ impl Client {
         }
     }
 
+    /// Returns a client of the same session that opens its own connections, so that a node
+    /// executes its requests in parallel with those of this one.
+    pub fn clone_without_connections(&self) -> Self {
+        Self {
+            router: Arc::new(self.router.clone_without_connections()),
+            ..self.clone()
+        }
+    }
+
     /// Returns the highest LSN that this session has seen.
     pub fn get_session_lsn(&self) -> Lsn {
         self.session_lsn.load(Ordering::Relaxed)

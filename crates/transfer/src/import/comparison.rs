@@ -3,12 +3,16 @@
 use std::fmt;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use waybill_client::{Client, ColumnValue, Columns, ErrorCode, Lsn, Query, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::notation::{format_text, quote_excerpt};
 
 const MAX_READ_ROW_COUNT: usize = 1024;
+const CONNECTION_COUNT: usize = 4;
+/// Fewer rows take less time than a further request.
+const MIN_SHARE_ROW_COUNT: usize = 32;
 
 /// A row of a file, reduced to what a comparison needs.
 pub struct RowDigest {
@@ -68,15 +72,45 @@ impl fmt::Display for Difference {
     }
 }
 
-impl Difference {
-    /// Returns the first row of `digests` that is absent from `table` or, unless
-    /// `is_update_allowed`, has other values there.
-    pub async fn find(
+pub struct Comparer {
+    /// A node executes the reads of one connection in order, so each of these has its own.
+    clients: [Client; CONNECTION_COUNT],
+    /// Whether a row with other values counts as present.
+    is_update_allowed: bool,
+}
+
+impl Comparer {
+    pub fn new(client: &Client, is_update_allowed: bool) -> Self {
+        Self {
+            clients: std::array::from_fn(|_| client.clone_without_connections()),
+            is_update_allowed,
+        }
+    }
+
+    /// Returns the first row of `digests` that `table` does not hold.
+    pub async fn find_difference(
+        &self,
+        table: &str,
+        digests: &[RowDigest],
+    ) -> Result<Option<Difference>> {
+        let shares = digests.chunks(
+            digests
+                .len()
+                .div_ceil(CONNECTION_COUNT)
+                .max(MIN_SHARE_ROW_COUNT),
+        );
+        let searches = shares
+            .zip(&self.clients)
+            .map(|(share, client)| self.search_share(client, table, share));
+        Ok(try_join_all(searches).await?.into_iter().flatten().next())
+    }
+
+    async fn search_share(
+        &self,
         client: &Client,
         table: &str,
         mut digests: &[RowDigest],
-        is_update_allowed: bool,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Option<Difference>> {
         let mut limit = MAX_READ_ROW_COUNT;
         while !digests.is_empty() {
             let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
@@ -92,12 +126,12 @@ impl Difference {
             for (digest, rows) in chunk.iter().zip(&reply.results) {
                 let state = match rows.first() {
                     None => "is now absent from",
-                    Some(row) if is_update_allowed || digest.has_columns_of(row) => continue,
+                    Some(row) if self.is_update_allowed || digest.has_columns_of(row) => continue,
                     Some(_) => "now has other values in",
                 };
                 let key = quote_excerpt(&format_text(&digest.key));
                 let line = digest.line;
-                return Ok(Some(Self {
+                return Ok(Some(Difference {
                     lsn: reply.lsn,
                     description: format!("the row {key} of line {line} {state} table {table}"),
                 }));

@@ -4,9 +4,10 @@ use std::io::Read;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::blocks::{BLOCK_BYTES, Block, encode_blocks};
 use super::csv_records::{Record, RecordReader};
 use super::decode_text;
-use super::encoder::{RowEncoder, describe_location};
+use super::encoder::{EncodedRows, RowEncoder, describe_location};
 use super::fields::{Field, FieldMatcher, is_same_name};
 use super::options::{ImportOptions, Quoting};
 use crate::notation::{
@@ -19,9 +20,16 @@ const DELIMITERS: [u8; 4] = *b"|\t;,";
 const PLAIN_DELIMITERS: [u8; 2] = *b"|\t";
 /// A disk sector that a crashed or incomplete copy has not written.
 const UNWRITTEN_SECTOR: [u8; 512] = [0; 512];
+/// Keeps occasional large rows from enlarging every buffer of a block.
+const MAX_REUSED_RECORD_BYTES: usize = 4 << 10;
 
 /// Reads all rows of `input`, which starts with `sample`.
-pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> Result<()> {
+pub fn read_rows(
+    input: impl Read + Send,
+    sample: &[u8],
+    encoder: &RowEncoder,
+    consume_rows: impl FnMut(EncodedRows) -> Result<()>,
+) -> Result<()> {
     let options = encoder.options;
     let is_quoting_enabled = options.quoting != Some(Quoting::None);
     let delimiter = choose_delimiter(sample, &encoder.matcher, is_quoting_enabled);
@@ -33,24 +41,82 @@ pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> R
     check_termination(&header, options)?;
     // A header such as `key, status` shows that the spaces belong to the delimiter.
     let is_padded = names.len() > 1 && names[1..].iter().all(|name| name.starts_with(' '));
-    let is_trimmed = is_padded || options.trim;
-    // A quoted header shows that the file's writer quotes cells without need.
-    let is_quoting_uncertain = options.quoting.is_none()
-        && PLAIN_DELIMITERS.contains(&delimiter)
-        && header.quoted_indexes.is_empty();
+    let layout = Layout {
+        fields,
+        delimiter,
+        is_trimmed: is_padded || options.trim,
+        // A quoted header shows that the file's writer quotes cells without need.
+        is_quoting_uncertain: options.quoting.is_none()
+            && PLAIN_DELIMITERS.contains(&delimiter)
+            && header.quoted_indexes.is_empty(),
+    };
+    let create_block = || RecordBlock {
+        layout: &layout,
+        records: Vec::new(),
+        record_count: 0,
+    };
+    encode_blocks(reader, create_block, encoder, consume_rows)
+}
 
-    let mut record = Record::default();
-    while reader.read_record(&mut record)? {
-        check_nul_runs(&record, options)?;
-        check_quotes(&record, &fields)?;
-        check_termination(&record, options)?;
-        check_cells(&record, &names, &fields)?;
-        if is_quoting_uncertain {
-            check_quotes_are_syntax(&record, &fields, delimiter, options)?;
+/// What the header says about the rows.
+struct Layout {
+    fields: Vec<Field>,
+    delimiter: u8,
+    is_trimmed: bool,
+    is_quoting_uncertain: bool,
+}
+
+struct RecordBlock<'a> {
+    layout: &'a Layout,
+    /// Those after `record_count` are kept for their buffers.
+    records: Vec<Record>,
+    record_count: usize,
+}
+
+impl<R: Read> Block<RecordReader<R>> for RecordBlock<'_> {
+    fn read_rows(&mut self, reader: &mut RecordReader<R>) -> Result<bool> {
+        self.records
+            .retain(|record| record.cells.as_slice().len() <= MAX_REUSED_RECORD_BYTES);
+        self.record_count = 0;
+        let mut length = 0;
+        while length < BLOCK_BYTES {
+            if self.record_count == self.records.len() {
+                self.records.push(Record::default());
+            }
+            let record = &mut self.records[self.record_count];
+            if !reader.read_record(record)? {
+                return Ok(false);
+            }
+            length += record.cells.as_slice().len() + record.cells.len() * size_of::<usize>();
+            self.record_count += 1;
         }
-        encoder.add_row(record.line, &fields, |index| {
+        Ok(true)
+    }
+
+    fn encode_rows(&mut self, encoder: &RowEncoder, output: &mut EncodedRows) -> Result<()> {
+        let mut records = self.records[..self.record_count].iter();
+        records.try_for_each(|record| self.layout.encode_record(record, encoder, output))
+    }
+}
+
+impl Layout {
+    fn encode_record(
+        &self,
+        record: &Record,
+        encoder: &RowEncoder,
+        output: &mut EncodedRows,
+    ) -> Result<()> {
+        let (fields, options) = (&self.fields, encoder.options);
+        check_nul_runs(record, options)?;
+        check_quotes(record, fields)?;
+        check_termination(record, options)?;
+        check_cells(record, fields)?;
+        if self.is_quoting_uncertain {
+            check_quotes_are_syntax(record, fields, self.delimiter, options)?;
+        }
+        encoder.add_row(output, record.line, fields, |index| {
             let mut cell = decode_text(record.cells.get(index).unwrap_or_default())?;
-            if is_trimmed {
+            if self.is_trimmed {
                 ensure!(
                     !cell.starts_with(' ') || !cell.trim_start().starts_with('"'),
                     "a space precedes the opening quote; remove it"
@@ -71,9 +137,8 @@ pub fn read_rows(input: impl Read, sample: &[u8], encoder: &mut RowEncoder) -> R
                  and fill it from the original, or pass --verbatim if it is the intended text"
             );
             Ok((!cell.is_empty()).then(|| unescape_cell(cell)))
-        })?;
+        })
     }
-    Ok(())
 }
 
 /// The cells before and after an unwritten range of the file can form a valid row.
@@ -185,7 +250,7 @@ fn check_quotes(record: &Record, fields: &[Field]) -> Result<()> {
 }
 
 /// Only empty cells beyond the last named field may be added or left out.
-fn check_cells(record: &Record, names: &[&str], fields: &[Field]) -> Result<()> {
+fn check_cells(record: &Record, fields: &[Field]) -> Result<()> {
     let (cell_count, field_count) = (record.cells.len(), fields.len());
     let is_needed = |index: &usize| match fields.get(*index) {
         Some(field) => !field.name.is_empty(),
@@ -197,7 +262,7 @@ fn check_cells(record: &Record, names: &[&str], fields: &[Field]) -> Result<()> 
         bail!("{location}: the row has {cell_count} cells, but the header has {field_count}");
     }
     ensure!(
-        !is_header(record, names),
+        !is_header(record, fields),
         "line {}: the row repeats the header; remove it",
         record.line
     );
@@ -205,7 +270,8 @@ fn check_cells(record: &Record, names: &[&str], fields: &[Field]) -> Result<()> 
 }
 
 /// Concatenated files repeat their header, perhaps with a byte order mark or in another spelling.
-fn is_header(record: &Record, names: &[&str]) -> bool {
-    let mut pairs = record.cells.iter().zip(names);
-    pairs.all(|(cell, name)| str::from_utf8(cell).is_ok_and(|cell| is_same_name(cell, name)))
+fn is_header(record: &Record, fields: &[Field]) -> bool {
+    let mut pairs = record.cells.iter().zip(fields);
+    pairs
+        .all(|(cell, field)| str::from_utf8(cell).is_ok_and(|cell| is_same_name(cell, &field.name)))
 }

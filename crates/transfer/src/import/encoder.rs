@@ -18,9 +18,9 @@ use super::options::IfExists;
 use crate::job::Job;
 use crate::notation::{is_invisible, parse_bytes, parse_integer, parse_key, quote_excerpt};
 
-/// The client's part size, so that each batch is sent as one part.
+/// The client's part size. It never splits a batch.
 const BATCH_BYTES: usize = 256 << 10;
-/// The low bits of an entry of `RowEncoder::key_hashes`, which hold the line number.
+/// The low bits of an entry of `EncodedRows::key_hashes`, which hold the line number.
 const LINE_MASK: u128 = (1 << 40) - 1;
 
 /// The values of one row. Those of most tables need no allocation.
@@ -34,17 +34,29 @@ pub struct Batch {
     pub digests: Vec<RowDigest>,
 }
 
+/// The result of encoding consecutive rows.
+#[derive(Default)]
+pub struct EncodedRows {
+    pub batches: Vec<Batch>,
+    /// An 88-bit hash of each key above its line number, unless duplicates are allowed. Among a
+    /// billion keys a collision, which refuses the file, has a probability of 2e-9.
+    pub key_hashes: Vec<u128>,
+}
+
+impl EncodedRows {
+    fn get_open_batch(&mut self) -> &mut Batch {
+        if (self.batches.last()).is_none_or(|batch| batch.operations.get_length() >= BATCH_BYTES) {
+            self.batches.push(Batch::default());
+        }
+        self.batches.last_mut().expect("a batch is open")
+    }
+}
+
 pub struct RowEncoder<'a> {
     job: &'a Job,
     is_comparing: &'a AtomicBool,
     pub options: &'a ImportOptions,
     pub matcher: FieldMatcher<'a>,
-    send_batch: &'a mut dyn FnMut(Batch) -> Result<()>,
-    batch: Batch,
-    row_count: u64,
-    /// An 88-bit hash of each key above its line number, unless duplicates are allowed. Among a
-    /// billion keys a collision, which refuses the file, has a probability of 2e-9.
-    key_hashes: Vec<u128>,
 }
 
 enum Value<'a> {
@@ -61,28 +73,20 @@ struct ParsedRow<'a> {
 }
 
 impl<'a> RowEncoder<'a> {
-    pub fn new(
-        job: &'a Job,
-        options: &'a ImportOptions,
-        is_comparing: &'a AtomicBool,
-        send_batch: &'a mut dyn FnMut(Batch) -> Result<()>,
-    ) -> Self {
+    pub fn new(job: &'a Job, options: &'a ImportOptions, is_comparing: &'a AtomicBool) -> Self {
         Self {
             job,
             is_comparing,
             options,
             matcher: FieldMatcher::new(job, options),
-            send_batch,
-            batch: Batch::default(),
-            row_count: 0,
-            key_hashes: Vec::new(),
         }
     }
 
     /// Adds the row that starts at `line`. `get_text` returns the value of the field at an index,
     /// or `None` for null; it is not called for an ignored field.
     pub fn add_row<'text>(
-        &mut self,
+        &self,
+        output: &mut EncodedRows,
         line: u64,
         fields: &[Field],
         get_text: impl Fn(usize) -> Result<Option<&'text str>>,
@@ -119,7 +123,8 @@ impl<'a> RowEncoder<'a> {
             ),
             key.len()
         );
-        let (operations, table) = (&mut self.batch.operations, &self.job.table.name);
+        let batch = output.get_open_batch();
+        let (operations, table) = (&mut batch.operations, &self.job.table.name);
         match self.options.if_exists {
             IfExists::Replace => operations.put(table, &key, &columns),
             IfExists::Merge => operations.merge(table, &key, &columns, &row.null_columns),
@@ -135,32 +140,12 @@ impl<'a> RowEncoder<'a> {
                         .chain(row.null_columns),
                 );
             }
-            self.batch.digests.push(digest);
+            batch.digests.push(digest);
         }
-        self.row_count += 1;
         if !self.options.allow_duplicate_keys {
-            (self.key_hashes).push(xxh3_128(&key) & !LINE_MASK | u128::from(line));
-        }
-        if self.batch.operations.get_length() >= BATCH_BYTES {
-            (self.send_batch)(std::mem::take(&mut self.batch))?;
+            (output.key_hashes).push(xxh3_128(&key) & !LINE_MASK | u128::from(line));
         }
         Ok(())
-    }
-
-    /// Sends the last batch, checks for duplicate keys and returns the number of rows.
-    pub fn finish(mut self) -> Result<u64> {
-        (self.send_batch)(self.batch)?;
-        self.key_hashes.sort_unstable();
-        let duplicates = (self.key_hashes.array_windows())
-            .filter(|[first, second]| first ^ second <= LINE_MASK)
-            .map(|[first, second]| (second & LINE_MASK, first & LINE_MASK));
-        if let Some((line, first_line)) = duplicates.min() {
-            bail!(
-                "line {line}: the key equals that of line {first_line}; --allow-duplicate-keys \
-                 lets the last row win"
-            );
-        }
-        Ok(self.row_count)
     }
 
     fn add_value<'row>(
@@ -233,6 +218,21 @@ impl<'a> RowEncoder<'a> {
         row.columns.push((name, value));
         Ok(())
     }
+}
+
+/// Fails if the `EncodedRows::key_hashes` of a whole file hold a key twice.
+pub fn check_duplicate_keys(mut key_hashes: Vec<u128>) -> Result<()> {
+    key_hashes.sort_unstable();
+    let duplicates = (key_hashes.array_windows())
+        .filter(|[first, second]| first ^ second <= LINE_MASK)
+        .map(|[first, second]| (second & LINE_MASK, first & LINE_MASK));
+    if let Some((line, first_line)) = duplicates.min() {
+        bail!(
+            "line {line}: the key equals that of line {first_line}; --allow-duplicate-keys \
+             lets the last row win"
+        );
+    }
+    Ok(())
 }
 
 /// Names the field at `index` of the row at `line`.

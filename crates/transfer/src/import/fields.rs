@@ -1,5 +1,7 @@
 //! Matches the field names of a file with the key and the columns of a table.
 
+use std::collections::HashMap;
+
 use anyhow::{Result, bail, ensure};
 use waybill_client::TableDefinition;
 
@@ -28,6 +30,7 @@ pub struct FieldMatcher<'a> {
     job: &'a Job,
     table: &'a TableDefinition,
     options: &'a ImportOptions,
+    index_by_column: HashMap<&'a str, usize>,
     /// [`normalize_name`] of each column.
     normalized_columns: Vec<String>,
 }
@@ -57,6 +60,7 @@ impl<'a> FieldMatcher<'a> {
             table,
             options,
             job,
+            index_by_column: columns.clone().map(|(name, _)| &**name).zip(0..).collect(),
             normalized_columns: columns.map(|(name, _)| normalize_name(name)).collect(),
         }
     }
@@ -142,7 +146,7 @@ impl<'a> FieldMatcher<'a> {
     }
 
     fn find_exact_column(&self, name: &str) -> Option<usize> {
-        (self.table.columns.iter()).position(|(column, _)| column == name.trim())
+        self.index_by_column.get(name.trim()).copied()
     }
 
     fn find_column(&self, name: &str) -> Result<Option<usize>> {

@@ -1,5 +1,6 @@
-//! Loads files in one transaction. One thread parses and encodes while the caller's task sends.
+//! Loads files in one transaction. Other threads parse and encode while the caller's task sends.
 
+mod blocks;
 mod comparison;
 mod csv_records;
 mod csv_rows;
@@ -22,7 +23,7 @@ use anyhow::{Context, Result, bail};
 use tokio::time::timeout;
 use waybill_client::{Client, ErrorCode, Import, Lsn};
 
-use self::comparison::Difference;
+use self::comparison::{Comparer, Difference};
 use self::options::IfExists;
 pub use self::options::ImportOptions;
 use self::reader::{BatchReader, InputSummary, SharedState};
@@ -133,6 +134,7 @@ impl ImportRun<'_> {
         // A run id asks for exactly one application, whatever is written to the rows afterwards.
         let is_update_allowed =
             self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip;
+        let comparer = Comparer::new(self.client, is_update_allowed);
         let mut difference = None;
         while let Some((job_index, batch)) = reader.receive_batch().await {
             if let Some(import) = &mut import {
@@ -140,8 +142,7 @@ impl ImportRun<'_> {
             }
             if state.is_comparing.load(Ordering::Relaxed) {
                 let table = &self.jobs[job_index].table.name;
-                difference =
-                    Difference::find(self.client, table, &batch.digests, is_update_allowed).await?;
+                difference = comparer.find_difference(table, &batch.digests).await?;
                 (state.is_comparing).store(difference.is_none(), Ordering::Relaxed);
             }
             (self.report_progress)(state.byte_count.load(Ordering::Relaxed), total_length);

@@ -1,4 +1,4 @@
-//! Turns the inputs of an import into batches of operations, on a thread of its own.
+//! Turns the inputs of an import into batches of operations, on threads of its own.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tokio::sync::{mpsc, oneshot};
 
-use super::encoder::{Batch, RowEncoder};
+use super::encoder::{Batch, EncodedRows, RowEncoder, check_duplicate_keys};
 use super::source::Source;
 use super::{ImportOptions, csv_rows, json_rows};
 use crate::Format;
@@ -104,7 +104,7 @@ fn read_inputs(
 
 /// Passes the rows of `input` to `send_batch`, and returns their number.
 pub fn encode_rows(
-    input: impl Read,
+    input: impl Read + Send,
     job: &Job,
     options: &ImportOptions,
     is_comparing: &AtomicBool,
@@ -127,13 +127,21 @@ pub fn encode_rows(
         None => matches!(sample.trim_ascii_start(), [b'{' | b'[', ..]),
     };
     let text = io::Cursor::new(&sample).chain(text);
-    let mut encoder = RowEncoder::new(job, options, is_comparing, &mut send_batch);
+    let encoder = RowEncoder::new(job, options, is_comparing);
+    let (mut row_count, mut key_hashes) = (0, Vec::new());
+    let consume_rows = |rows: EncodedRows| {
+        key_hashes.extend(rows.key_hashes);
+        rows.batches.into_iter().try_for_each(|batch| {
+            row_count += batch.operations.get_operation_count() as u64;
+            send_batch(batch)
+        })
+    };
     if is_json {
-        json_rows::read_rows(text, &mut encoder)?;
+        json_rows::read_rows(text, &encoder, consume_rows)?;
     } else {
-        csv_rows::read_rows(text, &sample, &mut encoder)?;
+        csv_rows::read_rows(text, &sample, &encoder, consume_rows)?;
     }
-    let row_count = encoder.finish()?;
+    check_duplicate_keys(key_hashes)?;
     // Without a header, nothing tells an empty table from the output of a program that failed.
     ensure!(
         row_count > 0 || !is_json || options.expect_rows.is_some(),

@@ -387,3 +387,28 @@ fn refuses_a_zeroed_sector_that_joins_two_rows() {
     encode(&COLUMNS, file.as_bytes(), "--allow-nul-runs").unwrap();
     encode(&COLUMNS, create_file(511).as_bytes(), "").unwrap();
 }
+
+#[test]
+fn rows_of_many_blocks_keep_their_order_and_the_first_error_is_reported() {
+    const ROW_COUNT: i64 = 60_000;
+    let columns = [("n", Int)];
+    let mut expected = Transaction::new();
+    let (mut csv, mut json) = ("key,n\n".to_owned(), "\n".to_owned());
+    for index in 0..ROW_COUNT {
+        expected.put("t", format!("k{index}"), &[("n", index.into())]);
+        csv += &format!("k{index},\"{index}\"\n");
+        json += &format!("{{\"key\":\"k{index}\",\"n\":\"{index}\"}}\n");
+    }
+    for file in [csv, json] {
+        assert!(encode(&columns, file.as_bytes(), "").unwrap() == expected);
+        let duplicate = file.replace("k59999", "k7");
+        assert_refused(
+            &columns,
+            duplicate.as_bytes(),
+            "line 60001: the key equals that of line 9;",
+        );
+        let (valid, rest) = file.split_at(file.find("k30000").unwrap());
+        let invalid = valid.to_owned() + &rest.replace("0\"", "x\"");
+        assert_refused(&columns, invalid.as_bytes(), "line 30002, column 2");
+    }
+}
