@@ -3,13 +3,14 @@
 Usage: features.py [--scenarios REGEX] [--rounds N] [--serve-options TEXT] NAME=BINARY ...
 
 Each scenario runs on a new primary with one follower, alternately for each binary. A cell of the
-result is the median of the wall time, the CPU time of the client and that of the nodes, in seconds.
+result has the seconds of each run, and the median CPU seconds of the client and of the nodes.
 It needs the environment that `scripts/test-clients.sh` creates: run it with
 `target/python/bin/python`.
 """
 
 import argparse
 import csv
+import dataclasses
 import filecmp
 import functools
 import gzip
@@ -30,6 +31,8 @@ from pathlib import Path
 import hiredis
 import redis
 from run import get_cpu_time
+
+from waybill import Client, Get, Scan, Table, Transaction
 
 WORDS = [f"{a}{b}{c}" for a in "bdfgklmnprst" for b in ("an", "el", "ou") for c in ("", "ter", "s")]
 READY_TIMEOUT_S = 120
@@ -59,7 +62,8 @@ class Cluster:
             try:
                 return self.connections[index].execute_command("TABLE.LIST")
             except redis.RedisError:
-                assert time.monotonic() < deadline and self.processes[index].poll() is None
+                assert time.monotonic() < deadline
+                assert self.processes[index].poll() is None
                 time.sleep(0.01)
 
     def kill_node(self, index):
@@ -327,12 +331,43 @@ def run_small_inputs(cluster):
     measure_maintenance(cluster)
 
 
+def run_python_client(shape, row_count, cluster):
+    rows = generate_rows(shape)[:row_count]
+    fields = [(f"column_{index}", type(value)) for index, value in enumerate(rows[0][1:])]
+    row_type = dataclasses.make_dataclass("Value", fields)
+    table, values = Table("t", row_type), {row[0].encode(): row_type(*row[1:]) for row in rows}
+    keys = list(values)[:10_000]
+    with Client(cluster.addresses[:2]) as client:
+        lsn = client.create_table(table)
+        with cluster.measure_step("import"), client.begin_import() as upload:
+            for key, value in values.items():
+                upload.put(table, key, value)
+            upload.commit()
+        with cluster.measure_step("scan"), client.open_snapshot() as snapshot:
+            scanned = snapshot.scan_all(Scan(table, limit=1000))
+            assert sum(values[row.key] == row.value for row in scanned) == row_count
+        with cluster.measure_step("feed"):
+            feed, change_count = client.open_feed(lsn), 0
+            while change_count < row_count:
+                change_count += sum(len(part.changes) for part in feed.read_page())
+        with cluster.measure_step("10,000 gets"):
+            assert all(client.get(table, key).value == values[key] for key in keys)
+        with cluster.measure_step("10,000 gets in one read"):
+            queries = [Get(table, key) for key in keys]
+            reply = client.read(*queries)
+            assert all(reply[query].value == values[query.key] for query in queries)
+        with cluster.measure_step("10,000 pipelined commits"):
+            client.commit_many(Transaction().put(table, key, values[key]) for key in keys)
+
+
 SHAPES = "sorted", "reversed", "uuid", "composite", "tiny", "wide", "sparse", "large"
 SCENARIOS = {shape: functools.partial(run_shape, shape) for shape in SHAPES} | {
     "patches": run_patches,
     "deletes": run_deletes,
     "queue": run_queue,
     "small": run_small_inputs,
+    "python-narrow": functools.partial(run_python_client, "composite", 500_000),
+    "python-wide": functools.partial(run_python_client, "wide", 30_000),
 }
 
 

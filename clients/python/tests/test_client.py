@@ -2,7 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import timedelta
 
 import pytest
@@ -63,6 +63,16 @@ def test_none_in_a_required_field_is_refused():
 
     with pytest.raises(TypeError, match="column status is TEXT, got None"):
         Transaction().put(Table("tracked", Tracked), "a", Tracked(None))
+
+
+def test_keyword_only_field_before_a_positional_one_is_decoded():
+    @dataclass
+    class Route:
+        origin: str = field(kw_only=True)
+        destination: str
+
+    row = Table("routes", Route).decode_row((b"a", 1, {b"origin": b"x", b"destination": b"y"}))
+    assert row.value == Route("y", origin="x")
 
 
 def test_key_of_another_type_is_refused(shipments):

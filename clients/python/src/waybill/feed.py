@@ -39,9 +39,13 @@ class _WholeRow:
 class Put(_WholeRow):
     """Creates or replaces a row."""
 
+    __slots__ = ()
+
 
 class PutIfAbsent(_WholeRow):
     """Creates a row. An existing row stays as it is, with its version."""
+
+    __slots__ = ()
 
 
 @dataclass(slots=True)

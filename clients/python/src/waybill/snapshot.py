@@ -41,10 +41,7 @@ class Snapshot:
         """Runs `queries` on the snapshot."""
         if not queries:
             return ReadReply(queries, (self.lsn, []))
-        request = encode_command((b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)))
-        reply = self._router.execute_on_node(self._node, request)
-        self._schemas.check_queries(queries, self._node)
-        return ReadReply(queries, reply)
+        return ReadReply(queries, self._execute_read(*queries))
 
     def scan_all(self, scan: Scan[T]) -> Iterator[Row[T]]:
         """Yields all rows in the range of `scan`, which it fetches in pages of `scan.limit`.
@@ -53,19 +50,27 @@ class Snapshot:
         """
         while True:
             try:
-                page = self.read(scan)[scan]
+                _, [page] = self._execute_read(scan)
             except ServerError as error:
                 if REPLY_LIMIT_MESSAGE not in str(error) or scan.limit == 1:
                     raise
                 scan = replace(scan, limit=max(1, scan.limit // 4))
                 continue
-            yield from page
+            # Rows that are decoded one at a time do not trigger the garbage collector.
+            yield from map(scan.table.decode_row, page)
             if len(page) < scan.limit or not page:
                 return
-            scan = scan.continue_after(page[-1].key)
+            last_key, _, _ = page[-1]
+            scan = scan.continue_after(last_key)
 
     def close(self) -> None:
         """Releases the snapshot. If that fails, the node releases it after its timeout."""
         with suppress(WaybillError):
             request = encode_command((b"SNAPSHOT.CLOSE", self._id))
             self._router.finish_exchange(self._router.start_on_node(self._node, request))
+
+    def _execute_read(self, *queries: Query[Any]) -> Any:
+        request = encode_command((b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)))
+        reply = self._router.execute_on_node(self._node, request)
+        self._schemas.check_queries(queries, self._node)
+        return reply

@@ -1,6 +1,7 @@
 """Tables whose rows are dataclass instances."""
 
 import dataclasses
+import inspect
 import operator
 import types
 import typing
@@ -53,6 +54,19 @@ class _Column:
         self.keyword, self.encode, self.decode = _COLUMN_TYPES[value_types[0]]
 
 
+def _build_positional_constructor(row_type: type[T], names: list[str]) -> Callable[..., T]:
+    """Returns a function of the values of the fields `names`, in that order.
+
+    Python matches keyword arguments in quadratic time, so they are used only if necessary.
+    """
+    parameters = list(inspect.signature(row_type).parameters.values())
+    if [parameter.name for parameter in parameters] == names and all(
+        parameter.kind == parameter.POSITIONAL_OR_KEYWORD for parameter in parameters
+    ):
+        return row_type
+    return lambda *values: row_type(**dict(zip(names, values, strict=True)))
+
+
 @dataclass(frozen=True, slots=True)
 class Row(Generic[T]):
     """A row that was read."""
@@ -94,6 +108,16 @@ class Table(Generic[T]):
         self._columns = {
             field.name: _Column(field.name, annotations[field.name]) for field in fields
         }
+        # Tuples, because the loops over them take most of the time of an import or a scan.
+        columns = self._columns.items()
+        self._encoders = [
+            (name, column.encoded_name, column.encode, column.is_optional)
+            for name, column in columns
+        ]
+        self._decoders = [
+            (column.encoded_name, column.decode, column.is_optional) for _, column in columns
+        ]
+        self._create_value = _build_positional_constructor(row_type, list(self._columns))
         self.column_names = {column.encoded_name for column in self._columns.values()}
         self.optional_columns = frozenset(
             column.encoded_name for column in self._columns.values() if column.is_optional
@@ -113,12 +137,10 @@ class Table(Generic[T]):
         return [self.encoded_name, name.encode(), self._get_column(name).keyword]
 
     def encode_value(self, name: str, value: Value) -> bytes:
-        column = self._get_column(name)
         try:
-            return column.encode(value)
+            return self._get_column(name).encode(value)
         except TypeError:
-            expected = column.keyword.decode()
-            raise TypeError(f"column {name} is {expected}, got {value!r:.60}") from None
+            raise self._reject_value(name, value) from None
 
     def encode_columns(self, values: Iterable[tuple[str, Value]]) -> list[bytes]:
         """Returns the number of pairs, followed by each column's name and value."""
@@ -129,31 +151,41 @@ class Table(Generic[T]):
         return arguments
 
     def encode_row(self, row: T) -> list[bytes]:
-        # `None` in a required field is refused, because no read could decode that row.
-        return self.encode_columns(
-            [
-                (name, value)
-                for name, column in self._columns.items()
-                if (value := getattr(row, name)) is not None or not column.is_optional
-            ]
-        )
+        arguments = [b""]
+        for name, encoded_name, encode, is_optional in self._encoders:
+            # `None` in a required field is refused, because no read could decode that row.
+            if (value := getattr(row, name)) is not None or not is_optional:
+                try:
+                    arguments += (encoded_name, encode(value))
+                except TypeError:
+                    raise self._reject_value(name, value) from None
+        arguments[0] = b"%d" % (len(arguments) // 2)
+        return arguments
 
     def decode_row(self, reply: Any) -> Row[T]:
         key, version, stored = reply
-        values = {}
-        for name, column in self._columns.items():
-            value = stored.get(column.encoded_name)
+        values: list[Value | None] = []
+        null_count = 0
+        for name, decode, is_optional in self._decoders:
             try:
-                if value is None and not column.is_optional:
+                if (value := stored.get(name)) is not None:
+                    values.append(decode(value))
+                elif is_optional:
+                    values.append(None)
+                    null_count += 1
+                else:
                     raise ValueError("it is null, and the field does not allow None")
-                values[name] = None if value is None else column.decode(value)
             except ValueError as error:
-                location = f"column {name} of row {key!r} in table {self.name}"
+                location = f"column {name.decode()} of row {key!r} in table {self.name}"
                 raise ColumnTypeError(f"cannot convert {location}: {error}") from None
-        if not stored.keys() <= self.column_names:
+        if len(stored) > len(values) - null_count:
             version = VersionWithColumns(version)
             version.columns = stored
-        return Row(key, version, self._row_type(**values))
+        return Row(key, version, self._create_value(*values))
+
+    def _reject_value(self, name: str, value: object) -> TypeError:
+        expected = self._columns[name].keyword.decode()
+        return TypeError(f"column {name} is {expected}, got {value!r:.60}")
 
     def _get_column(self, name: str) -> _Column:
         if column := self._columns.get(name):
