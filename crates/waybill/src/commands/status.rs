@@ -90,8 +90,13 @@ fn format_row(node: &DiscoveredNode) -> [String; 9] {
     };
     let get_cell = |name| get_field(name).unwrap_or_else(|| "-".to_owned());
     let failure = node.info.as_ref().err().map(ToString::to_string);
-    let details = ["last_error", "progress", "problem0"];
-    let detail = failure.or_else(|| details.into_iter().find_map(get_field));
+    let cause = ["last_error", "progress"].into_iter().find_map(get_field);
+    let detail = failure.or(match (get_field("problem0"), cause) {
+        (Some(problem), Some(cause)) if !problem.contains(&cause) => {
+            Some(format!("{problem}; {cause}"))
+        }
+        (problem, cause) => cause.or(problem),
+    });
     [
         node.address.clone(),
         get_cell("role"),
