@@ -1,7 +1,8 @@
 //! Headless Chromium, controlled through `chromedriver`.
 
-use std::io::{BufRead, BufReader, Lines};
+use std::io::{self, BufRead, BufReader, Lines};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use rustix::process::{Pid, Signal, geteuid, kill_process_group};
@@ -11,35 +12,51 @@ use waybill_client::Connector;
 
 use super::{report_skip, send_http_request, wait_until};
 
+const MAX_START_COUNT: usize = 5;
+
+type Output = Lines<BufReader<ChildStdout>>;
+
 pub struct Browser {
     driver: Child,
     address: String,
     session_path: String,
-    _output: Lines<BufReader<ChildStdout>>,
+    _output: Output,
     _profile_directory: TempDir,
+}
+
+/// Returns the process, its output and its port. It chooses one port for both IPv6 and IPv4, and
+/// exits if another socket has that port in either.
+fn start_driver(profile_directory: &Path) -> io::Result<(Child, Output, String)> {
+    let mut lines = Vec::new();
+    for _ in 0..MAX_START_COUNT {
+        let mut driver = Command::new("chromedriver")
+            .arg("--port=0")
+            .env("TMPDIR", profile_directory)
+            .stdout(Stdio::piped())
+            .process_group(0)
+            .spawn()?;
+        let mut output = BufReader::new(driver.stdout.take().unwrap()).lines();
+        while let Some(Ok(line)) = output.next() {
+            if let Some((_, port)) = line.split_once("successfully on port ") {
+                return Ok((driver, output, port.trim_end_matches('.').to_owned()));
+            }
+            lines.push(line);
+        }
+        driver.wait().unwrap();
+    }
+    panic!("chromedriver exited {MAX_START_COUNT} times: {lines:#?}");
 }
 
 impl Browser {
     /// Returns `None`, and reports the test as skipped, if `chromedriver` is not installed.
     pub fn start() -> Option<Self> {
         let profile_directory = TempDir::new().unwrap();
-        let driver = Command::new("chromedriver")
-            .arg("--port=0")
-            .env("TMPDIR", profile_directory.path())
-            .stdout(Stdio::piped())
-            .process_group(0)
-            .spawn();
-        let mut driver = driver
+        let (driver, output, port) = start_driver(profile_directory.path())
             .inspect_err(|error| report_skip(format_args!("cannot run chromedriver: {error}")))
             .ok()?;
-        let mut output = BufReader::new(driver.stdout.take().unwrap()).lines();
-        let port = output.by_ref().map_while(Result::ok).find_map(|line| {
-            let (_, port) = line.split_once("successfully on port ")?;
-            Some(port.trim_end_matches('.').to_owned())
-        });
         let mut browser = Self {
             driver,
-            address: format!("127.0.0.1:{}", port.unwrap_or_default()),
+            address: format!("127.0.0.1:{port}"),
             session_path: "/session".to_owned(),
             _output: output,
             _profile_directory: profile_directory,
