@@ -107,8 +107,15 @@ impl NodeState {
         let record = self.get_record();
         let follower = &hello.follower;
         let reject = |reason: &str| Ok(Admission::Rejected(CloseReason::Transient(reason.into())));
-        if let Err(reason) = check_address(follower) {
+        if let Err(reason) =
+            (hello.descendants.iter().chain([follower])).try_for_each(check_address)
+        {
             return reject(&reason);
+        }
+        for peer in
+            (hello.descendants.iter()).filter(|peer| record.followers.contains(peer.node_id))
+        {
+            self.record_announcement(peer);
         }
         let is_clone = follower.node_id == record.node_id && hello.process.id != self.process.id;
         let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);

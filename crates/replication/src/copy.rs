@@ -129,6 +129,7 @@ impl CopyStream {
                 id: ProcessId(0),
                 is_trusted: false,
             },
+            descendants: Vec::new(),
             followers: FollowerSet::default(),
             follower: Peer {
                 node_id: NodeId(0),

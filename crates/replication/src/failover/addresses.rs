@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::voter::get_log_rank;
 use crate::protocol::{MemberState, Vote};
-use crate::{NodeId, NodeState, Peer};
+use crate::{NodeId, NodeState, Peer, Role};
 
 /// The new addresses of members, by node id.
 #[derive(Default)]
@@ -65,8 +65,9 @@ impl NodeState {
         let mut shared = self.shared.lock();
         shared.candidates.insert_votes(&record.votes);
         let candidates = shared.candidates.retain_after(log_term);
+        let is_primary = shared.is_resuming || record.role == Role::Primary;
         // A disk can be too old to name the followers of its primary as voters.
-        let followers = record.followers.peers.iter().filter(|_| shared.is_resuming);
+        let followers = record.followers.peers.iter().filter(|_| is_primary);
         let peers = voters.chain(&record.primary).chain(&candidates);
         peers.chain(followers).cloned().collect()
     }

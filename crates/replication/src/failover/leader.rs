@@ -215,7 +215,7 @@ impl Leader {
         let action = if self.tracker.is_none() || record.followers.unannounced_ids.is_empty() {
             Action::Describe
         } else {
-            addresses.extend((record.followers.peers.iter()).map(|peer| peer.address.clone()));
+            addresses.extend(self.node.list_addresses(record.followers.peers.clone()));
             Action::StoreFollowers(record.followers.clone())
         };
         survey.ask_nodes(now, action, addresses);

@@ -201,6 +201,9 @@ impl Survey {
 
     /// Returns `addresses` as a list, each with the error of its last call.
     pub fn describe_addresses(&self, addresses: &[&str]) -> String {
+        if addresses.is_empty() {
+            return "none".to_owned();
+        }
         let describe = |address: &&str| match self.errors.get(*address) {
             Some(error) => format!("{address} ({error})"),
             None => (*address).to_owned(),

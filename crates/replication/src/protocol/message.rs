@@ -120,6 +120,8 @@ pub struct Hello {
     pub follower: Peer,
     /// Its process.
     pub process: Process,
+    /// The nodes that stream through it. The upstream may be waiting for one that has moved.
+    pub descendants: Vec<Peer>,
     /// The last set that it has received from a primary.
     pub followers: FollowerSet,
     /// The follower's clock.

@@ -35,6 +35,7 @@ pub(crate) fn create_hello(
         max_protocol_version: *PROTOCOL_VERSIONS.end(),
         follower: node.get_peer(),
         process: node.process,
+        descendants: node.list_descendants(),
         followers: record.followers.clone(),
         sent_at: now.into(),
         history,

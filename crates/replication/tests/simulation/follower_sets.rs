@@ -249,11 +249,13 @@ fn empty_disk_of_the_only_follower_confirms_a_restart_but_no_copy() {
 
 #[test]
 fn leaf_that_has_moved_blocks_no_restart() {
-    let mut cluster = create_cluster(1, 0);
-    let leaf = cluster.add_follower(FOLLOWER);
-    set_address(&mut cluster, leaf, "moved");
-    cluster.restart_node(leaf, None);
-    cluster.run_for(ABSENCE_TIME);
-    cluster.restart_node(PRIMARY, None);
-    cluster.wait_for_state(PRIMARY, State::Serving);
+    for delay in [Duration::ZERO, ABSENCE_TIME] {
+        let mut cluster = create_cluster(1, 0);
+        let leaf = cluster.add_follower(FOLLOWER);
+        set_address(&mut cluster, leaf, "moved");
+        cluster.restart_node(leaf, None);
+        cluster.run_for(delay);
+        cluster.restart_node(PRIMARY, None);
+        cluster.wait_for_state(PRIMARY, State::Serving);
+    }
 }

@@ -363,6 +363,7 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
             id: ProcessId(9),
             is_trusted: false,
         },
+        descendants: Vec::new(),
         followers: FollowerSet::default(),
         sent_at: now.into(),
         history: None,

@@ -94,19 +94,23 @@ impl FaultInjector {
     /// joins it with the nodes that lack them too.
     fn run_rollback(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let disk = self.choose_snapshot(cluster, roles.target);
+        let initial_epoch_id = cluster.world.model.get_last_epoch_id();
         let (quorum, mut rest) = roles.split_at_commit_quorum();
         if roles.membership.is_synchronous() && cluster.world.random.random() {
             self.run_accompanying_faults(cluster)?;
-            // The target may now be an asynchronous primary, with commits that no follower holds.
-            if !roles.stays_synchronous(cluster) {
-                cluster.check_liveness()?;
-            }
         } else {
             cluster.split_network(&quorum, Duration::MAX);
             cluster.run_for_up_to(1500)?;
         }
         if roles.is_target_asynchronous_primary() && !cluster.drain_to_follower(roles, quorum[1])? {
             return Ok(());
+        }
+        // The target may have become an asynchronous primary, with commits that no follower holds.
+        let model = &cluster.world.model;
+        if !(roles.stays_synchronous(cluster) || roles.is_target_asynchronous_primary())
+            && model.get_last_epoch_id() != initial_epoch_id
+        {
+            cluster.check_liveness()?;
         }
         let name = match (roles.target == roles.primary, &roles.membership) {
             (true, membership) if membership.is_synchronous() => {

@@ -105,6 +105,10 @@ impl Model {
         boundary.map_or(0, |(lsn, _)| lsn + 1)
     }
 
+    pub fn get_last_epoch_id(&self) -> Option<u64> {
+        self.epochs.last().map(|epoch| epoch.id)
+    }
+
     pub fn contains_position(&self, position: LogPosition) -> bool {
         self.get_entry(position.lsn)
             .is_some_and(|entry| entry.position == position)
