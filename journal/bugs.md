@@ -493,3 +493,30 @@ explicitly. Test: `replaced_file_keeps_permissions_that_the_umask_would_remove`.
 - **Symptom:** the rolling restart ended in a later term in 17 of 96 runs on a busy machine.
 - **Causes:** a voter did not wait for a better one that was already a candidate, so the vote split. And a paused primary learned the term of a switchover from a survey before the ballot arrived, and then could not vote in it.
 - **Fix (8064964):** voters without a pre-vote count in the order of candidates, and a paused primary ignores the terms of followers. The test then failed in 1 of 120 runs, because another voter had rightly replaced the killed primary. It now allows that, and passed 120 of 120.
+
+## Clusters that stopped for good in the simulation
+
+The seeds are those of the build that showed them.
+
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| `old-disks` 5928, 1408 | A removed clone took the address of its destroyed original. A removed node never enrolled, and the status omitted replaced voters | It replaces that voter | `removed_follower_at_the_address_of_a_lost_voter_replaces_it` |
+| `old-disks` 6000689, 480 | An asynchronous voter moved behind a relay, so its new address was never logged. Its emptied disk then replaced nobody | The primary logs the addresses of leaves | `voter_that_moves_behind_a_relay_is_logged_at_its_new_address` |
+| `failover` 5632 | A copy from a time with k = 0 halted, while the election of its now synchronous cluster needed it | It steps down for a synchronous peer that is ahead | `asynchronous_copy_of_a_primary_that_became_synchronous_joins_the_election` |
+| `old-disks` 2513 | A primary was rolled back to before its first seed, and every upstream refused it as a cycle | It takes a new node id | `primary_that_is_rolled_back_to_before_its_first_seed_joins_the_election` |
+| `old-disks` 489, 3008, 3513 | The primary waited for a leaf at a previous address | A relay names its leaves in `Hello` | `leaf_that_has_moved_blocks_no_restart` |
+| `failover` 888 | A node with a seed but no frame knew no voter, and its relay refused it | The relay accepts it like an empty node | None directed |
+
+Two forks, `old-disks` 1302 and 417, were faults of the scenario: its target had become an asynchronous primary, and was rolled back with a commit that no
+follower held. The scenario now converges first. Seed 1302 also showed that a primary which had fetched its frames as an ordinary follower
+resumed without a jump, and so reused an LSN. It now always jumps.
+
+## Random tests for the two expiry bugs
+
+The store's model test spread its writes over 1,500 keys and had no operand with a base version. The simulation expired one table of three, rarely.
+Both now have a dense variant: few keys, runs of very different lengths, and expiry up to one of the oldest live rows.
+
+| Fix that is reverted | `operand_model`: first failing seed | `waybill-simulation operands`: failures in 300 seeds |
+|---|---|---|
+| [A merge revived an expired row](#a-merge-revived-an-expired-row) | 55 | 4. It was 0 in a first version with small imports and shorter runs |
+| [A patch lost its row](#a-patch-lost-its-row-after-an-expiry) | 187 | 10 |

@@ -78,9 +78,42 @@ The cost is that it waits while all earlier ones are down, unless it has the add
 | Each member has a stream from the primary | The only member was a leaf whose relay waited for that leaf: 3 of 1,600 seeds | The primary also sends the set in its calls |
 | Such a leaf could be kept from returning to its relay | It also gets there by a restart | Removed again |
 
-An independent check still hid a follower from an old disk that knew only one member, which the operator had since removed or replaced at its
-address, and then started again. That member truthfully reports that it knows no other. Making a member that has moved wait for its old address
-would close the second case, but then each restart of a cluster with changing addresses would need the override. Both remain, as a stated limit.
+## Followers that leave or move
+
+An independent check still hid a follower B from an old disk whose only member A had been removed, had left its address to B, or had an empty disk.
+
+**The invariant.** Take the newest set that a restarted primary has seen, with answers from all its announced members. The first member to be
+announced later needed one of them to store a later set, which that one would have reported. So there is none. This fails only where a member is
+announced without such a witness, or something else answers for a member. Each row was one of those.
+
+| Wrong guess | Failure | Fix |
+|---|---|---|
+| `member remove` means that the disk is gone | It also just takes a vote. A left the set, B needed no witness, and A returned | The last member stays until `member remove --lost` |
+| Only k = 0 is affected | With two voters and k = 1, the removal of A commits without A, which can then elect the old disk | That removal needs `--lost` |
+| A node at a member's address needs no witness | Another member could have recorded it | It waits, unless each member's address is taken |
+| Any node at a member's address shows that its disk is lost | Two followers exchanged addresses, and one answered for both. A voter counted twice in the same way | Only a node that was no member does |
+| An empty follower confirms a file-level copy | The copy served without B | It waits |
+| A member that answers from a new address suffices | B was paused at the previous one | That address must answer or refuse |
+
+| Rejected option | Reason |
+|---|---|
+| A running A stores its removal and then leaves the set; its answer makes an older disk wait | It misses a disk that was saved after the removal, while A still streamed |
+| A removed A blocks restarts like any member | A primary whose last follower was retired would stop at its next restart. Such a disk counts as one without followers |
+| A disk that has proved to be old accepts no emptied member (6f43d59, removed in 567e42b) | A rolled-back primary with one current and one replaced follower then needs the operator. A process test requires that it serves |
+| A node has moved if it is not at its first address | 2 of 9,000 random histories moved a former member back there. Now it is any node whose stored set names it |
+
+**What remains.** Compare two histories. In the first, the primary stops, and A moves or loses its disk. In the second, the primary's disk is saved at
+that moment and it runs on; B takes A's address or is recorded by A's lost disk, receives commits and stops; then the primary is rolled back.
+Every running node has the same disk and gets the same messages in both. So a primary that serves in the first serves in the second, and the first must
+need no operator. The second has two faults: the rollback, and a disk that was lost or declared lost. The same holds if A returns after `--lost`.
+With k of at least 1, any node that is no voter declares the voter at its address lost, even if it was a follower before.
+
+**The random test** `follower_set_model` joins, stops, moves and removes followers, changes k, and then rolls the primary back.
+Eleven directed tests had passed by then, and it still failed 23 of 9,000 seeds. It found the former member and the voter that counted twice,
+and a set that kept its term after a re-election, so that the old disk never resumed. After those fixes 18,000 seeds passed.
+
+**A fix caused a flaky test.** Sending the set to unannounced members let a leaf see itself there before its relay had, and serve. If the relay then
+failed, the primary refused the leaf: 47 of 120 runs of the loopback test on a busy machine. The set now says who is announced, and 0 of 120 failed.
 
 ## Clusters that rightly wait
 
@@ -88,6 +121,9 @@ About 1% of the `old-disks` seeds (15 of 1,600), 1 of 1,500 `failover` seeds and
 override: a disk is gone for good, and another node restarts before it is replaced. They used to fail, so any change that shifted the
 schedule could break the tests. Such a run now ends early, but only if the awaited node no longer exists, and the tests bound their share.
 Using the override instead would make the model accept lost commits.
+
+That condition first matched status messages. It now counts the remaining voters and members from their ids, addresses and logs, and
+held for 21 of 4,000 `old-disks` seeds.
 
 ## A killed primary
 
