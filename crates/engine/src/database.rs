@@ -14,6 +14,7 @@ use crate::background::Background;
 use crate::commit::Submission;
 use crate::commit_ids::CommitIds;
 use crate::disk_space::DiskSpace;
+use crate::feed_cache::FeedCache;
 use crate::pipeline::{Pipeline, Role};
 use crate::progress::PublishedLsn;
 use crate::recovery::{Recovered, recover};
@@ -68,6 +69,7 @@ pub struct Database {
     pub(crate) pipeline: Pipeline,
     pub(crate) background: Background,
     pub(crate) disk_space: DiskSpace,
+    pub(crate) feed_cache: FeedCache,
     pub(crate) signals: Signals,
     pub(crate) durable_lsn: watch::Sender<Lsn>,
     pub(crate) applied_lsn: PublishedLsn,
@@ -104,6 +106,7 @@ impl Database {
             commit_ids,
             pipeline: Pipeline::new(log, replayer, gate, &options),
             options,
+            feed_cache: FeedCache::default(),
             signals: Signals::default(),
             durable_lsn: watch::Sender::new(last_lsn),
             applied_lsn: PublishedLsn::new(applied_lsn),

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A transaction is found through its commit frame, at or below the applied LSN. Frames of a
 //!   chain are read only from there, so an open or aborted import never appears.
-//! - The feed keeps no state and pins no log. A cursor is a position in the log, which is the same
+//! - The feed keeps no state of a consumer and pins no log. A cursor is a position in the log, which is the same
 //!   on all nodes.
 //! - A cursor comes from a client and may point anywhere, so every record is validated.
 
@@ -23,7 +23,6 @@ use crate::format::row::is_valid_row;
 use crate::format::schema::SchemaChange;
 use crate::{Catalog, Database, convert_storage_error};
 
-const READ_BYTES: usize = 256 << 10;
 /// A page ends after this much log, also if it is empty. Imports put long runs of frames between
 /// the ones that a page needs.
 const MAX_SCANNED_BYTES: usize = 32 << 20;
@@ -110,9 +109,10 @@ impl Database {
             catalog: &catalog,
             sink,
             start: cursor,
+            applied_lsn,
             scanned_bytes: 0,
         };
-        reader.read_commits(applied_lsn)
+        reader.read_commits()
     }
 
     /// Fails with `DIVERGED` if a promotion or restore has jumped over `lsn`.
@@ -137,11 +137,12 @@ struct PageReader<'a> {
     catalog: &'a Catalog,
     sink: &'a mut dyn FeedSink,
     start: FeedCursor,
+    applied_lsn: Lsn,
     scanned_bytes: usize,
 }
 
 impl<'a> PageReader<'a> {
-    fn read_commits(&mut self, last_lsn: Lsn) -> Result<FeedCursor, Error> {
+    fn read_commits(&mut self) -> Result<FeedCursor, Error> {
         let (after_lsn, mut resume_at) = match self.start {
             FeedCursor::After(lsn) => (lsn, None),
             FeedCursor::Inside {
@@ -153,7 +154,7 @@ impl<'a> PageReader<'a> {
                 (commit_lsn - 1, Some((frame_lsn, offset)))
             }
         };
-        let progress = self.visit_frames(after_lsn, last_lsn, |reader, frame| {
+        let progress = self.visit_frames(after_lsn, self.applied_lsn, |reader, frame| {
             if let Ok(Payload::Commit { header, records }) = Payload::decode(frame) {
                 let progress =
                     reader.read_transaction(frame.lsn, &header, records, resume_at.take());
@@ -168,7 +169,7 @@ impl<'a> PageReader<'a> {
                 false => Continue(()),
             })
         })?;
-        Ok((progress.break_value()).unwrap_or(FeedCursor::After(last_lsn)))
+        Ok((progress.break_value()).unwrap_or(FeedCursor::After(self.applied_lsn)))
     }
 
     fn read_transaction(
@@ -254,27 +255,22 @@ impl<'a> PageReader<'a> {
     /// Calls `visit` with each frame in `after_lsn + 1..=last_lsn`, until it breaks.
     fn visit_frames(
         &mut self,
-        after_lsn: Lsn,
+        mut after_lsn: Lsn,
         last_lsn: Lsn,
         mut visit: impl FnMut(&mut Self, &Frame) -> Progress,
     ) -> Progress {
-        if after_lsn >= last_lsn {
-            return Ok(Continue(()));
-        }
-        let cursor = (self.database.log.open_cursor(after_lsn).transpose())
-            .map_or(Err(CursorError::Truncated), |opened| Ok(opened?));
-        let mut cursor = cursor.map_err(|error| self.convert_error(error, after_lsn))?;
-        while let lsn = cursor.get_position().lsn
-            && lsn < last_lsn
-        {
-            let batch = cursor.read_batch(READ_BYTES);
-            let batch = batch.map_err(|error| self.convert_error(error, lsn))?;
+        let (log, cache) = (&self.database.log, &self.database.feed_cache);
+        let mut cursor = None;
+        while after_lsn < last_lsn {
+            let batch = cache.read_frames(log, &mut cursor, after_lsn, self.applied_lsn);
+            let batch = batch.map_err(|error| self.convert_error(error, after_lsn))?;
             for frame in batch.iter().take_while(|frame| frame.lsn <= last_lsn) {
                 self.scanned_bytes += frame.get_length();
                 if let Break(cursor) = visit(self, &frame)? {
                     return Ok(Break(cursor));
                 }
             }
+            after_lsn = batch.get_last().lsn;
         }
         Ok(Continue(()))
     }

@@ -20,6 +20,7 @@ mod database;
 mod digest;
 mod disk_space;
 mod feed;
+mod feed_cache;
 mod format;
 mod leadership;
 mod log_retention;

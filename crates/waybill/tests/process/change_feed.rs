@@ -203,6 +203,29 @@ fn import_appears_only_once_committed_and_pages_by_limit() {
 }
 
 #[test]
+fn interleaved_consumers_read_every_commit_from_the_disk() {
+    let mut primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let lsns = Vec::from_iter((0..=400).map(|_| connection.put_rows("row/", 30)));
+    // A restart empties the memory tail of the log.
+    primary.kill();
+    primary.start();
+    let mut connection = primary.connect();
+    // With many consumers, each one's frames have left the cache before its next page.
+    for consumer_count in [2, 20] {
+        let page_count = lsns.len() / consumer_count;
+        for page_index in 0..page_count {
+            for pair in lsns.windows(2).skip(page_index).step_by(page_count) {
+                let (cursor, page) = read_page(&mut connection, &format!("{} LIMIT 1", pair[0]));
+                assert_eq!(cursor, pair[1].to_string());
+                assert!(page.starts_with(&format!("[[{cursor} ")));
+                assert_eq!(page.matches("[put ").count(), 30);
+            }
+        }
+    }
+}
+
+#[test]
 fn waiting_read_returns_next_commit() {
     let primary = Node::create_primary("");
     let follower = Node::create_follower(&primary.address);
