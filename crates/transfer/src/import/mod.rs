@@ -71,15 +71,10 @@ pub async fn import_files(
     let first = (&*options.table, &*options.file);
     let tables = client.list_tables().await?;
     let jobs = plan_jobs(&tables, first, &options.other_pairs, &options.keys)?;
-    let mut sources = Vec::new();
-    let mut content_hashes = Vec::new();
-    for job in &jobs {
-        let describe_file = || format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
-        let source = Source::open(&job.file).with_context(describe_file)?;
-        content_hashes.push(source.hash_in_advance().with_context(describe_file)?);
-        sources.push(source);
-    }
-    let content_hashes: Option<Vec<u128>> = content_hashes.into_iter().collect();
+    let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
+    let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
+    let sources = jobs.iter().map(open_source).collect::<Result<Vec<_>>>()?;
+    let has_pipe = sources.iter().any(|source| source.get_length().is_none());
     receipt::create_table(client).await?;
     let run = ImportRun {
         client,
@@ -89,20 +84,20 @@ pub async fn import_files(
     };
 
     // This only avoids the upload. The receipt in the commit is what prevents a repetition.
-    if let Some(hashes) = &content_hashes
-        && let Some(report) = Receipt::new(&jobs, hashes, options).find(client).await?
-    {
-        let result = run.read_rows(sources, None, true).await;
-        let (_, difference) = result.context(NOT_IMPORTED)?;
-        return confirm_repetition(report, difference);
+    if !has_pipe && receipt::has_earlier_import(client, &jobs).await? {
+        let hashes = (jobs.iter().zip(&sources))
+            .map(|(job, source)| source.hash_in_advance().with_context(|| describe_file(job)));
+        let hashes = hashes.collect::<Result<Vec<_>>>()?;
+        if let Some(report) = Receipt::new(&jobs, &hashes, options).find(client).await? {
+            let result = run.read_rows(sources, None, true).await;
+            let (_, difference) = result.context(NOT_IMPORTED)?;
+            return confirm_repetition(report, difference);
+        }
     }
 
     let mut import = client.begin_import().await?;
     // Whether a pipe has a receipt is known only at its end, when its rows can no longer be read.
-    let is_comparing = content_hashes.is_none();
-    let result = run
-        .send_and_commit(sources, &mut import, is_comparing)
-        .await;
+    let result = run.send_and_commit(sources, &mut import, has_pipe).await;
     if !result.as_ref().is_ok_and(|report| !report.is_repeated) {
         // If this fails, the primary aborts the import after its timeout.
         let _ = timeout(ABORT_TIMEOUT, import.abort()).await;

@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use waybill_client::ColumnType::{self, Int, Text};
-use waybill_client::{Client, Command, Query, ReadReply, Row, Transaction};
+use waybill_client::{Client, Command, Query, ReadReply, Row, Scan, Transaction};
 
 use super::options::IfExists;
 use super::{ImportOptions, ImportReport};
@@ -25,6 +25,25 @@ pub async fn create_table(client: &Client) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether any receipt names the tables of `jobs`.
+pub async fn has_earlier_import(client: &Client, jobs: &[Job]) -> Result<bool> {
+    let scan = Scan::new(TABLE, 1).with_prefix(build_key_prefix(jobs));
+    Ok(read_on_primary(client, Query::scan(&scan)).await?.is_some())
+}
+
+fn build_key_prefix(jobs: &[Job]) -> String {
+    let mut tables: Vec<_> = jobs.iter().map(|job| &*job.table.name).collect();
+    tables.sort_unstable();
+    tables.join(",") + "/"
+}
+
+async fn read_on_primary(client: &Client, query: Query) -> Result<Option<Row>> {
+    let queries = [query];
+    let mut command = Command::new("READ");
+    let reply = client.execute_on_primary(command.add_queries(&queries));
+    Ok(ReadReply::parse(reply.await?, &queries)?.take_row(0)?)
+}
+
 pub struct Receipt {
     /// `TABLES/CONTENT_HASHES[+MODE]/RUN_ID`
     key: String,
@@ -36,7 +55,6 @@ impl Receipt {
         // The order of the arguments does not make another import.
         let tables = jobs.iter().map(|job| &*job.table.name);
         let sorted: BTreeMap<_, _> = tables.zip(content_hashes).collect();
-        let tables: Vec<_> = sorted.keys().copied().collect();
         let hashes: Vec<_> = sorted.values().map(|hash| format!("{hash:032x}")).collect();
         let run_id = options.run_id.as_deref().unwrap_or_default();
         let mode = match options.if_exists {
@@ -46,7 +64,11 @@ impl Receipt {
         };
         let file_names: Vec<_> = jobs.iter().map(|job| job.file.to_string_lossy()).collect();
         Self {
-            key: format!("{}/{}{mode}/{run_id}", tables.join(","), hashes.join(",")),
+            key: format!(
+                "{}{}{mode}/{run_id}",
+                build_key_prefix(jobs),
+                hashes.join(",")
+            ),
             file_names: file_names.join(", "),
         }
     }
@@ -66,11 +88,7 @@ impl Receipt {
 
     /// Returns the earlier import that has this receipt.
     pub async fn find(&self, client: &Client) -> Result<Option<ImportReport>> {
-        let queries = [Query::get(TABLE, &self.key)];
-        let mut command = Command::new("READ");
-        let reply = client.execute_on_primary(command.add_queries(&queries));
-        let mut reply = ReadReply::parse(reply.await?, &queries)?;
-        let Some(row) = reply.take_row::<Row>(0)? else {
+        let Some(row) = read_on_primary(client, Query::get(TABLE, &self.key)).await? else {
             return Ok(None);
         };
         Ok(Some(ImportReport {

@@ -60,18 +60,15 @@ impl Source {
         })
     }
 
-    /// Returns the hash of the contents, or `None` if they can be read only once.
-    pub fn hash_in_advance(&self) -> io::Result<Option<u128>> {
-        if !self.metadata.is_file() {
-            return Ok(None);
-        }
+    /// Returns the hash of the contents of a regular file, and leaves them unread.
+    pub fn hash_in_advance(&self) -> io::Result<u128> {
         let start = (&self.file).stream_position()?;
         let byte_count = AtomicU64::new(0);
         let mut contents = self.read_contents(&byte_count)?;
         let mut buffer = vec![0; HASH_BUFFER_BYTES];
         while contents.read(&mut buffer)? > 0 {}
         (&self.file).seek(SeekFrom::Start(start))?;
-        Ok(Some(contents.get_hash()))
+        Ok(contents.get_hash())
     }
 
     /// A file that is still being written ends early, or mixes two versions.
@@ -150,7 +147,7 @@ mod tests {
         encoder.finish().unwrap()
     }
 
-    fn hash_file(bytes: &[u8]) -> io::Result<Option<u128>> {
+    fn hash_file(bytes: &[u8]) -> io::Result<u128> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, bytes).unwrap();
         Source::open(file.path()).unwrap().hash_in_advance()
