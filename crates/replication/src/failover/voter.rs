@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::{Database, DiskLevel, LoggedMembership, NodeId, Peer};
+use waybill_engine::{Database, DiskLevel, LoggedMembership, Membership, NodeId, Peer};
 use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
@@ -46,6 +46,14 @@ impl NodeState {
     pub(crate) fn get_memberships(&self) -> Arc<Vec<LoggedMembership>> {
         self.get_database()
             .map_or_else(Arc::default, |database| database.get_memberships())
+    }
+
+    /// Returns the newest membership, if it is synchronous and this node is one of its voters.
+    pub(crate) fn get_voting_membership(&self) -> Option<Membership> {
+        let node_id = self.get_record().node_id;
+        (self.shared.lock().get_membership()).filter(|membership| {
+            membership.is_synchronous() && membership.find_voter(node_id).is_some()
+        })
     }
 
     /// Returns whether this follower belongs directly under the primary, whichever node that is.

@@ -15,7 +15,7 @@ use waybill_engine::{Clock, Database};
 use waybill_net::move_to_current_runtime;
 use waybill_store::IoMode;
 
-use super::exit_watch::{serve_exit_watch, watch_primary};
+use super::exit_watch::{MAX_EXIT_WATCH_COUNT, serve_exit_watch, watch_primary};
 use super::spare_connections::SpareConnections;
 use crate::transport::{call_peer, close_connection, transfer_bytes};
 use crate::{NodeError, NodeState, PeerStream, Sender, SenderStep, Supervisor, SupervisorStep};
@@ -27,11 +27,20 @@ const VOTER_RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Driver {
     pub state: Arc<NodeState>,
     pub clock: Arc<dyn Clock>,
-    pub spare_connections: Arc<SpareConnections>,
-    pub exit_watch_permits: Arc<Semaphore>,
+    spare_connections: Arc<SpareConnections>,
+    exit_watch_permits: Arc<Semaphore>,
 }
 
 impl Driver {
+    pub fn new(state: Arc<NodeState>, clock: Arc<dyn Clock>) -> Self {
+        Self {
+            spare_connections: Arc::new(SpareConnections::new(&state.options)),
+            exit_watch_permits: Arc::new(Semaphore::new(MAX_EXIT_WATCH_COUNT)),
+            state,
+            clock,
+        }
+    }
+
     pub fn get_time(&self) -> Duration {
         self.clock.get_monotonic_time()
     }
@@ -50,7 +59,7 @@ impl Driver {
                 error = self.run_supervisor() => Some(error),
                 () = shutdown_request.notified() => None,
                 never = self.resolve_voters() => match never {},
-                never = self.maintain_spare_connections() => match never {},
+                never = self.spare_connections.maintain_connections(&self.state) => match never {},
                 never = watch_primary(&self.state) => match never {},
             }
         };
@@ -71,34 +80,6 @@ impl Driver {
             }
             sleep(VOTER_RESOLUTION_INTERVAL).await;
         }
-    }
-
-    async fn maintain_spare_connections(&self) -> Infallible {
-        // A peer closes a connection that stays unused for `follower_timeout`.
-        let max_age = self.state.options.timings.follower_timeout / 2;
-        loop {
-            let addresses = self.list_spare_addresses();
-            self.spare_connections.renew_connections(&addresses);
-            let renewal_time = self.get_time() + max_age;
-            while self.get_time() < renewal_time && self.list_spare_addresses() == addresses {
-                sleep(max_age / 5).await;
-            }
-        }
-    }
-
-    /// Returns the other followers that vote, if this node is a synchronous voter.
-    fn list_spare_addresses(&self) -> Vec<String> {
-        let node_id = self.state.get_record().node_id;
-        let membership = self.state.shared.lock().get_membership();
-        let Some(membership) = membership.filter(|membership| {
-            membership.is_synchronous() && membership.find_voter(node_id).is_some()
-        }) else {
-            return Vec::new();
-        };
-        (membership.voters.iter())
-            .filter(|voter| ![node_id, membership.primary_id].contains(&voter.node_id))
-            .map(|voter| voter.address.clone())
-            .collect()
     }
 
     async fn run_supervisor(&self) -> NodeError {
@@ -205,6 +186,17 @@ impl Driver {
         }
     }
 
+    async fn end_session(&self, stream: Box<dyn PeerStream>, sender: Sender) {
+        if !sender.is_exit_watch() {
+            return close_connection(stream, sender.into_channel()).await;
+        }
+        if let Ok(_permit) = self.exit_watch_permits.try_acquire()
+            && let Err(error) = serve_exit_watch(&self.state, stream, sender.into_channel()).await
+        {
+            tracing::debug!(%error, "cannot hold the connection of an exit watch");
+        }
+    }
+
     pub async fn run_sender(self, mut stream: Box<dyn PeerStream>) {
         if let Err(error) = move_to_current_runtime(&mut *stream) {
             tracing::warn!(%error, "a peer's socket stays on its I/O thread");
@@ -226,19 +218,7 @@ impl Driver {
                 wakes_on_frames,
             } = step
             else {
-                if !sender.is_exit_watch() {
-                    close_connection(stream, sender.into_channel()).await;
-                } else if let Err(error) = serve_exit_watch(
-                    &self.state,
-                    &self.exit_watch_permits,
-                    stream,
-                    sender.into_channel(),
-                )
-                .await
-                {
-                    tracing::debug!(%error, "cannot hold the connection of an exit watch");
-                }
-                return;
+                return self.end_session(stream, sender).await;
             };
             if let (None, Some(database)) = (&durable_lsn, sender.get_database()) {
                 durable_lsn = Some(database.subscribe_durable());

@@ -9,7 +9,6 @@ use std::io;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use waybill_net::start_socket_holder;
@@ -51,14 +50,10 @@ pub(super) async fn watch_primary(node: &NodeState) -> Infallible {
 
 /// Returns the address of the upstream and the current term.
 fn find_watch_target(node: &NodeState) -> Option<(String, u64)> {
-    let record = node.get_record();
-    let shared = node.shared.lock();
-    let membership = shared.get_membership()?;
-    let address = shared
-        .primary_contact_at
-        .and(shared.upstream_address.clone())?;
-    (membership.is_synchronous() && membership.find_voter(record.node_id).is_some())
-        .then_some((address, record.term))
+    node.get_voting_membership()?;
+    let (term, shared) = (node.get_record().term, node.shared.lock());
+    shared.primary_contact_at?;
+    Some((shared.upstream_address.clone()?, term))
 }
 
 async fn wait_for_exit(node: &NodeState, address: &str) {
@@ -94,11 +89,9 @@ async fn run_watch(node: &NodeState, address: &str) -> io::Result<()> {
 /// Sends the answer in `channel`, and keeps the connection open until the voter closes it.
 pub(super) async fn serve_exit_watch(
     node: &NodeState,
-    permits: &Semaphore,
     mut stream: Box<dyn PeerStream>,
     mut channel: Channel,
 ) -> io::Result<()> {
-    let _permit = permits.try_acquire().map_err(io::Error::other)?;
     let idle_timeout = node.options.timings.follower_timeout + KEEPALIVE_INTERVAL;
     let start_holder =
         move || start_socket_holder(&mut *stream, idle_timeout).map(|holder| (holder, stream));

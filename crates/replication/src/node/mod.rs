@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use waybill_engine::{Clock, Database, SystemClock};
 use waybill_vfs::SharedFileSystem;
 use waybill_wal::Lsn;
@@ -25,7 +25,6 @@ use crate::{
     PeerStream, StageDriver, Unavailable,
 };
 use driver::{Driver, wait_for_value};
-use spare_connections::SpareConnections;
 
 const SENDER_THREAD_COUNT: usize = 2;
 
@@ -52,13 +51,8 @@ impl Node {
             StageDriver::Threads,
             rand::random(),
         )?;
-        Self::start_threads(Driver {
-            spare_connections: Arc::new(SpareConnections::new(&state.options)),
-            state,
-            clock,
-            exit_watch_permits: Arc::new(Semaphore::new(exit_watch::MAX_EXIT_WATCH_COUNT)),
-        })
-        .map_err(|error| NodeError::Runtime(error.to_string()))
+        Self::start_threads(Driver::new(state, clock))
+            .map_err(|error| NodeError::Runtime(error.to_string()))
     }
 
     fn start_threads(driver: Driver) -> io::Result<Arc<Self>> {

@@ -4,6 +4,7 @@
 //! three to five on a new one.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::task::{Context, Waker};
@@ -12,11 +13,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use waybill_net::Connector;
 
 use crate::transport::connect_to_peer;
-use crate::{NodeOptions, PeerStream, ReplicationTimings};
+use crate::{NodeOptions, NodeState, PeerStream, ReplicationTimings};
+
+/// With more voters, their spare connections could take the slots that streams need.
+const MAX_VOTER_COUNT: usize = 7;
 
 pub(super) struct SpareConnections {
     connector: Connector,
@@ -40,10 +44,18 @@ impl SpareConnections {
         }
     }
 
-    /// Replaces all spare connections with one to each of `addresses`.
-    pub fn renew_connections(&self, addresses: &[String]) {
-        let open_spare = |address: &String| (address.clone(), self.open_spare(address));
-        *self.by_address.lock() = addresses.iter().map(open_spare).collect();
+    /// Keeps one recent connection to each of [`list_addresses`].
+    pub async fn maintain_connections(&self, node: &NodeState) -> Infallible {
+        // A peer closes a connection that stays unused for `follower_timeout`.
+        let max_age = self.timings.follower_timeout / 2;
+        loop {
+            let (addresses, start_time) = (list_addresses(node), Instant::now());
+            let open_spare = |address: &String| (address.clone(), self.open_spare(address));
+            *self.by_address.lock() = addresses.iter().map(open_spare).collect();
+            while start_time.elapsed() < max_age && list_addresses(node) == addresses {
+                sleep(max_age / 5).await;
+            }
+        }
     }
 
     /// As [`connect_to_peer`], but prefers the spare connection, which it replaces.
@@ -73,6 +85,21 @@ impl SpareConnections {
             due_time: Instant::now() + self.timings.reconnect_interval,
         }
     }
+}
+
+/// Returns the other followers that vote, if this node is a synchronous voter.
+fn list_addresses(node: &NodeState) -> Vec<String> {
+    let membership = node.get_voting_membership();
+    let Some(membership) =
+        membership.filter(|membership| membership.voters.len() <= MAX_VOTER_COUNT)
+    else {
+        return Vec::new();
+    };
+    let excluded_ids = [node.get_record().node_id, membership.primary_id];
+    (membership.voters.into_iter())
+        .filter(|voter| !excluded_ids.contains(&voter.node_id))
+        .map(|voter| voter.address)
+        .collect()
 }
 
 /// A peer sends nothing before the first request, unless it closes the connection.
