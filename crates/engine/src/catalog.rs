@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_TABLE_COUNT, MAX_TOTAL_COLUMN_COUNT};
 use waybill_protocol::{Column, Error, LogMode, Quoted, TableDefinition};
 use waybill_store::TableId;
 use waybill_wal::Lsn;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::FormatError;
 use crate::format::schema::{self, SchemaChange};
@@ -48,25 +50,21 @@ impl Table {
         start_index: usize,
     ) -> Result<(usize, &Column), Error> {
         let columns = &self.definition.columns;
-        let is_wide = columns.len() > LINEAR_SEARCH_COLUMN_COUNT;
-        (start_index..columns.len())
-            .chain(0..start_index)
-            .take(if is_wide { 1 } else { columns.len() })
-            .find(|&index| columns[index].name.as_bytes() == name)
-            .or_else(|| is_wide.then(|| self.look_up_column(name))?)
-            .map(|index| (index, &columns[index]))
+        let index = match columns.get(start_index) {
+            Some(column) if column.name.as_bytes() == name => Some(start_index),
+            _ => self.look_up_column(name),
+        };
+        (index.map(|index| (index, &columns[index])))
             .ok_or_else(|| Error::invalid(format_args!("no such column {}", Quoted(name))))
     }
 
     fn look_up_column(&self, name: &[u8]) -> Option<usize> {
-        let column_indexes = self.column_indexes.get_or_init(|| {
-            let names = self
-                .definition
-                .columns
-                .iter()
-                .map(|column| column.name.as_bytes().into());
-            names.zip(0..).collect()
-        });
+        let names = (self.definition.columns.iter()).map(|column| column.name.as_bytes());
+        if names.len() <= LINEAR_SEARCH_COLUMN_COUNT {
+            return names.clone().position(|other| other == name);
+        }
+        let column_indexes =
+            (self.column_indexes).get_or_init(|| names.map(Box::from).zip(0..).collect());
         column_indexes.get(name).copied()
     }
 
@@ -91,19 +89,34 @@ pub struct Catalog {
     /// The tables with [`LogMode::Changes`]. A checkpoint stores them after the fields of format version 1.
     #[serde(skip)]
     pub(crate) patched_tables: BTreeSet<TableId>,
+    /// The tables by the hash of their name. Built on first use after a change.
+    #[serde(skip)]
+    name_index: OnceLock<Arc<HashTable<Arc<Table>>>>,
 }
 
 impl Catalog {
     /// Returns the table called `name`.
     #[inline]
     pub fn find_table(&self, name: &[u8]) -> Result<&Table, Error> {
-        match self.ids_by_name.get(name) {
-            Some(id) => Ok(&self.tables[id]),
+        let name_index = self.name_index.get_or_init(|| self.build_name_index());
+        match name_index.find(xxh3_64(name), |table| {
+            table.definition.name.as_bytes() == name
+        }) {
+            Some(table) => Ok(table),
             None => Err(Error::invalid(format_args!(
                 "no such table {}",
                 Quoted(name)
             ))),
         }
+    }
+
+    fn build_name_index(&self) -> Arc<HashTable<Arc<Table>>> {
+        let hash_name = |table: &Arc<Table>| xxh3_64(table.definition.name.as_bytes());
+        let mut index = HashTable::with_capacity(self.tables.len());
+        for table in self.tables.values() {
+            index.insert_unique(hash_name(table), table.clone(), hash_name);
+        }
+        Arc::new(index)
     }
 
     /// Returns the table with `id`, unless it was dropped.
@@ -218,6 +231,7 @@ impl Catalog {
         lsn: Lsn,
     ) -> Result<(), FormatError> {
         let reject = || FormatError::invalid(format_args!("{change:?} does not fit the catalog"));
+        self.name_index.take();
         match change {
             SchemaChange::CreateTable(id, definition)
             | SchemaChange::CreateVersion1Table(id, definition) => {

@@ -124,22 +124,22 @@ impl<'a> Arguments<'a> {
     }
 
     #[inline]
-    pub(crate) fn take_number<T: FromStr>(&mut self, parameter: &str) -> Result<T, Error> {
+    pub(crate) fn take_number<T: FromStr + TryFrom<u64>>(
+        &mut self,
+        parameter: &str,
+    ) -> Result<T, Error> {
         let bytes = self.take_bytes(parameter)?;
-        str::from_utf8(bytes)
-            .ok()
-            .and_then(|text| text.parse().ok())
-            .ok_or_else(|| {
-                let range = std::any::type_name::<T>();
-                Error::invalid(format_args!(
-                    "{parameter} must be an integer ({range}), got {}",
-                    Quoted(bytes)
-                ))
-            })
+        parse_integer(bytes).ok_or_else(|| {
+            let range = std::any::type_name::<T>();
+            Error::invalid(format_args!(
+                "{parameter} must be an integer ({range}), got {}",
+                Quoted(bytes)
+            ))
+        })
     }
 
     /// Takes a pair count followed by that many column names and values.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn take_pairs(&mut self) -> Result<Self, Error> {
         let pair_count: u32 = self.take_number("the count of column and value pairs")?;
         let Some((ranges, rest)) = self.ranges.split_at_checked(2 * pair_count as usize) else {
@@ -169,6 +169,21 @@ impl<'a> Arguments<'a> {
             None => Ok(()),
         }
     }
+}
+
+/// Parses a decimal integer as [`str::parse`] does.
+#[inline]
+pub fn parse_integer<T: FromStr + TryFrom<u64>>(text: &[u8]) -> Option<T> {
+    let append_digit = |value: u64, digit: &u8| {
+        (digit.is_ascii_digit()).then(|| value * 10 + u64::from(digit - b'0'))
+    };
+    // These few digits need no check for overflow or for UTF-8.
+    if (1..=u64::MAX.ilog10() as usize).contains(&text.len())
+        && let Some(value) = text.iter().try_fold(0, append_digit)
+    {
+        return value.try_into().ok();
+    }
+    str::from_utf8(text).ok()?.parse().ok()
 }
 
 impl<'a> Iterator for Arguments<'a> {
@@ -206,6 +221,22 @@ impl From<&Arguments<'_>> for OwnedArguments {
         Self {
             request: SmallVec::from_slice(&arguments.request[..length]),
             ranges: SmallVec::from_slice(arguments.ranges),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn parse_integer_agrees_with_the_standard_library(text in "[-+]?[0-9]{0,21}[ a]?") {
+            prop_assert_eq!(parse_integer::<u16>(text.as_bytes()), text.parse().ok());
+            prop_assert_eq!(parse_integer::<u64>(text.as_bytes()), text.parse().ok());
+            prop_assert_eq!(parse_integer::<i64>(text.as_bytes()), text.parse().ok());
         }
     }
 }

@@ -12,7 +12,7 @@ mod reply;
 mod request;
 mod schema;
 
-pub use arguments::{Arguments, OwnedArguments};
+pub use arguments::{Arguments, OwnedArguments, parse_integer};
 pub use command::{Command, Credentials, Hello};
 pub use error::{Error, ErrorCode, Quoted};
 pub use expiry::ExpiryBound;

@@ -115,6 +115,22 @@ impl Comparison {
     }
 }
 
+/// The keyword of a [`RowAction`] that has a key.
+#[derive(Clone, Copy)]
+enum ActionKind {
+    Put,
+    Insert,
+    Update,
+    Merge,
+    PutIfAbsent,
+    Increment,
+    Delete,
+    DeleteRange,
+    Check,
+    Require,
+    If,
+}
+
 impl<'a> Arguments<'a> {
     /// Takes a leading `IMPORT import_id part_count`.
     pub fn take_import(&mut self) -> Result<Option<(u64, u32)>, Error> {
@@ -128,33 +144,23 @@ impl<'a> Arguments<'a> {
     }
 
     /// Takes one operation. Errors name `index` as its index in the request.
-    #[inline]
+    #[inline(always)]
     pub fn take_operation(&mut self, index: usize) -> Result<Operation<'a>, Error> {
         let keyword = self
             .take_keyword("operation")
             .map_err(|error| error.at_operation(index))?;
-        let take_action: fn(&mut Self) -> Result<RowAction<'a>, Error> = match keyword.as_bytes() {
-            b"PUT" => |rest| rest.take_pairs().map(RowAction::Put),
-            b"INSERT" => |rest| rest.take_pairs().map(RowAction::Insert),
-            b"UPDATE" => |rest| rest.take_assignments().map(RowAction::Update),
-            b"MERGE" => |rest| rest.take_assignments().map(RowAction::Merge),
-            b"PUTIFABSENT" => |rest| rest.take_pairs().map(RowAction::PutIfAbsent),
-            b"INCR" => |rest| {
-                Ok(RowAction::Increment(
-                    rest.take_bytes("column")?,
-                    rest.take_number("delta")?,
-                ))
-            },
-            b"DELETE" => |_| Ok(RowAction::Delete),
-            b"DELETERANGE" => |rest| rest.take_key("before").map(RowAction::DeleteRange),
-            b"CHECK" => |rest| rest.take_expected_version().map(RowAction::Check),
-            b"REQUIRE" => |rest| rest.take_condition().map(RowAction::Require),
-            b"IF" => |rest| {
-                Ok(RowAction::If(
-                    rest.take_condition()?,
-                    rest.take_number("operation count")?,
-                ))
-            },
+        let kind = match keyword.as_bytes() {
+            b"PUT" => ActionKind::Put,
+            b"INSERT" => ActionKind::Insert,
+            b"UPDATE" => ActionKind::Update,
+            b"MERGE" => ActionKind::Merge,
+            b"PUTIFABSENT" => ActionKind::PutIfAbsent,
+            b"INCR" => ActionKind::Increment,
+            b"DELETE" => ActionKind::Delete,
+            b"DELETERANGE" => ActionKind::DeleteRange,
+            b"CHECK" => ActionKind::Check,
+            b"REQUIRE" => ActionKind::Require,
+            b"IF" => ActionKind::If,
             b"CHECKCOLUMNS" => {
                 let operation = self.take_column_count_check();
                 return operation.map_err(|error| error.at_operation(index));
@@ -174,7 +180,9 @@ impl<'a> Arguments<'a> {
         let key = self
             .take_key("key")
             .map_err(|error| error.at_operation(index))?;
-        let action = take_action(self).map_err(|error| error.at_row(index, table, key))?;
+        let action = self
+            .take_action(kind)
+            .map_err(|error| error.at_row(index, table, key))?;
         if let RowAction::DeleteRange(before) = action
             && (before < key || before.is_empty())
         {
@@ -183,7 +191,30 @@ impl<'a> Arguments<'a> {
         Ok(Operation { table, key, action })
     }
 
-    #[inline]
+    /// Takes the arguments after the key. A call would return the action through memory, and stall
+    /// on reading it back.
+    #[inline(always)]
+    fn take_action(&mut self, kind: ActionKind) -> Result<RowAction<'a>, Error> {
+        Ok(match kind {
+            ActionKind::Put => RowAction::Put(self.take_pairs()?),
+            ActionKind::Insert => RowAction::Insert(self.take_pairs()?),
+            ActionKind::Update => RowAction::Update(self.take_assignments()?),
+            ActionKind::Merge => RowAction::Merge(self.take_assignments()?),
+            ActionKind::PutIfAbsent => RowAction::PutIfAbsent(self.take_pairs()?),
+            ActionKind::Increment => {
+                RowAction::Increment(self.take_bytes("column")?, self.take_number("delta")?)
+            }
+            ActionKind::Delete => RowAction::Delete,
+            ActionKind::DeleteRange => RowAction::DeleteRange(self.take_key("before")?),
+            ActionKind::Check => RowAction::Check(self.take_expected_version()?),
+            ActionKind::Require => RowAction::Require(self.take_condition()?),
+            ActionKind::If => {
+                RowAction::If(self.take_condition()?, self.take_number("operation count")?)
+            }
+        })
+    }
+
+    #[inline(always)]
     fn take_assignments(&mut self) -> Result<Assignments<'a>, Error> {
         let pairs = self.take_pairs()?;
         let mut null_count: u32 = 0;

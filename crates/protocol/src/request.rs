@@ -128,6 +128,19 @@ fn parse_length(
     offset: usize,
     marker: u8,
 ) -> Result<Option<(usize, usize)>, FramingError> {
+    // Most lengths have one or two digits.
+    match input.get(offset..).and_then(<[u8]>::first_chunk) {
+        Some(&[first, ones @ b'0'..=b'9', b'\r', b'\n', _]) if first == marker => {
+            return Ok(Some(((ones - b'0').into(), offset + 4)));
+        }
+        Some(&[first, tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n']) if first == marker => {
+            return Ok(Some((
+                (10 * (tens - b'0') + (ones - b'0')).into(),
+                offset + 5,
+            )));
+        }
+        _ => {}
+    }
     if !has_byte(input, offset, marker)? {
         return Ok(None);
     }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_ROW_BYTES};
-use waybill_protocol::{Arguments, Assignments, Column, ColumnType, Error, Quoted};
+use waybill_protocol::{Arguments, Assignments, Column, ColumnType, Error, Quoted, parse_integer};
 
 use crate::catalog::Table;
 use crate::format::patch::{Assignment, append_assignment};
@@ -11,10 +11,9 @@ use crate::format::row::{Value, append_column, decode_row};
 /// Appends the row that consists of `pairs` to `output`.
 #[inline]
 pub fn encode_row(table: &Table, pairs: Arguments<'_>, output: &mut Vec<u8>) -> Result<(), Error> {
-    for &(index, value) in &bind_columns(table, pairs, [])? {
-        append_column(output, index, value.expect("no column is null"));
-    }
-    Ok(())
+    bind_columns(table, pairs, [], |(index, value)| {
+        append_column(output, index, value.expect("no column is null"))
+    })
 }
 
 /// Appends the patch that consists of `assignments` to `output`.
@@ -24,19 +23,18 @@ pub fn encode_patch(
     assignments: Assignments<'_>,
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
-    for &assignment in &bind_columns(table, assignments.pairs, assignments.null_columns)? {
-        append_assignment(output, assignment);
-    }
-    Ok(())
+    let append = |assignment| append_assignment(output, assignment);
+    bind_columns(table, assignments.pairs, assignments.null_columns, append)
 }
 
-/// Returns the columns in ascending index order.
+/// Calls `append` with each column in ascending index order.
 #[inline]
 fn bind_columns<'a>(
     table: &Table,
     mut pairs: Arguments<'a>,
     null_columns: impl IntoIterator<Item = &'a [u8]>,
-) -> Result<SmallVec<[Assignment<'a>; 8]>, Error> {
+    append: impl FnMut(Assignment<'a>),
+) -> Result<(), Error> {
     let mut columns: SmallVec<[Assignment<'_>; 8]> = SmallVec::new();
     let mut row_bytes = 0;
     while let (Some(name), Some(argument)) = (pairs.next(), pairs.next()) {
@@ -59,33 +57,33 @@ fn bind_columns<'a>(
         }
     }
     check_row_bytes(row_bytes)?;
-    Ok(columns)
+    columns.iter().copied().for_each(append);
+    Ok(())
 }
 
 /// Converts an argument to the type of `column`.
-#[inline]
+#[inline(always)]
 pub fn parse_value<'a>(column: &Column, argument: &'a [u8]) -> Result<Value<'a>, Error> {
     let value = match column.column_type {
-        ColumnType::Int => str::from_utf8(argument)
-            .ok()
-            .and_then(|text| text.parse().ok())
-            .map(Value::Integer),
-        ColumnType::Text => str::from_utf8(argument)
-            .is_ok()
+        ColumnType::Int => parse_integer(argument).map(Value::Integer),
+        ColumnType::Text => (argument.is_ascii() || str::from_utf8(argument).is_ok())
             .then_some(Value::Bytes(argument)),
         ColumnType::Bytes => Some(Value::Bytes(argument)),
     };
-    value.ok_or_else(|| {
-        let expected = match column.column_type {
-            ColumnType::Int => "a signed 64-bit integer",
-            _ => "valid UTF-8",
-        };
-        let (name, column_type) = (&column.name, column.column_type.as_str());
-        Error::invalid(format_args!(
-            "column {name} has type {column_type}, and {} is not {expected}",
-            Quoted(argument)
-        ))
-    })
+    value.ok_or_else(|| reject_value(column, argument))
+}
+
+#[cold]
+fn reject_value(column: &Column, argument: &[u8]) -> Error {
+    let expected = match column.column_type {
+        ColumnType::Int => "a signed 64-bit integer",
+        _ => "valid UTF-8",
+    };
+    let (name, column_type) = (&column.name, column.column_type.as_str());
+    Error::invalid(format_args!(
+        "column {name} has type {column_type}, and {} is not {expected}",
+        Quoted(argument)
+    ))
 }
 
 /// Checks that the values of `row` add up to at most [`MAX_ROW_BYTES`].

@@ -478,14 +478,15 @@ impl Executor {
                     mut row,
                     original: (version, original),
                 } => {
-                    let (columns, _) = split_trailer(row.get_bytes(&self.values));
-                    row.end = row.start + columns.len() as u32;
+                    let old_row = split_trailer(original.get_bytes(&self.values));
+                    // The updates have copied the old trailer.
+                    row.end -= (original.get_range().len() - old_row.0.len()) as u32;
+                    let columns = row.get_bytes(&self.values);
                     let (operand, trailer) = (&mut self.operand, &mut self.merged_row);
                     operand.clear();
                     trailer.clear();
-                    let original = (version, original.get_bytes(&self.values));
                     let value = if catalog.get_log_mode(slot.table) == LogMode::Changes
-                        && encode_update(original, columns, operand, trailer)
+                        && encode_update(version, old_row, columns, operand, trailer)
                     {
                         let start = self.values.len();
                         self.values.extend_from_within(row.get_range());

@@ -45,6 +45,8 @@ struct Lookup {
     row_index: usize,
 }
 
+type Lookups = SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]>;
+
 impl CommitBatch {
     /// Prefetches from `view`, which must have been taken after `pin`. A failed read fails only
     /// its commit. After [`WouldBlock`], the call can be repeated. Rows that exceed one turn or
@@ -222,7 +224,7 @@ impl CommitBatch {
         let mut later_lookups = lookups;
         for group in lookups.chunks(group_length) {
             later_lookups = &later_lookups[group.len()..];
-            let group: SmallVec<[Lookup; LOOKUP_BATCH_LENGTH]> = group
+            let group: Lookups = group
                 .iter()
                 .copied()
                 .filter(|&lookup| self.get_slot(lookup).is_some())
@@ -265,9 +267,8 @@ impl CommitBatch {
         Ok(())
     }
 
-    fn list_lookups(&self, commit_indexes: Range<usize>, view: &View) -> Vec<Lookup> {
-        let mean_row_count = self.rows.len().div_ceil(self.commits.len().max(1));
-        let mut lookups = Vec::with_capacity(commit_indexes.len() * mean_row_count);
+    fn list_lookups(&self, commit_indexes: Range<usize>, view: &View) -> Lookups {
+        let mut lookups = Lookups::new();
         for commit_index in commit_indexes {
             let commit = &self.commits[commit_index];
             let create_lookup = |row_index| Lookup {

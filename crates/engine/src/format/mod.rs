@@ -39,12 +39,6 @@ pub fn append_varint(output: &mut Vec<u8>, mut value: u64) {
     output.push(value as u8);
 }
 
-/// Returns the number of bytes that [`append_varint`] appends.
-#[inline]
-pub fn get_varint_length(value: u64) -> usize {
-    (value | 1).ilog2() as usize / 7 + 1
-}
-
 /// Appends a length and that many bytes.
 #[inline]
 pub fn append_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
@@ -84,22 +78,10 @@ impl<'a> Decoder<'a> {
             [low, high @ ..0x80, rest @ ..] => {
                 (u64::from(low & 0x7f) | u64::from(*high) << 7, rest)
             }
-            _ => return self.take_long_varint(),
+            bytes => split_long_varint(bytes)?,
         };
         self.0 = rest;
         Ok(value)
-    }
-
-    fn take_long_varint(&mut self) -> Result<u64, FormatError> {
-        let mut value = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.take_byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(FormatError::invalid("a varint has more than 10 bytes"))
     }
 
     #[inline]
@@ -107,4 +89,18 @@ impl<'a> Decoder<'a> {
         let length = self.take_varint()? as usize;
         self.0.split_off(..length).ok_or(FormatError::Incomplete)
     }
+}
+
+/// Returns the varint at the start of `bytes`, and the bytes after it.
+#[inline]
+fn split_long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), FormatError> {
+    let mut value = 0;
+    for (index, shift) in (0..u64::BITS).step_by(7).enumerate() {
+        let byte = *bytes.get(index).ok_or(FormatError::Incomplete)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok((value, &bytes[index + 1..]));
+        }
+    }
+    Err(FormatError::invalid("a varint has more than 10 bytes"))
 }

@@ -11,7 +11,7 @@ use waybill_store::{MergeOperator, MergeOutcome};
 use waybill_wal::Lsn;
 
 use super::patch::{append_assignment, combine_patches, decode_patch, is_valid_patch, patch_row};
-use super::row::{decode_row, is_valid_row};
+use super::row::{decode_column, is_valid_row, measure_first_column};
 use super::trailer::{Lineage, append_patched_trailer, append_unknown_trailer, split_trailer};
 use super::{Decoder, FormatError, append_bytes, append_varint};
 
@@ -104,12 +104,13 @@ impl<'a> Operand<'a> {
     }
 }
 
-/// Encodes the update of the stored row `old_row` at `old_version` to `new_columns` as a cumulative
+/// Encodes the update of the stored row at `old_version` to `new_columns` as a cumulative
 /// operand, appends that to `operand`, and appends the trailer of the new stored row to `trailer`.
 /// Appends nothing and returns `false` if the whole row should be logged instead.
 #[inline]
 pub fn encode_update(
-    (old_version, old_row): (Lsn, &[u8]),
+    old_version: Lsn,
+    (old_columns, lineage): (&[u8], Lineage<'_>),
     new_columns: &[u8],
     operand: &mut Vec<u8>,
     trailer: &mut Vec<u8>,
@@ -117,7 +118,6 @@ pub fn encode_update(
     if new_columns.len() <= MIN_SAVED_BYTES {
         return false;
     }
-    let (old_columns, lineage) = split_trailer(old_row);
     let (base_version, patched_indexes) = match lineage {
         Lineage::Whole => (old_version, &[][..]),
         Lineage::Patched {
@@ -147,31 +147,30 @@ pub fn encode_update(
 }
 
 /// Appends an assignment for each column that differs between the rows or is in `patched_indexes`.
-fn append_differences(
-    old_columns: &[u8],
-    new_columns: &[u8],
-    patched_indexes: &[u8],
-    patch: &mut Vec<u8>,
-) {
-    let (mut old, mut new) = (
-        decode_row(old_columns).peekable(),
-        decode_row(new_columns).peekable(),
-    );
+fn append_differences(mut old: &[u8], mut new: &[u8], patched_indexes: &[u8], patch: &mut Vec<u8>) {
     let mut decoder = Decoder(patched_indexes);
-    let mut patched = std::iter::from_fn(|| Some(decoder.take_varint().ok()? as usize)).peekable();
-    loop {
-        let next_indexes = [
-            old.peek().map(|column| column.0),
-            new.peek().map(|column| column.0),
-            patched.peek().copied(),
-        ];
-        let Some(index) = next_indexes.into_iter().flatten().min() else {
-            return;
-        };
-        let [old_value, new_value] = [&mut old, &mut new]
-            .map(|columns| Some(columns.next_if(|column| column.0 == index)?.1));
-        if patched.next_if_eq(&index).is_some() || old_value != new_value {
-            append_assignment(patch, (index, new_value));
+    let mut take_index = || {
+        decoder
+            .take_varint()
+            .map_or(usize::MAX, |index| index as usize)
+    };
+    let (mut patched_index, mut has_differences) = (take_index(), old != new);
+    while has_differences || patched_index != usize::MAX {
+        let (old_index, old_length) = measure_first_column(old);
+        let (new_index, new_length) = measure_first_column(new);
+        let index = old_index.min(new_index).min(patched_index);
+        let (old_column, new_column);
+        (old_column, old) = old.split_at(if old_index == index { old_length } else { 0 });
+        (new_column, new) = new.split_at(if new_index == index { new_length } else { 0 });
+        let has_changed = has_differences && old_column != new_column;
+        if has_changed || index == patched_index {
+            append_assignment(patch, (index, decode_column(new_column)));
+        }
+        if has_changed {
+            has_differences = old != new;
+        }
+        if index == patched_index {
+            patched_index = take_index();
         }
     }
 }
@@ -287,7 +286,7 @@ mod tests {
                     (0, _) => (EntryValue::Delete, None),
                     (1, _) => (encode(Operand::SetColumns { patch: &patch }), Some((version, patched))),
                     (2 | 3, _) => (encode(Operand::PutIfAbsent { row: &row }), expected.or(Some((version, row)))),
-                    (_, EntryValue::Put(old_row)) if encode_update((old_version, &old_row), &patched, &mut operand, &mut stored) => {
+                    (_, EntryValue::Put(old_row)) if encode_update(old_version, split_trailer(&old_row), &patched, &mut operand, &mut stored) => {
                         let base = entries[RowMerger.get_base_version(&operand).unwrap() as usize].clone();
                         let value = EntryValue::Merge(operand);
                         prop_assert_eq!(fold(&[base, (version, value.clone())]), (version, EntryValue::Put(stored)));

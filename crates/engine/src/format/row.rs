@@ -93,21 +93,46 @@ pub fn is_valid_row(row: &[u8], column_count: usize) -> bool {
 /// Returns the value of the column at `index`, or `None` if it is null.
 #[inline]
 pub fn get_column(row: &[u8], index: usize) -> Option<Value<'_>> {
-    split_row(row, index).1
+    decode_column(split_row(row, index).1)
 }
 
-/// Returns the encoded columns below `index`, the value at `index`, and the encoded columns above.
+/// Returns the value of one encoded column, or `None` if `column` is empty.
 #[inline]
-pub(super) fn split_row(row: &[u8], index: usize) -> (&[u8], Option<Value<'_>>, &[u8]) {
-    let mut decoder = Decoder(row);
-    while !decoder.0.is_empty() {
-        let (preceding, rest) = row.split_at(row.len() - decoder.0.len());
-        let (column_index, value) = take_column(&mut decoder).expect(VALID_ROW_REASON);
+pub(super) fn decode_column(column: &[u8]) -> Option<Value<'_>> {
+    (!column.is_empty()).then(|| take_column(&mut Decoder(column)).expect(VALID_ROW_REASON).1)
+}
+
+/// Returns the encoded columns below `index`, at `index`, and above it.
+#[inline]
+pub(super) fn split_row(row: &[u8], index: usize) -> (&[u8], &[u8], &[u8]) {
+    let mut rest = row;
+    while let (column_index, length) = measure_first_column(rest)
+        && column_index <= index
+    {
+        let (column, following) = rest.split_at(length);
         if column_index == index {
-            return (preceding, Some(value), decoder.0);
-        } else if column_index > index {
-            return (preceding, None, rest);
+            return (&row[..row.len() - rest.len()], column, following);
         }
+        rest = following;
     }
-    (row, None, &row[row.len()..])
+    (&row[..row.len() - rest.len()], &[], rest)
+}
+
+/// Returns the index and the encoded length of the first column of `row`, without decoding its
+/// value. An empty row has the index `usize::MAX`.
+#[inline(always)]
+pub(super) fn measure_first_column(row: &[u8]) -> (usize, usize) {
+    if row.is_empty() {
+        return (usize::MAX, 0);
+    }
+    let mut decoder = Decoder(row);
+    let tag = decoder.take_varint().expect(VALID_ROW_REASON);
+    let value_length = match tag & 1 {
+        1 => decoder.take_varint().expect(VALID_ROW_REASON) as usize,
+        _ => 1 + decoder.0.iter().take_while(|&&byte| byte >= 0x80).count(),
+    };
+    (
+        (tag >> 1) as usize,
+        row.len() - decoder.0.len() + value_length,
+    )
 }

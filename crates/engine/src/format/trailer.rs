@@ -7,8 +7,10 @@
 use waybill_wal::Lsn;
 
 use super::patch::decode_patch;
-use super::row::{TRAILER_INDEX, Value, append_column, append_column_tag, split_row};
-use super::{Decoder, append_varint, get_varint_length};
+use super::row::{
+    TRAILER_INDEX, Value, append_column, append_column_tag, decode_column, split_row,
+};
+use super::{Decoder, append_varint};
 
 /// How a stored row relates to the last whole row that was logged for its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +29,8 @@ pub enum Lineage<'a> {
 /// Returns the columns of a stored row, and what its trailer says.
 #[inline]
 pub fn split_trailer(row: &[u8]) -> (&[u8], Lineage<'_>) {
-    let (columns, Some(Value::Bytes(trailer)), _) = split_row(row, TRAILER_INDEX) else {
+    let (columns, trailer, _) = split_row(row, TRAILER_INDEX);
+    let Some(Value::Bytes(trailer)) = decode_column(trailer) else {
         return (row, Lineage::Whole);
     };
     let mut decoder = Decoder(trailer);
@@ -43,14 +46,16 @@ pub fn split_trailer(row: &[u8]) -> (&[u8], Lineage<'_>) {
 /// Appends the trailer of a row that results from the cumulative `patch`.
 #[inline]
 pub(super) fn append_patched_trailer(row: &mut Vec<u8>, base_version: Lsn, patch: &[u8]) {
-    let indexes = decode_patch(patch).map(|(index, _)| index as u64);
-    let fields = std::iter::once(base_version).chain(indexes);
     append_column_tag(row, TRAILER_INDEX, true);
-    append_varint(
-        row,
-        fields.clone().map(get_varint_length).sum::<usize>() as u64,
-    );
-    fields.for_each(|field| append_varint(row, field));
+    let start = row.len();
+    append_varint(row, base_version);
+    for (index, _) in decode_patch(patch) {
+        append_varint(row, index as u64);
+    }
+    // The length precedes the fields.
+    let length = row.len() - start;
+    append_varint(row, length as u64);
+    row[start..].rotate_left(length);
 }
 
 /// Appends the trailer of [`Lineage::Unknown`].
