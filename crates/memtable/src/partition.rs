@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrayvec::ArrayVec;
+use waybill_prefetch::{CACHE_LINE_BYTES, issue_deferred_prefetches, prefetch, prefetch_lines};
 
 use crate::filter::{FilterWriter, KeyHash};
 use crate::insert::Inserter;
@@ -52,7 +53,14 @@ impl<'a> Partition<'a> {
         let initial_bytes = inserter.get_allocated_bytes();
         let mut new_hashes = ArrayVec::<_, MAX_UNFILTERED_KEY_COUNT>::new();
         let mut distinct_bytes = 0;
-        for group in self.entries.chunks(GROUP_SIZE) {
+        let mut groups = self
+            .entries
+            .chunks(GROUP_SIZE)
+            .inspect(|group| prefetch_entries(group))
+            .peekable();
+        while let Some(group) = groups.next() {
+            // The next group's bytes load during this one's inserts.
+            groups.peek();
             let hashes: ArrayVec<_, GROUP_SIZE> =
                 group.iter().map(|entry| KeyHash::new(entry.key)).collect();
             hashes
@@ -101,6 +109,15 @@ impl<'a> Partition<'a> {
     }
 }
 
+/// Starts loading the keys and the starts of the values, which another core has written.
+fn prefetch_entries(group: &[Entry<'_>]) {
+    for entry in group {
+        prefetch(entry.key);
+        let value = entry.value.into_bytes().unwrap_or_default();
+        prefetch_lines(value.as_ptr(), (value.len() / CACHE_LINE_BYTES + 1).min(4));
+    }
+}
+
 /// Returns each entry's leaf, or `None` if the tree is empty. All keys descend one level at a
 /// time, so one key's next node or separator loads while the other keys are compared.
 fn find_leaves<'a>(tree: &'a Tree, group: &[Entry<'_>]) -> Option<[Node<'a>; GROUP_SIZE]> {
@@ -113,22 +130,24 @@ fn find_leaves<'a>(tree: &'a Tree, group: &[Entry<'_>]) -> Option<[Node<'a>; GRO
             match branch.search_heads(entry.key) {
                 Ok(count) => {
                     *node = branch.get_child(count.saturating_sub(1));
-                    node.prefetch();
+                    node.defer_prefetch();
                 }
                 Err(separator) => {
-                    separator.prefetch();
+                    separator.defer_key_prefetch();
                     undecided_indexes.push(index);
                 }
             }
         }
+        issue_deferred_prefetches();
         for index in undecided_indexes {
             nodes[index] = nodes[index].find_child(group[index].key);
         }
     }
     for (leaf, entry) in nodes.iter().zip(group) {
         if let Err(record) = leaf.load().search_heads(entry.key) {
-            record.prefetch();
+            record.defer_predecessor_prefetch(entry.value.is_operand());
         }
     }
+    issue_deferred_prefetches();
     Some(nodes)
 }

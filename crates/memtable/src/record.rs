@@ -5,8 +5,9 @@
 //!                                          ^ Record
 //! ```
 //!
-//! A key's record number `n` links to numbers `n - 1` and `n & (n - 1)`, as in a Fenwick tree.
-//! Appending follows one link on average, and finding any sequence number follows O(log² n).
+//! A key's record number `n` links to number `n - 1` and to the previous multiple of [`SKIP_STRIDE`].
+//! Such a multiple links to `n & (n - 1)` instead, as in a Fenwick tree. So most appends read only
+//! the previous record, and finding any sequence number follows O(log² n) links.
 
 use std::alloc::Layout;
 use std::marker::PhantomData;
@@ -21,6 +22,9 @@ use crate::{Entry, SequenceNumber};
 
 /// The cache lines of a row of typical length.
 const TYPICAL_LINE_COUNT: usize = 4;
+
+/// A power of two.
+const SKIP_STRIDE: u64 = 8;
 
 struct Header {
     sequence_number: SequenceNumber,
@@ -87,8 +91,13 @@ impl<'a> Record<'a> {
 
     fn create_successor_links(self) -> Links<'a> {
         let number = self.get_links().map_or(0, |links| links.number) + 1;
-        // `number - 1` ends in this many one bits, and each skip link clears one of them.
-        let skip = (0..number.trailing_zeros()).fold(self, |record, _| {
+        let link_count = match number % SKIP_STRIDE {
+            1 => 0,
+            // The first link leads to the previous multiple, and each further one clears a bit of it.
+            0 => 1 + (number / SKIP_STRIDE).trailing_zeros(),
+            _ => 1,
+        };
+        let skip = (0..link_count).fold(self, |record, _| {
             record.get_links().expect("only number 0 has no links").skip
         });
         Links {
@@ -174,6 +183,27 @@ impl<'a> Record<'a> {
     #[inline]
     pub(crate) fn prefetch_with_value(self) {
         prefetch_lines(self.0.as_ptr(), TYPICAL_LINE_COUNT);
+    }
+
+    /// Defers [`Self::prefetch`].
+    #[inline]
+    pub(crate) fn defer_key_prefetch(self) {
+        defer_prefetch_lines(self.0.as_ptr(), 2);
+    }
+
+    /// Defers the prefetch of what the creation of a successor reads: the links, the key and, if
+    /// `needs_value`, a value of typical length.
+    #[inline]
+    pub(crate) fn defer_predecessor_prefetch(self, needs_value: bool) {
+        let start = self.0.as_ptr().cast::<Links>().wrapping_sub(1);
+        defer_prefetch_lines(
+            start,
+            if needs_value {
+                TYPICAL_LINE_COUNT + 1
+            } else {
+                3
+            },
+        );
     }
 
     #[inline]

@@ -15,7 +15,8 @@ use parking_lot::{Mutex, RwLock};
 /// How long the writer polls for the last tasks before it sleeps. Being woken takes about as long.
 const SPIN_TIME: Duration = Duration::from_micros(50);
 
-type Work<'a> = &'a (dyn Fn() + Sync);
+/// Takes the index of the calling thread, which is 0 for the writer.
+type Work<'a> = &'a (dyn Fn(usize) + Sync);
 
 #[derive(Default)]
 struct Shared {
@@ -32,8 +33,8 @@ pub(super) struct HelperThreads {
 }
 
 impl HelperThreads {
-    /// Calls `run_task` for each of `tasks`, which begin in their order, on this thread and on up to
-    /// `helper_count` others.
+    /// Calls `run_task` for each of `tasks`, on this thread and on up to `helper_count` others. Each
+    /// thread starts at its own part of the list, whose data it may have cached from a similar list.
     pub fn run_tasks<T: Send>(
         &mut self,
         tasks: Vec<T>,
@@ -47,10 +48,11 @@ impl HelperThreads {
             self.start_thread();
         }
         let unfinished_count = AtomicUsize::new(tasks.len());
-        let tasks = Mutex::new(tasks.into_iter());
-        let take_task = || tasks.lock().next();
-        let work = || {
-            while let Some(task) = take_task() {
+        let tasks = Vec::from_iter(tasks.into_iter().map(|task| Mutex::new(Some(task))));
+        let work = |thread_index: usize| {
+            let first_index = thread_index * tasks.len() / (helper_count + 1);
+            let slots = tasks.iter().cycle().skip(first_index).take(tasks.len());
+            for task in slots.filter_map(|slot| slot.lock().take()) {
                 run_task(task);
                 unfinished_count.fetch_sub(1, SeqCst);
             }
@@ -62,7 +64,7 @@ impl HelperThreads {
         for handle in &self.threads[..helper_count] {
             handle.thread().unpark();
         }
-        work();
+        work(0);
         let deadline = Instant::now() + SPIN_TIME;
         while unfinished_count.load(SeqCst) > 0 && Instant::now() < deadline {
             hint::spin_loop();
@@ -76,11 +78,11 @@ impl HelperThreads {
     }
 
     fn start_thread(&mut self) {
-        let shared = self.shared.clone();
+        let (shared, thread_index) = (self.shared.clone(), self.threads.len() + 1);
         let run = move || {
             while !shared.is_stopping.load(SeqCst) {
                 let offered_work = shared.work.read();
-                offered_work.inspect(|work| work());
+                offered_work.inspect(|work| work(thread_index));
                 drop(offered_work);
                 thread::park();
             }

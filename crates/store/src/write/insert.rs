@@ -10,8 +10,8 @@ use super::active_layer::InsertTask;
 use super::{RowWrite, StoreWriter};
 use crate::{SequenceNumber, TableId};
 
-/// Fewer rows take less time than a thread needs to wake up.
-const MIN_ROWS_PER_THREAD: usize = 128;
+/// Waking a thread and filling its caches costs about as much CPU time as inserting half as many.
+const MIN_ROWS_PER_THREAD: usize = 256;
 
 /// The entries of one table, in the order of their sequence numbers.
 pub(super) type TableBatch<'a> = (TableId, Vec<Entry<'a>>);
