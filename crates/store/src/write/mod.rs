@@ -8,6 +8,7 @@
 mod active_layer;
 mod checkpoint_backlog;
 mod coalescing;
+mod deduplication;
 mod expiry;
 pub(crate) mod flush;
 mod helper_threads;
@@ -22,6 +23,7 @@ use waybill_entry::EntryValue;
 
 use self::active_layer::ActiveLayer;
 use self::checkpoint_backlog::CheckpointBacklog;
+use self::deduplication::remove_superseded_entries;
 use self::flush::OpenMemtable;
 use self::helper_threads::HelperThreads;
 use self::insert::group_by_table;
@@ -148,7 +150,10 @@ impl<S> StoreWriter<S> {
 
     /// Writes the rows of any number of commits, in order. Panics if a table does not exist.
     pub fn write_rows(&mut self, rows: &[RowWrite<'_>]) {
-        let batches = group_by_table(rows, |row| self.assign_sequence_number(row.commit_lsn));
+        let mut batches = group_by_table(rows, |row| self.assign_sequence_number(row.commit_lsn));
+        for (_, entries) in &mut batches {
+            remove_superseded_entries(entries, self.store.operator);
+        }
         self.insert_batches(&batches);
     }
 
