@@ -11,7 +11,7 @@ mod tls;
 
 use std::any::Any;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -29,11 +29,12 @@ pub trait Stream: Any + AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: Any + AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// Makes the current runtime poll the socket of an accepted `stream`. Otherwise each of its events
-/// first wakes the runtime that accepted it, and waits while that one is busy.
-pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<()> {
+/// first wakes the runtime that accepted it, and waits while that one is busy. Returns the new
+/// descriptor of the socket; the old one is closed.
+pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<RawFd> {
     let socket = get_accepted_socket(stream)?;
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(())
+    Ok(socket.as_raw_fd())
 }
 
 fn get_accepted_socket(stream: &mut dyn Stream) -> io::Result<&mut TcpStream> {

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -22,8 +22,8 @@ use crate::resources::DescriptorPlan;
 /// What other tasks know about one connection.
 pub struct Client {
     pub id: u64,
-    /// Set by the listener before it admits the next connection.
-    pub task: OnceLock<AbortHandle>,
+    /// The current task of the connection, and whether the connection is closed.
+    task: Mutex<(Option<AbortHandle>, bool)>,
     pub address: SocketAddr,
     name: Mutex<String>,
     accept_time: Instant,
@@ -49,8 +49,17 @@ impl Client {
         self.request_count.store(count + 1, Relaxed);
     }
 
+    /// Calls `spawn_task` to start or continue the connection, unless that is closed.
+    pub fn replace_task(&self, spawn_task: impl FnOnce() -> AbortHandle) {
+        if let (task, false) = &mut *self.task.lock() {
+            *task = Some(spawn_task());
+        }
+    }
+
     fn close_connection(&self) {
-        self.task.get().inspect(|task| task.abort());
+        let (task, is_closed) = &mut *self.task.lock();
+        *is_closed = true;
+        task.iter().for_each(AbortHandle::abort);
     }
 }
 
@@ -131,7 +140,7 @@ impl Clients {
         };
         let client = Arc::new(Client {
             id: self.last_id.fetch_add(1, Relaxed) + 1,
-            task: OnceLock::new(),
+            task: Mutex::default(),
             address,
             name: Mutex::default(),
             accept_time: Instant::now(),

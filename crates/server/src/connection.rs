@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
-use waybill_engine::CompletionQueue;
 use waybill_net::MAX_PASSWORD_BYTES;
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Error, ErrorCode, Parsed, RequestParser};
@@ -28,7 +27,6 @@ pub async fn serve_connection(
     socket: TcpStream,
     mut slot: Slot,
     context: &Arc<ServerContext>,
-    completion_queue: CompletionQueue,
 ) -> io::Result<()> {
     let deadline = Instant::now() + context.options.security.auth_timeout;
     let transport = timeout_at(
@@ -36,7 +34,7 @@ pub async fn serve_connection(
         Transport::accept(socket, context, slot.client.clone()),
     )
     .await??;
-    let mut session = Session::new(context, transport, &mut slot, completion_queue);
+    let mut session = Session::new(context, transport, &mut slot);
     let disposition = run_session(&mut session, deadline).await?;
     session.end_turn().await?;
     session.transport.flush().await?;

@@ -1,6 +1,6 @@
 //! The server process: one port for clients and replication.
 //!
-//! Each connection stays on one I/O thread, which parses its requests, prefetches its commits and
+//! Each connection is served by one I/O thread, which parses its requests, prefetches its commits and
 //! answers its reads from memory. It never waits for the disk: a missing block is read
 //! asynchronously, and long operations move to a blocking thread.
 
@@ -18,6 +18,7 @@ mod http;
 mod import_pacing;
 mod info;
 mod input_buffer;
+mod io_threads;
 mod listener;
 mod memory_governor;
 mod options;

@@ -1,4 +1,4 @@
-//! Accepts connections and distributes them over the I/O threads.
+//! Accepts connections and hands them to the I/O threads.
 
 use std::future::poll_fn;
 use std::io;
@@ -9,21 +9,15 @@ use std::time::Duration;
 
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::runtime::{Builder, Handle};
-
-use waybill_engine::{CompletionQueue, ThreadClass};
 
 use crate::ServerError;
 use crate::connection::serve_connection;
 use crate::context::ServerContext;
+use crate::io_threads::IoThreads;
 use crate::security::Security;
 
 /// Lets thousands of clients reconnect at once after a restart.
 const LISTEN_BACKLOG: u32 = 4096;
-/// The long reads that the connections of one I/O thread can have in progress.
-const BLOCKING_THREAD_COUNT: usize = 32;
-/// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
-const BLOCKING_THREAD_NICENESS: i32 = 10;
 /// A client whose machine has vanished loses its slot after one minute.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -110,51 +104,24 @@ fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Returns only if the I/O threads cannot be started.
 pub async fn accept_connections(mut listener: Listener, context: &Arc<ServerContext>) -> io::Error {
-    let thread_count = context.options.get_io_thread_count();
-    let threads = match (0..thread_count)
-        .map(|_| start_io_thread())
-        .collect::<io::Result<Vec<_>>>()
-    {
+    let threads = match IoThreads::start(context.options.get_io_thread_count()) {
         Ok(threads) => threads,
         Err(error) => return error,
     };
-    for (thread, completion_queue) in threads.iter().cycle() {
+    loop {
         let (socket, address) = listener.accept_socket().await;
         let socket = socket.into_std();
         let Some(slot) = context.clients.admit_connection(address).await else {
             continue;
         };
-        let client = slot.client.clone();
-        let (context, completion_queue) = (context.clone(), completion_queue.clone());
-        let task = thread.spawn(async move {
-            let serve = async {
-                let socket = TcpStream::from_std(socket?)?;
-                serve_connection(socket, slot, &context, completion_queue).await
-            };
+        let (client, context) = (slot.client.clone(), context.clone());
+        let connection = async move {
+            let serve =
+                async { serve_connection(TcpStream::from_std(socket?)?, slot, &context).await };
             if let Err(error) = serve.await {
                 tracing::debug!(%error, "connection failed");
             }
-        });
-        client.task.get_or_init(|| task.abort_handle());
+        };
+        threads.spawn_connection(&client, Box::pin(connection));
     }
-    unreachable!("there is at least one I/O thread")
-}
-
-fn start_io_thread() -> io::Result<(Handle, CompletionQueue)> {
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(BLOCKING_THREAD_COUNT)
-        .thread_name("disk-read")
-        .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
-        .build()?;
-    let handle = runtime.handle().clone();
-    let (completion_queue, delivery) = CompletionQueue::new();
-    runtime.spawn(delivery);
-    std::thread::Builder::new()
-        .name("io".into())
-        .spawn(move || {
-            ThreadClass::Foreground.apply();
-            runtime.block_on(std::future::pending::<()>());
-        })?;
-    Ok((handle, completion_queue))
 }

@@ -89,7 +89,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_connections: usize,
-    /// Threads that serve connections [default: the number of cores, at most 8]
+    /// The most threads that serve connections [default: the number of cores, at most 8]
     #[arg(long, value_name = "COUNT")]
     pub io_threads: Option<NonZeroUsize>,
     /// TLS and passwords

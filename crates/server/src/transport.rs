@@ -12,12 +12,14 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
+use waybill_net::move_to_current_runtime;
 use waybill_replication::PeerStream;
 
 use crate::budget::{GRANULARITY_BYTES, Reservation};
 use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::input_buffer::{InputBuffer, estimate_input_memory, is_large_input};
+use crate::io_threads::with_current_thread;
 use crate::reply_queue::ReplyQueue;
 use crate::watchdog::{Blocker, Watchdog};
 
@@ -36,6 +38,8 @@ pub struct Transport {
     stream: Box<dyn PeerStream>,
     pub replies: ReplyQueue,
     watchdog: Watchdog,
+    /// The I/O thread whose runtime polls the socket.
+    thread_index: usize,
     /// A small input buffer is counted only if the connection is suspended while it holds it.
     input_capacity: usize,
     input_reservation: Reservation,
@@ -54,14 +58,16 @@ impl Transport {
         context: &Arc<ServerContext>,
         client: Arc<Client>,
     ) -> io::Result<Self> {
-        // SAFETY: `stream` owns the socket, and is neither replaced nor dropped before the watchdog.
+        // SAFETY: `stream` owns the socket, and is not dropped before the watchdog.
         let watchdog = unsafe { Watchdog::new(socket.as_raw_fd()) };
+        let thread_index = with_current_thread(|thread| thread.index);
         let security = context.get_security();
         let handshake = security.accept_stream(socket, PLAIN_TEXT_REPLY);
         Ok(Self {
             stream: handshake.await?,
             replies: ReplyQueue::new(context.clone(), client),
             watchdog,
+            thread_index,
             input_capacity: 0,
             input_reservation: Reservation::new(context.budget.clone()),
             reply_reservation: Reservation::new(context.budget.clone()),
@@ -236,8 +242,22 @@ impl Transport {
         Poll::Pending
     }
 
+    /// Registers the socket with the current thread, if the connection has moved. After a failure,
+    /// such as a lack of descriptors, the earlier thread keeps forwarding its events.
+    #[inline]
+    fn register_socket(&mut self) {
+        let thread_index = with_current_thread(|thread| thread.index);
+        if std::mem::replace(&mut self.thread_index, thread_index) != thread_index
+            && let Ok(socket) = move_to_current_runtime(&mut *self.stream)
+        {
+            // SAFETY: `stream` owns the new descriptor, as it owned the old one.
+            unsafe { self.watchdog.set_socket(socket) };
+        }
+    }
+
     /// Sends as much as is ready, and registers for whatever blocks the rest.
     fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        self.register_socket();
         self.replies.collect_replies(context);
         self.is_socket_full = self.poll_send(context)?.is_pending();
         let size_bytes = self.replies.get_memory_bytes();

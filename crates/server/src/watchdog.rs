@@ -55,6 +55,13 @@ impl Watchdog {
         }
     }
 
+    /// # Safety
+    ///
+    /// As for [`Self::new`].
+    pub unsafe fn set_socket(&mut self, socket: RawFd) {
+        self.socket = socket;
+    }
+
     #[inline]
     pub fn record_transfer(&mut self, length: usize) {
         self.progress_bytes += length;

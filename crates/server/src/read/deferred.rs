@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use waybill_engine::View;
 use waybill_protocol::{Error, OwnedArguments, ProtocolVersion, ReplyWriter};
 use waybill_vfs::CacheMisses;
@@ -14,6 +14,7 @@ use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::counters;
+use crate::io_threads::spawn_blocking;
 use crate::reply_queue::DeferredReply;
 use crate::slow_log::describe_request;
 

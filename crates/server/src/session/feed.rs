@@ -2,7 +2,6 @@
 
 use std::io;
 
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 use waybill_engine::{Change, FeedSink, decode_patch};
 use waybill_protocol::{
@@ -12,6 +11,7 @@ use waybill_protocol::{
 
 use super::{Failure, Session};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::io_threads::spawn_blocking;
 use crate::read::{write_columns, write_value};
 
 /// A page ends once its encoding has reached this length.

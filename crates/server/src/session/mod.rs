@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use waybill_engine::{CommitBatch, CompletionQueue, Database, WriteRequest};
+use waybill_engine::{CommitBatch, Database, WriteRequest};
 use waybill_protocol::{Arguments, Command, Error, Hello, OwnedArguments, Quoted, ReplyWriter};
 use waybill_replication::{AdminCommand, PromoteOptions};
 
@@ -60,8 +60,6 @@ pub struct Session<'a> {
     context: &'a Arc<ServerContext>,
     pub transport: Transport,
     pub slot: &'a mut Slot,
-    /// The queue of this connection's I/O thread.
-    completion_queue: CompletionQueue,
     role: Role,
     modes: UnsupportedModes,
     /// Commits that are parsed but not submitted. No later reply may be queued before they are.
@@ -73,17 +71,11 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(
-        context: &'a Arc<ServerContext>,
-        transport: Transport,
-        slot: &'a mut Slot,
-        completion_queue: CompletionQueue,
-    ) -> Self {
+    pub fn new(context: &'a Arc<ServerContext>, transport: Transport, slot: &'a mut Slot) -> Self {
         Self {
             context,
             transport,
             slot,
-            completion_queue,
             role: context.get_security().get_initial_role(),
             modes: UnsupportedModes::default(),
             commits: None,

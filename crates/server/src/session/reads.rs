@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::yield_now;
 use tokio::time::timeout;
 use waybill_engine::{Database, View, compute_digest, convert_storage_error};
 use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter};
@@ -13,6 +13,7 @@ use super::feed::write_column_definition;
 use super::{Failure, Session};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::counters;
+use crate::io_threads::spawn_blocking;
 use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES};
 use crate::slow_log::describe_request;
 use crate::table_sizes::list_table_sizes;

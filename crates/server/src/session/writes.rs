@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tokio::task::spawn_blocking;
 use waybill_engine::{Catalog, CommitBatch, Database, ImportPart, WriteRequest};
 use waybill_protocol::{Arguments, Error, OwnedArguments};
 use waybill_store::IoMode;
 use waybill_vfs::CacheMisses;
 
 use super::{Failure, Session};
+use crate::io_threads::{spawn_blocking, with_current_thread};
 
 /// A request with more arguments is processed on a blocking thread, as it takes about 1 ms.
 const MAX_INLINE_ARGUMENT_COUNT: usize = 20_000;
@@ -182,7 +182,9 @@ impl Session<'_> {
 
     fn submit_to(&mut self, database: &Database, request: WriteRequest, start_time: Instant) {
         let size_bytes = request.get_size_bytes();
-        let outcomes = database.submit_with_queue(request, &self.completion_queue);
+        let outcomes = with_current_thread(|thread| {
+            database.submit_with_queue(request, &thread.completion_queue)
+        });
         self.transport
             .replies
             .push_write(outcomes, size_bytes, start_time);

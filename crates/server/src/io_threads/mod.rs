@@ -1,0 +1,140 @@
+//! The threads that serve connections. Each has its own runtime, and a connection moves to another
+//! one, between two polls of its task, when the number of active threads changes.
+
+mod scaling;
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use tokio::runtime::{Builder, Handle};
+use tokio::task::JoinHandle;
+use waybill_engine::{CompletionQueue, ThreadClass};
+
+use self::scaling::{BusyTime, ThreadScaler};
+use crate::clients::Client;
+
+/// The long reads that can be in progress, per I/O thread.
+const BLOCKING_THREAD_COUNT: usize = 32;
+/// Hundreds of these threads can be runnable, and must not take the cores from the I/O threads.
+const BLOCKING_THREAD_NICENESS: i32 = 10;
+
+type Connection = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// The state of one I/O thread.
+pub struct IoThread {
+    pub index: usize,
+    pub completion_queue: CompletionQueue,
+    /// All threads share one pool, so that its size does not depend on how many are active.
+    blocking_pool: Handle,
+    scaler: Arc<ThreadScaler>,
+    busy_time: RefCell<BusyTime>,
+    /// The thread has been busy since then, which `busy_time` does not include yet.
+    work_start_time: Cell<Instant>,
+}
+
+impl IoThread {
+    fn begin_work(&self) {
+        self.work_start_time.set(Instant::now());
+    }
+
+    #[inline]
+    fn record_work(&self) {
+        let (busy_time, now) = (&mut *self.busy_time.borrow_mut(), Instant::now());
+        busy_time.total += now - self.work_start_time.replace(now);
+        self.scaler.report_busy_time(self.index, busy_time, now);
+    }
+}
+
+thread_local! {
+    static CURRENT_THREAD: OnceCell<IoThread> = const { OnceCell::new() };
+}
+
+/// Calls `visit` with the state of the calling thread, which must be an I/O thread.
+#[inline]
+pub fn with_current_thread<T>(visit: impl FnOnce(&IoThread) -> T) -> T {
+    CURRENT_THREAD.with(|thread| visit(thread.get().expect("the caller is an I/O thread")))
+}
+
+/// Runs `work` on a blocking thread. The caller must be an I/O thread.
+pub fn spawn_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    with_current_thread(|thread| thread.blocking_pool.spawn_blocking(work))
+}
+
+pub struct IoThreads {
+    runtimes: Vec<Handle>,
+    scaler: Arc<ThreadScaler>,
+}
+
+impl IoThreads {
+    pub fn start(thread_count: usize) -> io::Result<Arc<Self>> {
+        let scaler = Arc::new(ThreadScaler::new(thread_count, Instant::now()));
+        let mut runtimes = Vec::new();
+        for index in 0..thread_count {
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .max_blocking_threads(thread_count * BLOCKING_THREAD_COUNT)
+                .thread_name("disk-read")
+                .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
+                .on_thread_unpark(|| with_current_thread(IoThread::begin_work))
+                .on_thread_park(|| with_current_thread(IoThread::record_work))
+                .build()?;
+            runtimes.push(runtime.handle().clone());
+            let (completion_queue, delivery) = CompletionQueue::new();
+            let state = IoThread {
+                index,
+                completion_queue,
+                blocking_pool: runtimes[0].clone(),
+                scaler: scaler.clone(),
+                work_start_time: Instant::now().into(),
+                busy_time: BusyTime::new(Instant::now()).into(),
+            };
+            let run = move || {
+                ThreadClass::Foreground.apply();
+                CURRENT_THREAD.with(|thread| {
+                    thread.get_or_init(|| state);
+                });
+                // The thread holds the queue, so this never returns.
+                runtime.block_on(delivery);
+            };
+            std::thread::Builder::new().name("io".into()).spawn(run)?;
+        }
+        Ok(Arc::new(Self { runtimes, scaler }))
+    }
+
+    /// Runs `connection` until it ends or `client` is closed.
+    pub fn spawn_connection(self: &Arc<Self>, client: &Arc<Client>, connection: Connection) {
+        let index = self.scaler.choose_thread(client.id);
+        let task = self
+            .clone()
+            .run_connection(index, client.clone(), connection);
+        client.replace_task(|| self.runtimes[index].spawn(task).abort_handle());
+    }
+
+    /// Runs `connection` for as long as it belongs on the thread with `index`.
+    async fn run_connection(
+        self: Arc<Self>,
+        index: usize,
+        client: Arc<Client>,
+        mut connection: Connection,
+    ) {
+        let client_id = client.id;
+        let has_ended = poll_fn(|context| {
+            // A saturated thread may never park.
+            with_current_thread(IoThread::record_work);
+            if self.scaler.choose_thread(client_id) != index {
+                return Poll::Ready(false);
+            }
+            connection.as_mut().poll(context).map(|()| true)
+        });
+        if !has_ended.await {
+            self.spawn_connection(&client, connection);
+        }
+    }
+}
