@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn keeps_each_entry_that_a_later_operand_needs() {
         use EntryValue::{Delete, Merge, Put};
-        let writes: [(&[u8], EntryValue<&[u8]>, bool); _] = [
+        let writes: [(_, EntryValue<&[u8]>, _); _] = [
             (b"a", Put(b""), false),
             (b"a", Put(b""), true),
             (b"b", Merge(b""), false),
