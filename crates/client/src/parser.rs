@@ -6,6 +6,8 @@ use crate::token::{Token, skip_elements, split_token};
 use crate::{Error, Result, ServerError, Value};
 
 const MAX_DEPTH: usize = 32;
+/// The buffer of a longer reply is freed with that reply, instead of staying with its connection.
+const MAX_RETAINED_BUFFER_BYTES: usize = 2 << 20;
 /// Bounds the memory that an array header can reserve before its elements have arrived.
 const MAX_RESERVED_ELEMENTS: usize = 1024;
 
@@ -64,7 +66,11 @@ impl ReplyParser {
             self.encoded_progress = Some((length, element_count));
             return Ok(None);
         }
-        Ok(Some(Value::String(input.split_to(length).freeze())))
+        let reply = input.split_to(length).freeze();
+        if length > MAX_RETAINED_BUFFER_BYTES {
+            *input = BytesMut::from(&input[..]);
+        }
+        Ok(Some(Value::String(reply)))
     }
 
     /// Adds `value` to the innermost array. Returns the reply if that completes it.
@@ -125,6 +131,15 @@ mod tests {
             }
             assert_eq!(replies, [array.clone(), error.clone(), array.clone()]);
         }
+    }
+
+    #[test]
+    fn input_does_not_retain_the_buffer_of_a_large_reply() {
+        let length = MAX_RETAINED_BUFFER_BYTES;
+        let mut input = BytesMut::from(&*format!("${length}\r\n{}\r\n:1", "x".repeat(length)));
+        let result = ReplyParser::default().split_encoded_reply(&mut input);
+        assert!(result.unwrap().unwrap().into_bytes().unwrap().is_unique());
+        assert_eq!(input, ":1");
     }
 
     #[test]
