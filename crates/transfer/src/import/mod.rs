@@ -8,6 +8,7 @@ mod encoder;
 mod fields;
 mod json_rows;
 mod options;
+mod read_ahead;
 mod reader;
 mod receipt;
 mod source;

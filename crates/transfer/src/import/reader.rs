@@ -9,6 +9,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use tokio::sync::{mpsc, oneshot};
 
 use super::encoder::{Batch, EncodedRows, RowEncoder, check_duplicate_keys};
+use super::read_ahead::ReadAhead;
 use super::source::Source;
 use super::{ImportOptions, csv_rows, json_rows};
 use crate::Format;
@@ -85,7 +86,14 @@ fn read_inputs(
     for (job_index, (job, source)) in inputs.iter().enumerate() {
         let mut contents = source.read_contents(&state.byte_count)?;
         let send_batch = |batch| Ok(batch_sender.blocking_send((job_index, batch))?);
-        let mut result = encode_rows(&mut contents, job, options, &state.is_comparing, send_batch);
+        let mut result = std::thread::scope(|scope| {
+            let input: &mut (dyn Read + Send) = if contents.is_gzip {
+                &mut ReadAhead::start(scope, &mut contents)
+            } else {
+                &mut contents
+            };
+            encode_rows(input, job, options, &state.is_comparing, send_batch)
+        });
         if inputs.len() > 1 {
             result = result.with_context(|| job.file.display().to_string());
         }

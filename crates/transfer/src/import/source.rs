@@ -104,7 +104,7 @@ impl Read for CountingReader<'_> {
 /// The decompressed bytes of a [`Source`]. They end only after every gzip trailer has matched.
 pub struct Contents<'a> {
     input: Box<dyn Read + Send + 'a>,
-    is_gzip: bool,
+    pub is_gzip: bool,
     hasher: Xxh3,
 }
 
