@@ -12,12 +12,12 @@ use waybill_engine::{Database, MemoryPlan};
 use waybill_replication::Node;
 use waybill_store::{CacheUsage, get_spare_page_bytes, release_spare_pages};
 
-use crate::resources::{read_cgroup_room_bytes, read_resident_bytes};
+use crate::resources::{read_attainable_bytes, read_resident_bytes};
 
 /// Applies near the target. The headroom must last this long at the highest allocation rate.
 const BUSY_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-const CGROUP_INTERVAL: Duration = Duration::from_millis(500);
+const SHORTAGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Below the high watermark, the free heap is kept for this long, so that bursts take no page faults.
 const HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(60);
 const SMALL_LIMIT_HEAP_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ pub async fn govern_memory(node: &Node, plan: MemoryPlan, release_free_heap: fn(
         shortage_bytes: 0,
         step_time: now,
         heap_release_time: now,
-        cgroup_time: now,
+        shortage_time: now,
     };
     loop {
         let database = node.get_database();
@@ -61,12 +61,12 @@ pub async fn govern_memory(node: &Node, plan: MemoryPlan, release_free_heap: fn(
 struct Governor {
     plan: MemoryPlan,
     release_free_heap: fn(),
-    /// The part of the high watermark that the cgroup cannot provide, because it is smaller or has other
-    /// processes. It counts as resident.
+    /// The part of the high watermark that the cgroup or the machine cannot provide, because it is smaller
+    /// or has other processes. It counts as resident.
     shortage_bytes: u64,
     step_time: Instant,
     heap_release_time: Instant,
-    cgroup_time: Instant,
+    shortage_time: Instant,
 }
 
 impl Governor {
@@ -74,9 +74,9 @@ impl Governor {
     fn run_step(&mut self, database: Option<&Database>) -> Duration {
         let (plan, now) = (self.plan, Instant::now());
         let high_bytes = plan.get_high_watermark_bytes();
-        if now - self.cgroup_time >= CGROUP_INTERVAL {
-            self.cgroup_time = now;
-            self.shortage_bytes = read_cgroup_room_bytes()
+        if now - self.shortage_time >= SHORTAGE_INTERVAL {
+            self.shortage_time = now;
+            self.shortage_bytes = read_attainable_bytes()
                 .map_or(0, |room_bytes| high_bytes.saturating_sub(room_bytes));
         }
         // Without `/proc`, the caches keep their planned size.

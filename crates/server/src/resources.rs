@@ -11,6 +11,7 @@ use crate::{ServeOptions, ServerError};
 /// A busy node exceeds a lower limit; see `journal/scaling.md`.
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 const MAX_DEFAULT_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
+const MAX_KERNEL_SHARE_BYTES: u64 = 1 << 30;
 /// Enough for 8 TB.
 const MAX_OPEN_TABLE_FILE_COUNT: usize = 65_536;
 /// The runtime and the read ring of an I/O thread.
@@ -104,13 +105,13 @@ impl DescriptorPlan {
     }
 }
 
-/// Leaves the rest to the page cache and the sockets, which a cgroup also counts.
-fn get_process_share_bytes(available_bytes: u64) -> u64 {
-    available_bytes / 8 * 7
+/// Returns what a node leaves of `total_bytes` to the page cache and the sockets, which a cgroup also counts.
+fn get_kernel_share_bytes(total_bytes: u64) -> u64 {
+    (total_bytes / 8).min(MAX_KERNEL_SHARE_BYTES)
 }
 
 fn choose_memory_limit_bytes(available_bytes: u64) -> u64 {
-    get_process_share_bytes(available_bytes)
+    (available_bytes - get_kernel_share_bytes(available_bytes))
         .clamp(MIN_MEMORY_LIMIT_BYTES, MAX_DEFAULT_MEMORY_LIMIT_BYTES)
 }
 
@@ -121,11 +122,18 @@ fn read_available_memory_bytes() -> Result<u64, sysinfo::Error> {
     Ok(read_cgroup_limits(&mut system).map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
-/// Returns the resident memory that this process can have beside the others of its cgroup.
-pub fn read_cgroup_room_bytes() -> Option<u64> {
-    let limits = read_cgroup_limits(&mut System::new().ok()?)?;
-    let other_bytes = limits.rss.saturating_sub(read_resident_bytes()?);
-    Some(get_process_share_bytes(limits.total_memory).saturating_sub(other_bytes))
+/// Returns the resident memory that this process can have beside the others of its cgroup and machine.
+pub fn read_attainable_bytes() -> Option<u64> {
+    let (mut system, resident_bytes) = (System::new().ok()?, read_resident_bytes()?);
+    system.refresh_memory();
+    let machine_bytes = (resident_bytes + system.available_memory())
+        .saturating_sub(get_kernel_share_bytes(system.total_memory()));
+    let cgroup_bytes = read_cgroup_limits(&mut system).map_or(u64::MAX, |limits| {
+        let other_bytes = limits.rss.saturating_sub(resident_bytes);
+        (limits.total_memory - get_kernel_share_bytes(limits.total_memory))
+            .saturating_sub(other_bytes)
+    });
+    Some(machine_bytes.min(cgroup_bytes))
 }
 
 fn read_cgroup_limits(system: &mut System) -> Option<CGroupLimits> {
