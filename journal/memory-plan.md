@@ -38,3 +38,40 @@ The ledger load with one follower, 40,000 commits/s, 40,000 reads/s and an impor
 |--:|--:|--:|
 | 512 | 423 | 408 |
 | 1,024 | 811 | 856 |
+
+## Measuring in place of shares (f1f1702)
+
+The plan above left the row cache 165 MB of a 1,300 MiB cgroup, at a limit of 1 GiB. **Wrong guess:** that the shares were only too cautious. A follower at that limit had 320 MB beside its caches,
+memtables and ids, where the plan allowed 272. A dump of the heap by size class showed why:
+
+| Use | Live, MB | Resident, MB |
+|---|--:|--:|
+| Cache entries, 25 s after the cache was full | 284 | 390 |
+| Buffers of 16 to 64 KiB, which we take for the log's tail cache | 66 | 100 |
+
+A history grows through the size classes, and leaves free slots in each that nothing needs again. So the rejected option above needed an allocator that can move entries.
+
+| Allocator | Verdict |
+|---|---|
+| mimalloc, evicting whole heap pages | Removed. It evicted hot entries with the cold ones, and rounded an entry up by 12% |
+| A log of segments | Not built. 30,000 updates of histories per second would turn 600 MB over in 15 s |
+| Slabs per size class | Not built. Huge pages would need a second level |
+| **One bump pointer, free lists per size, and evacuation of the sparsest pages** | Chosen. Its pages come from the memtables' pool, so the cache reuses what a write peak has left |
+
+The governor now sets the caches to what the resident size leaves. They regrow with a time constant of 30 s; otherwise each flush would make the cache look empty, and switch off its admission filter.
+The tail cache went from 1/16 of the limit to 1/64, and the block cache from 1/8 of the caches to 1/16. These parts were not measured apart.
+
+| Two followers of one primary at 1 GiB, 30,000 commits/s, an import every 25 s; one run | Before | After |
+|---|--:|--:|
+| Row cache, MiB | 294 to 300 | 495 to 517 |
+| Peak resident memory, MiB | 915 | 922 |
+
+In another run, a miss added 261 bytes to the cache in place of 301. A full cache followed by 12 s of peak commits and imports reached 427 MiB of 512, and 951 of 1,024.
+
+An import takes twice its staging from the caches, so limits below 2 GiB now stage at most 32 MiB. The default limit rose from half of the cgroup to 7/8. Several nodes can share a
+cgroup or a machine, so the governor also counts what other processes leave.
+
+**The allocator's flag still matters.** Without `MI_ENABLE_LARGE_PAGES=0`, the follower's cache was 50 to 75 MB smaller, and a primary's capacity fell to 229 MiB. The bindings have no feature for it,
+so the documented `cargo install --git` command sets it. Routing those sizes to the system allocator was not tried.
+
+**Direct I/O** was not built. The page cache keeps about 300 MB of the cgroup, most of which is headroom that the row cache could not use either.

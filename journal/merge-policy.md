@@ -84,3 +84,16 @@ A merge of 30 long runs would in turn have throttled commits for hours although 
 With writes across 4,000 tables, a commit stalled for 26 to 48 s, and we suspected the new ratio. But tables that small are merged after every flush, whatever the ratio. The merge with the least input went first, which
 was that of a table with two runs. Tables with many runs waited until their backlog stopped the writer, and then all of them had to be merged. Ordering by input per removed run gave a slowest commit of 3.3 s in place of 26,
 and 8.5 MB/s in place of 4.4, in one run each. The stall is still too long.
+
+## The price of a surplus read
+
+With a larger row cache, a follower's disk reads still rose, because each miss met more runs of events. A random read occupies these disks as long as 20 to 30 kB of sequential bytes, so one block was too low a price.
+Three followers of one primary, in [the run beyond memory](row-cache.md#the-second-run-beyond-memory):
+
+| Paid ratio; price of a read | Disk reads per tracking read, in minutes 2 to 9 | Merged MB/s |
+|---|---|--:|
+| 2.5; 4 KiB | 0.22, 0.29, 0.35, 0.31, 0.44, 0.47, 0.50, 0.62 | 22 |
+| 1.5; 4 KiB | 0.22, 0.29, 0.36, 0.35, 0.39, 0.37, 0.50, 0.37 | 29 |
+| **1.5; 16 KiB** | 0.21, 0.25, 0.28, 0.34, 0.33, 0.37, 0.40, 0.40 | 32 |
+
+The price is that such a follower writes half as much again in merges. Nodes without cold scans are unaffected. Whether it pays on a disk that five nodes share was not measured.

@@ -125,6 +125,84 @@ with the table files evicted from the page cache, under the load above, in one r
 
 The row cache starts empty. Saving its hottest keys would only move the same disk reads before the first request, so we did not build that.
 
+## The second run beyond memory
+
+With [the measured memory plan](memory-plan.md#measuring-in-place-of-shares-f1f1702), on five 8-core VMs as above, from a cold page cache. The reads began a minute after the commits. One run.
+
+| Node | Row cache, MiB | Windows within 10 ms | Disk reads/s |
+|---|---|---|---|
+| Primary, default limit | 319 to 401 after three minutes | 56 of the first 58 | 3,000 to 5,300 |
+| Follower, default limit | 416 to 498 | 51 of 51 | 8,200 to 23,200 |
+| Follower, 1 GiB | 347 to 448 | 45 of 51; its host withheld up to 1.2 cores | 7,800 to 22,700 |
+| Two with [more merges](merge-policy.md#the-price-of-a-surplus-read) | 419 to 509 | 49 and 51 of 51 | 7,700 to 18,900 |
+
+The primary's two failures came when it first passed its high watermark, and released all spare pages at once. It now releases only the excess; we did not prove that this was the cause.
+At 70,000 and 100,000 commits/s, for 40 s each, its p99 was 7 to 27 ms and 12 to 22, while its host withheld 0.4 to 1.1 cores. The stall of 17 s did not recur.
+
+**Eviction by hits per byte (59eab54).** A shipment takes a fifth of the memory of its events, and saves nearly as many disk reads. In a model with 450 MB, ageing entries by their size saved 7% of the disk reads with `--mix recent`, and 4% with 2.5 million
+skewed shipments. Also admitting shipments at their first miss cost 8 to 12%. Neither was measured on a node.
+
+**A patch and its base** took two rounds of disk reads. A miss in a run of mostly operands now also starts the read of the key's oldest entry. It was not measured alone.
+
+## Fully cold reads
+
+5 million shipments with 10 events on average, in a cgroup of 700 MB, on an 8-core VM that also ran the generator. Both builds were idle for a minute after their load. Three alternating runs of 6 s, with 128 uniform reads in flight.
+
+| | Data | Thousand reads/s | Disk reads per read |
+|---|---|---|---|
+| 2bc7889 | 8.6 GiB | 25.1, 24.1, 23.7 | 4.1 |
+| 59eab54 | 6.9 GiB | 59.3, 59.2, 57.7 | 1.7 |
+
+The caches held some of the blocks, which is why the count is below 2. A first series gave 13,000, 22,000 and 33,000 for the new build, against 21,000 to 26,000. Its disk reads rose from 23,000/s to 57,000/s without any change, so we suppose that the host's cache
+had lost its files. PostgreSQL was not run with histories.
+
+## Five nodes on one disk
+
+2.5 million shipments with 10 events, 3.7 GB and growing, in cgroups of 1,200 MB on one 32-core VM, under the whole ledger load. **It does not pass: the disk is the limit.**
+
+| | Disk reads/s | Reads served per second | Read p99 | Commit p50, p99 |
+|---|---|---|---|---|
+| Limit of 10 ms, on 16 cores of a busy machine, from a cold primary | 41,000 to 49,000 | 58,000 to 80,000 | 7 to 31 s | 33, 92 to 219 ms |
+| Limit of 3 ms, alone on a VM whose host withheld 0.5 to 5.6 cores | 55,000 to 73,000 | 122,000 to 137,000; the rest is refused | 8 to 19 ms | 16 to 29, 28 to 74 ms |
+
+By the model, 18% of these reads miss a cache of 450 MB. At an estimated 2.5 to 3 disk reads each, the followers need 70,000 to 80,000 disk reads/s beside 250 MB/s of writes. A commit waits for about five requests in a row, each behind the reads of four followers.
+Compressing cached values, or storing a row beside its prefix, would lower that. Neither was built.
+
+## A shorter queue under overload
+
+The first row above shows that a limit of 10 ms did not shed enough. Replies keep their order, so a client with 16 requests in flight could not even send its load, and queued for 30 s. The limit is now 3 ms. An overload
+still begins only at four times that, and ends once under 5% are refused, because bursts alone reach so low a limit.
+
+| 120,000 uniform reads/s on a node that can serve 65,000; two alternating runs | Served per second | p50, p99 in ms |
+|---|---|---|
+| 10 ms, at least 32 reads | 59,000, 67,900 | 15, 43; 14, 36 |
+| **3 ms, at least 16** | 58,500, 67,100 | 4.3, 15; 4.1, 15 |
+
+A follower under that load and 20,000 commits/s, right after its bulk load, served 4,200 reads/s at first and 29,400 after 80 s, as its merges caught up. Their p99 was 16 to 28 ms, and three samples showed a lag of at most 20 ms and 13 to 20 runs.
+
+Reads that saturate the cores are still not refused. Parsing a cached read and sending an error would cost about half as much as answering it.
+
+## The regression at the peak
+
+After the result cache was removed, the comparison's peak fell from 1.27-1.65 million reads/s to 1.05-1.42. We suspected the encoding of each hit, which had about a fifth of the profile. But that run also starts with an empty cache, and
+each fill faulted in new heap pages. The changes: entries in recycled huge pages, a block cache whose table fits its capacity, digits formatted eight at a time, and cached scans written straight into the reply.
+
+| 4 cores of an 8-core VM; µs per read in two runs | First 4 s after the writes | Next 4 s |
+|---|---|---|
+| 2bc7889 | 6.3, 5.2 | 4.1, 4.2 |
+| a62777a | 5.9, 5.2 | 5.5, 3.6 |
+| All but the last change | 5.0, 3.7 | 3.8, 3.7 |
+| All | 4.0, 4.8 | 3.4, 3.9 |
+
+The last change is within the noise of these runs. Four further rounds varied by a factor of five with the host. In the comparison itself, three alternating runs gave 1.55, 1.47 and 1.55 million reads/s, against 1.37, 1.32 and 1.69 for 2bc7889.
+**The regression is undone, but the new build is not clearly faster there.** The profile is flat: the kernel has 29%, and no function more than 6%.
+
+At a fixed 37,500 reads/s beside 40,000 commits/s, a follower on a busy machine took 34 µs per read, 22 of them on its I/O threads. **The target of 15 is missed**; replay, flushes and merges alone take 12.
+
+## Filters were left as they are
+
+They take 122 MB of 1,300 MiB with 12 GB of data. A ribbon filter would save about 35 MB, or 3% of the disk reads by the model, for a second format and a slower build. Fewer bits would add false positives in every run.
+
 ## Tests
 
 The simulation repeats a few reads in current and old views, and catches five planted bugs, which are the patches in `scripts/mutation-tests/` with `cache` in their names.
