@@ -171,7 +171,8 @@ Compressing cached values, or storing a row beside its prefix, would lower that.
 ## A shorter queue under overload
 
 The first row above shows that a limit of 10 ms did not shed enough. Replies keep their order, so a client with 16 requests in flight could not even send its load, and queued for 30 s. The limit is now 3 ms. An overload
-still begins only at four times that, and ends once under 5% are refused, because bursts alone reach so low a limit.
+still begins only at four times that, and ends once under 5% are refused, because bursts alone reach so low a limit. A disk with a latency above 3 ms would never leave that state, so the
+node tries the higher limit every 2 s. The runs in this table and the previous one predate that probe.
 
 | 120,000 uniform reads/s on a node that can serve 65,000; two alternating runs | Served per second | p50, p99 in ms |
 |---|---|---|

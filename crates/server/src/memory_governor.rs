@@ -76,8 +76,8 @@ impl Governor {
         let high_bytes = plan.get_high_watermark_bytes();
         if now - self.shortage_time >= SHORTAGE_INTERVAL {
             self.shortage_time = now;
-            self.shortage_bytes = read_attainable_bytes()
-                .map_or(0, |room_bytes| high_bytes.saturating_sub(room_bytes));
+            self.shortage_bytes =
+                read_attainable_bytes().map_or(0, |bytes| high_bytes.saturating_sub(bytes));
         }
         // Without `/proc`, the caches keep their planned size.
         if let Some((database, resident_bytes)) = database.zip(self.measure_resident_bytes()) {

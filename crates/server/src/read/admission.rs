@@ -20,6 +20,9 @@ const PERSISTENCE_INTERVAL_COUNT: u32 = 5;
 const TARGET_LATENCY: Duration = Duration::from_millis(3);
 /// A queue stands while it exceeds the limit by this factor.
 const STANDING_QUEUE_FACTOR: usize = 4;
+/// In one of this many intervals, the limit is raised by that factor, and it stays there while refusals
+/// are few. Otherwise a disk whose latency is above the target would stay overloaded below its capacity.
+const PROBE_INTERVAL_COUNT: u64 = 20;
 /// The refusals are few below this fraction of the completed reads. Bursts alone cause some.
 const FEW_REFUSALS_DIVISOR: usize = 20;
 /// Keeps a disk busy whose latency is above the target even without a queue.
@@ -116,6 +119,7 @@ struct LimitController {
     is_overloaded: bool,
     /// The consecutive intervals that contradict `is_overloaded`.
     contrary_interval_count: u32,
+    interval_count: u64,
 }
 
 impl LimitController {
@@ -134,7 +138,11 @@ impl LimitController {
         if self.contrary_interval_count == PERSISTENCE_INTERVAL_COUNT {
             (self.is_overloaded, self.contrary_interval_count) = (is_congested, 0);
         }
-        self.is_overloaded.then_some(limit)
+        self.interval_count += 1;
+        let is_probing = self.contrary_interval_count > 0
+            || self.interval_count.is_multiple_of(PROBE_INTERVAL_COUNT);
+        let factor = if is_probing { STANDING_QUEUE_FACTOR } else { 1 };
+        self.is_overloaded.then_some(factor * limit)
     }
 }
 
@@ -184,6 +192,24 @@ mod tests {
         assert_eq!(repeat_sample(&mut controller, sample, 50), Some(16));
         sample.has_many_refusals = false;
         let limit = repeat_sample(&mut controller, sample, PERSISTENCE_INTERVAL_COUNT);
+        assert_eq!(limit, None);
+    }
+
+    #[test]
+    fn overload_ends_on_a_disk_of_high_latency_that_can_serve_the_load() {
+        const LATENCY_S: f64 = 0.008;
+        const OFFERED_COUNT: usize = 50;
+        let mut controller = LimitController::default();
+        let mut limit = repeat_sample(&mut controller, QUEUED, PERSISTENCE_INTERVAL_COUNT);
+        for _ in 0..2 * PROBE_INTERVAL_COUNT {
+            let pending_count = OFFERED_COUNT.min(limit.unwrap_or(usize::MAX));
+            limit = controller.add_sample(Sample {
+                completion_rate: pending_count as f64 / LATENCY_S,
+                min_pending_count: pending_count,
+                has_many_refusals: pending_count < OFFERED_COUNT,
+                merge_pressure: 0.0,
+            });
+        }
         assert_eq!(limit, None);
     }
 
