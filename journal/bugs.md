@@ -505,11 +505,13 @@ The seeds are those of the build that showed them.
 | `failover` 5632 | A copy from a time with k = 0 halted, while the election of its now synchronous cluster needed it | It steps down for a synchronous peer that is ahead | `asynchronous_copy_of_a_primary_that_became_synchronous_joins_the_election` |
 | `old-disks` 2513 | A primary was rolled back to before its first seed, and every upstream refused it as a cycle | It takes a new node id | `primary_that_is_rolled_back_to_before_its_first_seed_joins_the_election` |
 | `old-disks` 489, 3008, 3513 | The primary waited for a leaf at a previous address | A relay names its leaves in `Hello` | `leaf_that_has_moved_blocks_no_restart` |
+| `transitions` 11522 | With k = 0, a promotion needed all voters, and an emptied one could not seed without a primary | An empty node counts as its replacement | `emptied_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_primary` |
 | `failover` 888 | A node with a seed but no frame knew no voter, and its relay refused it | The relay accepts it like an empty node | None directed |
 
 Two forks, `old-disks` 1302 and 417, were faults of the scenario: its target had become an asynchronous primary, and was rolled back with a commit that no
 follower held. The scenario now converges first. Seed 1302 also showed that a primary which had fetched its frames as an ordinary follower
 resumed without a jump, and so reused an LSN. It now always jumps.
+In `old-disks` 10313, a promotion made the upstream of an emptied voter a relay. The scenario now points it at the primary, as the runbook says for k = 0.
 
 ## Random tests for the two expiry bugs
 

@@ -105,7 +105,8 @@ announced without such a witness, or something else answers for a member. Each r
 **What remains.** Compare two histories. In the first, the primary stops, and A moves or loses its disk. In the second, the primary's disk is saved at
 that moment and it runs on; B takes A's address or is recorded by A's lost disk, receives commits and stops; then the primary is rolled back.
 Every running node has the same disk and gets the same messages in both. So a primary that serves in the first serves in the second, and the first must
-need no operator. The second has two faults: the rollback, and a disk that was lost or declared lost. The same holds if A returns after `--lost`.
+need no operator. The second has two faults: the rollback, and a disk that was lost or declared lost. The same holds if A returns after `--lost`,
+or if A has moved and is down while a new node runs at its earlier address.
 With k of at least 1, any node that is no voter declares the voter at its address lost, even if it was a follower before.
 
 **The random test** `follower_set_model` joins, stops, moves and removes followers, changes k, and then rolls the primary back.

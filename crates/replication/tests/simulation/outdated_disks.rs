@@ -228,6 +228,18 @@ fn primary_that_is_rolled_back_to_before_its_first_seed_joins_the_election() {
 }
 
 #[test]
+fn emptied_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_primary() {
+    let mut cluster = create_cluster(2, 0);
+    // Without an upstream, the node stays empty.
+    cluster.machines[2].options.follow = Some("stopped".to_owned());
+    cluster.restart_node(2, Some(FaultFileSystem::with_seed(7)));
+    cluster.machines[PRIMARY].options.follow = Some(FOLLOWER.to_string());
+    cluster.restart_node(PRIMARY, None);
+    let change = cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
+    assert!(!change.may_lose_commits);
+}
+
+#[test]
 fn late_follower_detects_fork_whether_or_not_log_is_retained() {
     for is_truncated in [false, true] {
         let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::clone_disk);

@@ -191,6 +191,16 @@ impl FaultInjector {
         cluster.world.settings.upstreams[roles.target] = Some(roles.primary);
         cluster.replace_disk(roles.target, disk, "voters emptied and restarted at once")?;
         cluster.machines[roles.target].suspended_until = cluster.world.choose_deadline(20);
+        // With k = 0 the node must follow the primary, which a pending promotion can have changed.
+        if !roles.stays_synchronous(cluster) {
+            cluster.check_liveness()?;
+            if let Some(primary) = cluster.find_primary()
+                && ![roles.primary, roles.target].contains(&primary)
+            {
+                cluster.world.settings.upstreams[roles.target] = Some(primary);
+                cluster.crash_node(roles.target, CrashKind::Kill)?;
+            }
+        }
         cluster.run_until("the emptied node is a voter", |cluster| {
             cluster.find_intact_primary().is_some() || has_duplicate_voter(cluster, roles.primary)
         })?;

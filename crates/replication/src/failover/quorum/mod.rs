@@ -72,6 +72,14 @@ impl<'a> Tally<'a> {
         }
     }
 
+    fn add_empty_nodes(&mut self, addresses: &[String]) {
+        for (voter, standing) in self.membership.voters.iter().zip(&mut self.standings) {
+            if addresses.contains(&voter.address) {
+                *standing = Standing::Replaced.max(*standing);
+            }
+        }
+    }
+
     /// Returns whether `required_count` voters have answered, whichever one disk is old or cloned.
     pub fn has_count(&self, required_count: usize) -> bool {
         let certain_count =
@@ -188,7 +196,11 @@ impl Support<'_> {
                 self.is_majority_of(membership)
             }
         };
-        let is_unanimous = |membership: &Membership| self.create_tally(membership).is_complete();
+        let is_unanimous = |membership: &Membership| {
+            let mut tally = self.create_tally(membership);
+            tally.add_empty_nodes(self.empty_addresses);
+            tally.is_complete()
+        };
         self.holds_in_each(intersects_commits)
             || match self.get_standing_of_primaries() {
                 Standing::Confirmed => self.holds_in_each(names_all_primaries),
