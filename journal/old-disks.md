@@ -116,6 +116,10 @@ and a set that kept its term after a re-election, so that the old disk never res
 **A fix caused a flaky test.** Sending the set to unannounced members let a leaf see itself there before its relay had, and serve. If the relay then
 failed, the primary refused the leaf: 47 of 120 runs of the loopback test on a busy machine. The set now says who is announced, and 0 of 120 failed.
 
+**Another fix stopped a cluster.** The history checker wiped a follower behind a silent link and restarted it. Meanwhile the open connection of the
+wiped node made that a member again. Its replacement then counted as a former member, and the next restart of the primary waited for a disk that was gone.
+A connection whose address a newer one has taken now counts only after its next report.
+
 ## Clusters that rightly wait
 
 About 1% of the `old-disks` seeds (15 of 1,600), 1 of 1,500 `failover` seeds and none of 1,500 `transitions` seeds end with a cluster that needs an

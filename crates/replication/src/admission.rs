@@ -233,12 +233,13 @@ impl NodeState {
             let set = &self.get_record().followers;
             let is_former_member =
                 hello.followers.contains(follower.node_id) && !set.contains(follower.node_id);
-            // As a member, it would be taken for the replacement of the one with its address.
+            // As a member, it would be taken for the replacement of the absent one with its address.
             if is_former_member
                 && !source.database.is_synchronous()
                 && set
                     .list_announced()
                     .any(|peer| peer.address == follower.address)
+                && (self.list_descendants().iter()).all(|peer| peer.address != follower.address)
             {
                 return postpone(
                     "another follower had this address, and may hold the last commits; start it, or \

@@ -222,8 +222,11 @@ impl NodeState {
     /// as the connection of an ended process can stay open.
     pub(crate) fn list_descendants(&self) -> Vec<Peer> {
         let (node_id, shared) = (self.get_record().node_id, self.shared.lock());
-        let cascaded = (shared.followers.values()).flat_map(|follower| &follower.descendants);
-        let direct = shared.followers.values().map(|follower| &follower.peer);
+        let followers = (shared.followers.iter())
+            .filter(|(sender_id, _)| !shared.superseded_at.contains_key(sender_id))
+            .map(|(_, follower)| follower);
+        let cascaded = followers.clone().flat_map(|follower| &follower.descendants);
+        let direct = followers.map(|follower| &follower.peer);
         let peers: BTreeMap<_, _> = (cascaded.chain(direct))
             .filter(|peer| peer.node_id != node_id)
             .map(|peer| (&peer.address, peer))

@@ -62,6 +62,8 @@ pub(crate) struct Shared {
     pub reseed_count: u64,
     /// The connected followers, by the id of their [`Sender`](crate::Sender).
     pub followers: BTreeMap<u64, FollowerStatus>,
+    /// For each of `followers` that has been silent since then: when a newer one took its address.
+    pub superseded_at: BTreeMap<u64, Duration>,
     pub next_sender_id: u64,
     pub random: StdRng,
 }
@@ -137,6 +139,7 @@ impl Shared {
             transit_error_count: 0,
             reseed_count: 0,
             followers: BTreeMap::new(),
+            superseded_at: BTreeMap::new(),
             next_sender_id: 0,
             random,
         }
@@ -156,6 +159,24 @@ impl Shared {
         self.database
             .as_deref()
             .is_some_and(Database::is_synchronous)
+    }
+
+    /// Stores the `status` of the connection `sender_id`, whose last report arrived at `reported_at`.
+    pub fn record_follower(
+        &mut self,
+        now: Duration,
+        sender_id: u64,
+        status: FollowerStatus,
+        reported_at: Duration,
+    ) {
+        if !self.followers.contains_key(&sender_id) {
+            let others = (self.followers.iter())
+                .filter(|(_, other)| other.peer.address == status.peer.address);
+            self.superseded_at.extend(others.map(|(&id, _)| (id, now)));
+        }
+        self.superseded_at
+            .retain(|&id, time| id != sender_id || *time >= reported_at);
+        self.followers.insert(sender_id, status);
     }
 
     /// Forgets what belongs to the previous role.

@@ -380,6 +380,7 @@ impl Sender {
 impl Drop for Sender {
     fn drop(&mut self) {
         let mut shared = self.node.shared.lock();
+        shared.superseded_at.remove(&self.id);
         if shared.followers.remove(&self.id).is_some()
             && let Some(tracker) = &shared.tracker
         {

@@ -179,10 +179,12 @@ impl Stream {
             None => StreamState::Streaming,
         };
         if !self.source.is_copy {
-            node.shared
-                .lock()
-                .followers
-                .insert(sender_id, self.status.clone());
+            (node.shared.lock()).record_follower(
+                now,
+                sender_id,
+                self.status.clone(),
+                self.last_report_at,
+            );
         }
         self.awaits_follower = (self.source.tracker.as_ref())
             .is_some_and(|tracker| tracker.awaits_follower(self.status.peer.node_id));

@@ -204,6 +204,35 @@ fn primary_that_is_rolled_back_to_before_its_reelection_resumes() {
 }
 
 #[test]
+fn open_connection_of_a_replaced_follower_does_not_make_it_a_member_again() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.machines[FOLLOWER].is_frozen = true;
+    set_address(&mut cluster, FOLLOWER, "lost");
+    let replacement = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    set_address(&mut cluster, replacement, "1");
+    cluster.start_node(replacement).unwrap();
+    cluster.run_for(ABSENCE_TIME);
+    cluster.crash_node(replacement);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.restart_node(PRIMARY, None);
+    cluster.start_node(replacement).unwrap();
+    cluster.wait_for_convergence(replacement);
+}
+
+#[test]
+fn followers_that_advertise_one_address_can_restart() {
+    let mut cluster = create_cluster(1, 0);
+    let other = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    set_address(&mut cluster, other, "1");
+    cluster.crash_node(FOLLOWER);
+    for index in [other, FOLLOWER, other] {
+        cluster.restart_node(index, None);
+        cluster.run_for(ABSENCE_TIME);
+        cluster.wait_for_convergence(index);
+    }
+}
+
+#[test]
 fn moved_follower_does_not_hide_a_frozen_replacement_at_its_previous_address() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
