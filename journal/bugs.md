@@ -512,6 +512,7 @@ Two forks, `old-disks` 1302 and 417, were faults of the scenario: its target had
 follower held. The scenario now converges first. Seed 1302 also showed that a primary which had fetched its frames as an ordinary follower
 resumed without a jump, and so reused an LSN. It now always jumps.
 In `old-disks` 10313, a promotion made the upstream of an emptied voter a relay. The scenario now points it at the primary, as the runbook says for k = 0.
+In 15651 it emptied a node that had no vote, because a destroyed clone made up the count of voters. It now checks their ids.
 
 ## Random tests for the two expiry bugs
 

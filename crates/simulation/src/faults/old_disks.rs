@@ -184,7 +184,14 @@ impl FaultInjector {
     /// still survives the loss of the primary.
     fn run_quick_replacement(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let voter_count = roles.membership.voters.len();
-        if roles.target == roles.primary || voter_count != cluster.machines.len() {
+        let statuses = cluster.machines.iter().filter_map(Machine::get_status);
+        let running_count = statuses
+            .filter(|status| roles.membership.find_voter(status.node_id).is_some())
+            .count();
+        if roles.target == roles.primary
+            || voter_count != cluster.machines.len()
+            || running_count != voter_count
+        {
             return Ok(());
         }
         let disk = create_disk(&mut cluster.world);
