@@ -138,3 +138,51 @@ impl IoThreads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::clients::Clients;
+    use crate::resources::DescriptorPlan;
+
+    #[tokio::test]
+    async fn connection_moves_to_the_active_thread_and_can_be_closed_there() {
+        let clients = Clients::new(DescriptorPlan {
+            client_count: 1,
+            reserve_count: 0,
+            peer_count: 0,
+            http_count: 0,
+            table_file_count: 0,
+        });
+        let slot = clients
+            .admit_connection(([127, 0, 0, 1], 1).into())
+            .await
+            .unwrap();
+        let (sender, mut thread_indexes) = mpsc::unbounded_channel();
+        let connection = async move {
+            sender
+                .send(with_current_thread(|thread| thread.index))
+                .unwrap();
+            std::future::pending().await
+        };
+        let (threads, client) = (IoThreads::start(2).unwrap(), &slot.client);
+        let expected_index = threads.scaler.choose_thread(client.id);
+        let other_index = 1 - expected_index;
+        let task =
+            threads
+                .clone()
+                .run_connection(other_index, client.clone(), Box::pin(connection));
+        client.replace_task(|| threads.runtimes[other_index].spawn(task).abort_handle());
+
+        let index = thread_indexes.recv().await.unwrap();
+        assert_eq!(index, threads.scaler.choose_thread(client.id));
+
+        assert!(clients.close_connection(client.id));
+        let end = tokio::time::timeout(Duration::from_secs(60), thread_indexes.recv());
+        assert_eq!(end.await, Ok(None));
+    }
+}
