@@ -17,8 +17,9 @@ const SATURATED_UTILIZATION: f64 = 0.98;
 /// The other limits apply to the busiest thread in a period of this length.
 const PERIOD: Duration = Duration::from_millis(150);
 const MAX_UTILIZATION: f64 = 0.9;
-/// Below this, one thread is deactivated if the others can do its work.
+/// Below this, one thread is deactivated if the others would stay below [`MAX_PROJECTED_UTILIZATION`].
 const MIN_UTILIZATION: f64 = 0.7;
+const MAX_PROJECTED_UTILIZATION: f64 = 0.85;
 
 /// The time since `start_time` in which a thread has not waited for events.
 pub struct BusyTime {
@@ -102,7 +103,7 @@ impl ThreadScaler {
         } else {
             while count > 1
                 && get_utilization(count) < MIN_UTILIZATION
-                && get_utilization(count - 1) < 1.0
+                && get_utilization(count - 1) < MAX_PROJECTED_UTILIZATION
             {
                 count -= 1;
             }
@@ -140,6 +141,11 @@ mod tests {
     fn active_threads_follow_the_load() {
         let phases = [(0.1, 8, 500), (20.0, 8, 50), (1.2, 8, 500), (2.2, 8, 500)];
         assert_eq!(simulate_load(phases), [1, 8, 2, 3]);
+    }
+
+    #[test]
+    fn thread_stays_active_if_the_others_would_be_nearly_saturated() {
+        assert_eq!(simulate_load([(0.88, 8, 1000), (0.8, 8, 500)]), [2, 1]);
     }
 
     #[test]
