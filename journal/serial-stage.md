@@ -63,6 +63,7 @@ makes the next write store a new one, and ext4 without a journal then writes the
 **Fewer active I/O threads.** f27fe11 moves connections between the runtimes of the threads as the load changes; 5adfe67 removes it.
 Aiming at 45% utilization gained nothing. Aiming at 65% gave the figures above, and cut a follower's CPU time per read from 60 to 54 µs at 200,000 commits/s.
 It then adds a thread only above 92%, so a closed loop that starts after a quiet period can stay on too few. No run covered that, and a tenth did not justify the risk.
+It [returned](io-threads.md) with another controller.
 
 **Pacing the sequencer** by the write time makes fewer groups, but lowered the rate with one commit in flight on 300 connections from 177, 187 and 171 thousand to
 176, 167 and 167 (`2bc7889`: 191, 189, 196). It was not kept.
