@@ -66,7 +66,8 @@ No fixed number suits both that and the peak, so connections move between thread
 | A follower's I/O threads, µs per read | 25.0, 24.6, 25.5 | 21.1, 21.7, 20.9 |
 | Commit p99; read p99, ms | 6.3, 7.1, 7.5; 1.6, 1.6, 1.6 | 7.7, 6.5, 7.1; 0.9, 0.8, 0.9 |
 
-On 4 cores at 100,000/s it gains nothing. A step from an idle node to its peak was not timed.
+On 4 cores at 100,000/s it gains nothing. After a step from 2,000 to 250,000 commits/s on new connections, the slowest commit took 21, 25 and 24 ms,
+against 20, 17 and 20 with all threads (busy, the final controller).
 
 ### Controllers
 
