@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES, BULK_REQUEST_BYTES, IoContext, OpenMode};
+use waybill_vfs::{AlignedBuffer, BLOCK_SIZE_BYTES, IoContext, OpenMode};
 
 use crate::batch::SMALL_BATCH_BYTES;
 use crate::in_flight::{Lane, WritesInFlight};
@@ -24,8 +24,6 @@ use crate::{
 
 /// The largest single write. A larger group takes several writes and one sync.
 const BUFFER_BYTES: usize = 2 << 20;
-/// A larger deferrable group takes larger writes, or a busy disk would let the backlog grow.
-const MAX_DEFERRABLE_WRITE_COUNT: usize = 8;
 /// Packing delays a group by 2 to 3 µs per kB, so only this much is packed of one that is not
 /// deferrable. Followers pack the rest.
 const MAX_AWAITED_PACKING_BYTES: usize = 128 << 10;
@@ -60,14 +58,14 @@ pub struct LogWriter {
     buffer: AlignedBuffer,
     buffer_offset: u64,
     buffer_length: usize,
-    /// The length at which `buffer` is written.
-    max_write_bytes: usize,
     is_deferrable: bool,
     /// The file offset up to which the segment is synced, once the writes in flight have finished.
     synced_offset: u64,
     in_flight: WritesInFlight<SyncedGroup>,
-    /// A group takes `file` and `buffer` from here.
-    idle_lanes: Vec<Lane>,
+    /// A group takes `file` and `buffer` from these. The buffers outlive the segment, because the
+    /// first access to a new one can take milliseconds.
+    idle_files: Vec<LinkedFile>,
+    idle_buffers: Vec<AlignedBuffer>,
 }
 
 impl LogWriter {
@@ -80,7 +78,8 @@ impl LogWriter {
         let offset = align_up(end.offset);
         Ok(Self {
             log: log.clone(),
-            idle_lanes: vec![Lane::new(file.clone())],
+            idle_files: vec![file.clone()],
+            idle_buffers: Vec::new(),
             file,
             // A segment with frames is not extended: the padding after its last witnessed frame
             // may be damaged, and cannot be rewritten safely.
@@ -95,15 +94,13 @@ impl LogWriter {
             buffer: AlignedBuffer::default(),
             buffer_offset: offset,
             buffer_length: 0,
-            max_write_bytes: BUFFER_BYTES,
             is_deferrable: false,
             synced_offset: offset,
             in_flight: WritesInFlight::new(),
         })
     }
 
-    /// Sets whether nothing waits for the next groups. They are then packed whole, and written in
-    /// smaller requests, which lets another process's sync pass between them.
+    /// Sets whether nothing waits for the next groups. They are then packed whole.
     pub fn set_deferrable(&mut self, is_deferrable: bool) {
         self.is_deferrable = is_deferrable;
     }
@@ -134,7 +131,6 @@ impl LogWriter {
     pub fn begin_group(&mut self, batches: &[FrameBatch]) -> Result<PendingWrite> {
         self.in_flight.check_failure()?;
         let batches = self.pack_group(batches);
-        self.max_write_bytes = self.choose_write_bytes(&batches);
         self.append_batches(&batches)
             .inspect_err(|error| self.in_flight.record_failure(error))?;
         let (length, offset) = self.pad_buffer();
@@ -157,7 +153,9 @@ impl LogWriter {
     /// Returns the groups that are now synced together with all earlier ones, oldest first.
     pub fn finish_group(&mut self, finished: FinishedWrite) -> Result<Vec<SyncedGroup>> {
         let groups = self.in_flight.release_effects(&finished)?;
-        self.idle_lanes.push(finished.write.lane);
+        let Lane { file, buffer } = finished.write.lane;
+        self.idle_files.push(file);
+        self.idle_buffers.push(buffer);
         Ok(groups)
     }
 
@@ -185,11 +183,11 @@ impl LogWriter {
     fn append_batches(&mut self, batches: &[FrameBatch]) -> Result<()> {
         let file_system = &*self.log.file_system;
         self.file.verify_link(file_system)?;
-        let lane = match self.idle_lanes.pop() {
-            Some(lane) => lane,
-            None => Lane::new(self.file.reopen(file_system)?),
+        self.file = match self.idle_files.pop() {
+            Some(file) => file,
+            None => self.file.reopen(file_system)?,
         };
-        (self.file, self.buffer) = (lane.file, lane.buffer);
+        self.buffer = self.idle_buffers.pop().unwrap_or_default();
         for part in batches.iter().flat_map(FrameBatch::split_into_parts) {
             assert_eq!(
                 part.get_previous(),
@@ -199,16 +197,6 @@ impl LogWriter {
             self.append_part(part)?;
         }
         Ok(())
-    }
-
-    fn choose_write_bytes(&self, group: &[FrameBatch]) -> usize {
-        if !self.is_deferrable {
-            return BUFFER_BYTES;
-        }
-        let group_bytes: usize = group.iter().map(FrameBatch::get_length).sum();
-        (group_bytes / MAX_DEFERRABLE_WRITE_COUNT)
-            .next_multiple_of(BULK_REQUEST_BYTES)
-            .clamp(BULK_REQUEST_BYTES, BUFFER_BYTES)
     }
 
     /// Appends the only packed frame of `part`, or else its plain frames.
@@ -243,11 +231,11 @@ impl LogWriter {
 
     fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            if self.buffer_length == self.max_write_bytes {
+            if self.buffer_length == BUFFER_BYTES {
                 self.flush_buffer()?;
             }
             let buffer = self.buffer.get_slice(BUFFER_BYTES);
-            let free = &mut buffer[self.buffer_length..self.max_write_bytes];
+            let free = &mut buffer[self.buffer_length..];
             let (head, rest) = bytes.split_at(bytes.len().min(free.len()));
             free[..head.len()].copy_from_slice(head);
             self.buffer_length += head.len();
@@ -291,7 +279,7 @@ impl LogWriter {
     /// Turns a spare into the next segment.
     fn start_segment(&mut self) -> Result<()> {
         assert_eq!(self.in_flight.get_count(), 0, "the segment is not synced");
-        self.idle_lanes.clear();
+        self.idle_files.clear();
         let (file_system, directory) = (&self.log.file_system, &self.log.directory);
         let spare = self.log.take_spare()?;
         let header = SegmentHeader {
