@@ -28,6 +28,8 @@ pub struct OverlapPolicy {
     /// The median write time of the last window of each mode.
     serial_time: Duration,
     overlapped_time: Duration,
+    /// The median write time of the last window.
+    latest_time: Duration,
     is_disk_slow: bool,
     is_overlapping: bool,
 }
@@ -40,7 +42,8 @@ impl OverlapPolicy {
 
     /// Returns the time between the starts of groups, or `None` if they must not overlap.
     pub fn get_group_interval(&self) -> Option<Duration> {
-        let interval = self.serial_time / MAX_WRITES_IN_FLIGHT as u32;
+        // `serial_time` can be from a slowdown that has ended.
+        let interval = self.serial_time.min(self.latest_time) / MAX_WRITES_IN_FLIGHT as u32;
         self.is_overlapping.then_some(interval)
     }
 
@@ -55,6 +58,7 @@ impl OverlapPolicy {
         let (min_time, median_time) = (self.write_times[0], self.write_times[WINDOW_LENGTH / 2]);
         self.write_times.clear();
         self.window_count += 1;
+        self.latest_time = median_time;
         self.is_disk_slow = min_time >= MIN_SLOW_WRITE_TIME;
         if self.is_overlapping {
             self.overlapped_time = median_time;
@@ -109,6 +113,18 @@ mod tests {
                 expected_percent.contains(&percent),
                 "{serial_us}, {overlapped_us}: {percent}"
             );
+        }
+    }
+
+    #[test]
+    fn group_interval_shrinks_one_window_after_the_disk_recovers() {
+        let mut policy = OverlapPolicy::default();
+        for (write_ms, expected_interval_ms) in [(200, 50), (4, 1)] {
+            for _ in 0..WINDOW_LENGTH {
+                policy.record_group(Duration::from_millis(write_ms));
+            }
+            let expected = Duration::from_millis(expected_interval_ms);
+            assert_eq!(policy.get_group_interval(), Some(expected));
         }
     }
 }
