@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use waybill_vfs::StorageError;
+use waybill_wal::FrameBatch;
 
-use crate::runtime::policy::FOLLOWER_GROUP_INTERVAL;
+use crate::runtime::policy::{FOLLOWER_GROUP_INTERVAL, MIN_EARLY_REPLAY_BYTES};
 use crate::{Database, Stage, StepResult};
 
 impl Database {
@@ -24,10 +25,14 @@ impl Database {
         if appended.batches.is_empty() || !writer.can_begin_group(&appended.batches) {
             return Ok(StepResult::default());
         }
-        pipeline.offer_frames(&mut appended);
+        let has_released = pipeline.offer_frames(&mut appended);
         let batches = std::mem::take(&mut appended.batches);
         appended.offered_count = 0;
         drop(appended);
+        let group_bytes: usize = batches.iter().map(FrameBatch::get_length).sum();
+        if has_released && group_bytes >= MIN_EARLY_REPLAY_BYTES {
+            self.signals.wake_stage(Stage::Apply);
+        }
         let is_awaited = self.is_sync_awaited();
         writer.set_deferrable(!is_awaited);
         let start_time = self.clock.get_monotonic_time();

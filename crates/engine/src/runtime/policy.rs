@@ -5,6 +5,9 @@ use std::time::Duration;
 /// A step that sequences at most this much into an empty pipeline is carried through by its thread,
 /// because waking a thread on an idle core takes a third as long as a sync.
 pub const MAX_INLINE_BYTES: u64 = 1536;
+/// The replay of a group this large starts before its write. That of a smaller one starts after it,
+/// and ends within the write of the witness.
+pub const MIN_EARLY_REPLAY_BYTES: usize = 16 << 10;
 /// While a group is being written, the sequencer polls at this interval. Being woken by every
 /// submission would cost the connections more than the sequencing does.
 const SEQUENCER_POLL_INTERVAL: Duration = Duration::from_micros(100);
