@@ -19,6 +19,7 @@ current ones.
 | | [Serial stage](serial-stage.md) | What does a commit cost the primary, and what must be serial? |
 | | [Commit ids](commit-ids.md) | How is a repeated id found without a row for each? |
 | | [I/O threads](io-threads.md) | Why does a commit cost more at a low rate, and what bounds the peak? |
+| | [Tail latency](tail-latency.md) | What makes a window of the ledger load fail? |
 | | [Wake-ups](wake-ups.md) | How does the simulation find a lost wake-up? |
 | | [Parallel apply](parallel-apply.md) | How does replay keep up, and stay out of a commit's latency? |
 | | [Read-your-writes](read-your-writes.md) | When does a follower sync? |

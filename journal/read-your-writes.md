@@ -31,3 +31,15 @@ A follower could ask its upstream to skip the interval, and could replay frames 
 
 **A follower's CPU time did not fall.** With its reads it was 29.4, 20.4 and 20.5 µs per commit before, and 22.0, 22.0 and 21.2 after. The generator's probe makes it sync every 10 ms.
 Without reads, a commit costs it about 7 µs: 3 for replay, 1.3 for the write with its compression, and 0.4 for receiving.
+
+## Asking for frames, and replaying them on arrival
+
+87afcc0 builds both. A follower whose reader lacks a frame sends a report at once, and again after each batch that does not reach it. Streaming without
+an interval to every follower that has had such a read would have meant 1,500 sends per second in place of 360. A relay still does not pass the request on.
+
+| Median in ms, one run each on a quiet host | Without | With |
+|---|---|---|
+| 5,000 commits/s, one follower on the primary's disk | 2.6 | 1.5 |
+| The ledger load at 100,000 commits/s, five nodes on one disk | | 3.3, 3.8, 2.8 |
+
+The second row is from runs of 6 to 7 s, a quarter to a half of which had an import. The two changes were not measured apart.

@@ -43,3 +43,16 @@ been made eight times rarer, which was not measured. Overlap costs CPU time: abo
 - A new segment begins only when no group is in flight.
 
 The simulation runs one write at a time. `wal/tests/log/overlap.rs` finishes writes in random orders, with a power loss at a random step.
+
+## A trace
+
+A sync takes the added delay plus the disk's own 0.31 ms. The medians were 3.35 ms and 9.83, which is **2.56 and 2.28 times the sync**. Apart from its two syncs, a commit
+spent 0.41 and 0.82 ms before the sequencer, which includes half of the interval between groups, and 0.3 to 0.4 ms in wake-ups and the reply. Eight groups in flight are computed to save
+0.08 and 0.27 ms, and were not built.
+
+The slowest 2% at 4 ms waited 7.5 ms for the writer. A new segment drains the groups in flight and syncs its header, and a young log has small segments. Each one also
+dropped three buffers, whose huge pages were then faulted in again under the writer's lock. They are now kept.
+
+**A stale interval.** The interval between groups came from the last serial window. After a slowdown to 200 ms per sync it stayed at 50 ms, for up to 16,000 groups. We found this by reading,
+while looking for a pause of 18 s that the history checker had once reported with slow syncs. It cannot cause such a pause. **That pause did not recur** in two runs of `record`, and six of `failover`
+with all its faults, at 4 ms per sync.
