@@ -4,20 +4,19 @@
 //! every later commit, and appear as seconds of lag. So parts wait while a direct or cascaded
 //! follower has a backlog.
 //!
-//! An import also needs cores and disk time. How much is spare depends on the machine and changes with
-//! each flush, so the rate follows the delay that the import adds to commits, as that of a delay-based
-//! congestion controller does. See `journal/import-pacing.md`.
+//! An import also needs cores: to be parsed, staged, spilled and sent. How many are spare depends on
+//! the machine and on the share of cold commits, so the rate follows the latency of the commits, as
+//! a congestion window follows losses. See `journal/import-pacing.md`.
 //!
 //! Commits never wait, and neither rule can stop an import.
 
-use std::mem;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use waybill_replication::Node;
 
-use crate::counters::Totals;
+use crate::counters::{BUCKET_COUNT, LATENCY_BOUNDS_MICROS, Totals};
 
 /// The unsent log, along the path to any follower, that makes parts wait.
 const PACING_BACKLOG_BYTES: u64 = 3 << 20;
@@ -26,19 +25,20 @@ const MIN_CONNECTION_BYTES_PER_SECOND: f64 = 4e6;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-/// The time over which the latency without imports is averaged. A longer sample spans a pause.
-const BASELINE_PERIOD: Duration = Duration::from_secs(1);
+/// A longer sample spans a pause between imports, so it shows the latency without them.
+const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 /// Fewer commits do not limit imports.
 const MIN_COMMITS_PER_SECOND: f64 = 4000.0;
-/// Imports may raise the mean commit latency by the larger of these.
-const MAX_ADDED_LATENCY: Duration = Duration::from_millis(1);
-const MAX_ADDED_LATENCY_FRACTION: f64 = 0.125;
+/// A sample is slow if its p99 exceeds both this and the p99 of the last pause. Slowing an import
+/// cannot remove the latency of a slow disk or a distant quorum.
+const MIN_TARGET_P99_MICROS: u64 = 7500;
 /// With these factors, the rate is stable when one sample in eight is slow.
 const INCREASE_FACTOR: f64 = 1.1;
 const DECREASE_FACTOR: f64 = 0.5;
-/// The rates apply to all imports together.
+/// Bounds on the rate of all imports together.
 const MIN_BYTES_PER_SECOND: f64 = 16e6;
 const INITIAL_BYTES_PER_SECOND: f64 = 48e6;
+const MAX_BYTES_PER_SECOND: f64 = 256e6;
 /// The unused time that parts may make up for. The timer can be late by this much.
 const MAX_BURST: Duration = Duration::from_millis(2);
 
@@ -57,7 +57,7 @@ impl ImportPacer {
     pub async fn wait_for_admission(&self, node: &Node, part_bytes: usize) {
         let try_admit = || {
             let (mut controller, now) = (self.controller.lock(), Instant::now());
-            controller.adjust_rate(now, CommitTotals::collect);
+            controller.adjust_rate(now, || Totals::collect().commit_latency.buckets);
             controller.try_admit(part_bytes, now)
         };
         let is_admitted = || node.get_backlog_bytes() < PACING_BACKLOG_BYTES && try_admit();
@@ -73,98 +73,86 @@ async fn wait_until(mut is_admitted: impl FnMut() -> bool, part_bytes: usize) {
     }
 }
 
-/// The commits since the start of the process.
-#[derive(Clone, Copy, Default)]
-struct CommitTotals {
-    count: u64,
-    latency_sum: Duration,
-}
+/// The number of commits in each latency bucket.
+type LatencyCounts = [u64; BUCKET_COUNT];
 
-impl CommitTotals {
-    fn collect() -> Self {
-        let histogram = Totals::collect().commit_latency;
-        Self {
-            count: histogram.get_count(),
-            latency_sum: histogram.sum,
-        }
-    }
+/// Returns the lowest bucket bound that at most 1% of the commits have exceeded.
+fn get_p99_bound_micros(counts: &LatencyCounts) -> u64 {
+    let total_count: u64 = counts.iter().sum();
+    let mut slower_count = total_count;
+    let mut buckets = LATENCY_BOUNDS_MICROS.iter().zip(counts);
+    let bucket = buckets.find(|&(_, count)| {
+        slower_count -= count;
+        slower_count * 100 <= total_count
+    });
+    bucket.map_or(u64::MAX, |(&bound, _)| bound)
 }
 
 struct RateController {
-    bytes_per_second: f64,
-    /// The mean commit latency while imports were absent or near their lowest rate. Slowing them
-    /// cannot remove the latency of a slow disk or a distant quorum.
-    baseline_latency: Duration,
+    /// `None` while commits are too rare to limit imports.
+    bytes_per_second: Option<f64>,
+    target_p99_micros: u64,
     next_part_time: Instant,
     sample_start_time: Instant,
-    sample_start_totals: CommitTotals,
-    sample_admitted_bytes: usize,
+    /// The commits from the start of the process to that of the sample.
+    sample_start_counts: LatencyCounts,
 }
 
 impl RateController {
     fn new(now: Instant) -> Self {
         Self {
-            bytes_per_second: f64::INFINITY,
-            baseline_latency: Duration::ZERO,
+            bytes_per_second: None,
+            target_p99_micros: MIN_TARGET_P99_MICROS,
             next_part_time: now,
             sample_start_time: now,
-            sample_start_totals: CommitTotals::default(),
-            sample_admitted_bytes: 0,
+            sample_start_counts: LatencyCounts::default(),
         }
     }
 
     /// Ends the current sample if it is due.
-    fn adjust_rate(&mut self, now: Instant, collect_totals: impl FnOnce() -> CommitTotals) {
+    fn adjust_rate(&mut self, now: Instant, collect_counts: impl FnOnce() -> LatencyCounts) {
         let duration = now - self.sample_start_time;
         if duration < SAMPLE_INTERVAL {
             return;
         }
-        let totals = collect_totals();
-        let start_totals = mem::replace(&mut self.sample_start_totals, totals);
-        self.sample_start_time = now;
-        let admitted_rate =
-            mem::take(&mut self.sample_admitted_bytes) as f64 / duration.as_secs_f64();
-        let spans_pause = duration >= BASELINE_PERIOD;
+        let counts = collect_counts();
+        let sample = std::array::from_fn(|index| counts[index] - self.sample_start_counts[index]);
+        (self.sample_start_time, self.sample_start_counts) = (now, counts);
 
-        let commit_count = (totals.count - start_totals.count) as f64;
-        if commit_count < MIN_COMMITS_PER_SECOND * duration.as_secs_f64() {
-            // A stall also makes commits rare, so only a long sample ends the limit at once.
-            self.bytes_per_second *= if spans_pause {
-                f64::INFINITY
-            } else {
-                INCREASE_FACTOR
+        let p99_micros = get_p99_bound_micros(&sample);
+        let commit_count = sample.iter().sum::<u64>() as f64;
+        let is_rare = commit_count < MIN_COMMITS_PER_SECOND * duration.as_secs_f64();
+        if duration > MAX_SAMPLE_DURATION {
+            self.bytes_per_second = None;
+            self.target_p99_micros = match is_rare {
+                true => MIN_TARGET_P99_MICROS,
+                false => MIN_TARGET_P99_MICROS.max(p99_micros),
             };
-            return;
         }
-        let latency = (totals.latency_sum - start_totals.latency_sum).div_f64(commit_count);
-        if admitted_rate < 2.0 * MIN_BYTES_PER_SECOND {
-            let weight = duration.div_duration_f64(BASELINE_PERIOD).min(1.0);
-            self.baseline_latency =
-                self.baseline_latency.mul_f64(1.0 - weight) + latency.mul_f64(weight);
-        }
-        let rate = if spans_pause {
-            INITIAL_BYTES_PER_SECOND
-        } else if latency > self.get_target_latency() {
-            self.bytes_per_second.min(admitted_rate) * DECREASE_FACTOR
-        } else {
-            self.bytes_per_second * INCREASE_FACTOR
+        let rate = match self.bytes_per_second {
+            None if is_rare => None,
+            None => Some(INITIAL_BYTES_PER_SECOND),
+            // A stall also makes commits rare, so the limit ends only once it has reached its bound.
+            Some(MAX_BYTES_PER_SECOND..) if is_rare => None,
+            Some(rate) if p99_micros > self.target_p99_micros && !is_rare => {
+                Some(rate * DECREASE_FACTOR)
+            }
+            Some(rate) => Some(rate * INCREASE_FACTOR),
         };
-        self.bytes_per_second = rate.max(MIN_BYTES_PER_SECOND);
-    }
-
-    fn get_target_latency(&self) -> Duration {
-        let relative_limit = self.baseline_latency.mul_f64(MAX_ADDED_LATENCY_FRACTION);
-        self.baseline_latency + MAX_ADDED_LATENCY.max(relative_limit)
+        self.bytes_per_second =
+            rate.map(|rate| rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
     }
 
     /// Returns whether a part may be logged now, and if so counts it.
     fn try_admit(&mut self, part_bytes: usize, now: Instant) -> bool {
+        let Some(rate) = self.bytes_per_second else {
+            return true;
+        };
         if now < self.next_part_time {
             return false;
         }
-        self.sample_admitted_bytes += part_bytes;
         self.next_part_time = self.next_part_time.max(now - MAX_BURST)
-            + Duration::from_secs_f64(part_bytes as f64 / self.bytes_per_second);
+            + Duration::from_secs_f64(part_bytes as f64 / rate);
         true
     }
 }
@@ -173,100 +161,87 @@ impl RateController {
 mod tests {
     use super::*;
 
-    /// Commits beside an import that offers up to 1,000 MB/s.
+    /// Offers 1,000 MB/s of parts beside commits, for one second per call.
     struct Scenario {
         controller: RateController,
         now: Instant,
-        totals: CommitTotals,
-        commits_per_ms: u64,
-        base_latency_us: u64,
-        /// The latency that each 10 MB/s of parts adds.
-        added_latency_us: u64,
+        counts: LatencyCounts,
     }
 
     impl Scenario {
-        /// Starts after a pause between imports.
-        fn new(commits_per_ms: u64, base_latency_us: u64, added_latency_us: u64) -> Self {
+        fn new() -> Self {
             let now = Instant::now();
-            let mut scenario = Self {
+            Self {
                 controller: RateController::new(now),
                 now,
-                totals: CommitTotals::default(),
-                commits_per_ms,
-                base_latency_us,
-                added_latency_us,
-            };
-            scenario.pause_imports();
-            scenario
-        }
-
-        /// Lets a millisecond pass, in which `part_count` parts of 10 kB were admitted.
-        fn advance_time(&mut self, part_count: u64) {
-            let latency_us = self.base_latency_us + self.added_latency_us * part_count;
-            self.now += Duration::from_millis(1);
-            self.totals.count += self.commits_per_ms;
-            self.totals.latency_sum += Duration::from_micros(self.commits_per_ms * latency_us);
-        }
-
-        fn pause_imports(&mut self) {
-            (0..10_000).for_each(|_| self.advance_time(0));
-        }
-
-        /// Returns the admitted megabytes per second.
-        fn run_import(&mut self, duration_ms: u64) -> u64 {
-            let mut total_count = 0;
-            for _ in 0..duration_ms {
-                self.controller.adjust_rate(self.now, || self.totals);
-                let parts = (0..100).filter(|_| self.controller.try_admit(10_000, self.now));
-                let part_count = parts.count() as u64;
-                self.advance_time(part_count);
-                total_count += part_count;
+                counts: LatencyCounts::default(),
             }
-            total_count * 10 / duration_ms
         }
 
-        fn measure_steady_rate(&mut self) -> u64 {
-            self.run_import(10_000);
-            self.run_import(5000)
+        /// Lets a millisecond pass, with `commits` as pairs of a count and a latency in ms.
+        fn advance_time(&mut self, commits: &[(u64, u64)]) {
+            self.now += Duration::from_millis(1);
+            for (count, latency_ms) in commits {
+                let index =
+                    LATENCY_BOUNDS_MICROS.partition_point(|bound| bound / 1000 < *latency_ms);
+                self.counts[index] += count;
+            }
+        }
+
+        fn pause_imports(&mut self, commits: &[(u64, u64)]) {
+            (0..10_000).for_each(|_| self.advance_time(commits));
+        }
+
+        /// Returns the admitted megabytes.
+        fn run_second(&mut self, commits: &[(u64, u64)]) -> usize {
+            let mut admitted_count = 0;
+            for _ in 0..1000 {
+                self.advance_time(commits);
+                self.controller.adjust_rate(self.now, || self.counts);
+                let parts = (0..10).filter(|_| self.controller.try_admit(100_000, self.now));
+                admitted_count += parts.count();
+            }
+            (admitted_count + 5) / 10
+        }
+
+        fn measure_steady_rate(&mut self, commits: &[(u64, u64)]) -> usize {
+            self.run_second(commits);
+            self.run_second(commits)
         }
     }
 
     #[test]
-    fn rate_follows_the_added_latency_of_frequent_commits() {
-        for (commits_per_ms, base_us, added_us, expected_rates) in [
-            (1, 2000, 1000, 1000..=1000),
-            (100, 2000, 5, 1000..=1000),
-            (100, 2000, 100, 50..=100),
-            (100, 40_000, 100, 250..=500),
-            (100, 2000, 10_000, 16..=40),
-        ] {
-            let rate = Scenario::new(commits_per_ms, base_us, added_us).measure_steady_rate();
-            assert!(
-                expected_rates.contains(&rate),
-                "base_us={base_us} added_us={added_us} rate={rate}"
-            );
-        }
+    fn rate_follows_the_latency_of_frequent_commits_within_its_bounds() {
+        let mut scenario = Scenario::new();
+        assert_eq!(scenario.measure_steady_rate(&[(1, 9)]), 1000);
+        assert_eq!(scenario.measure_steady_rate(&[(98, 2), (2, 9)]), 16);
+        assert_eq!(scenario.measure_steady_rate(&[(99, 2), (1, 9)]), 256);
+        assert_eq!(scenario.measure_steady_rate(&[(98, 2), (2, 9)]), 16);
+        assert_eq!(scenario.measure_steady_rate(&[(1, 9)]), 1000);
     }
 
     #[test]
-    fn import_recovers_from_latency_that_it_does_not_cause() {
-        let mut scenario = Scenario::new(100, 2000, 0);
-        scenario.base_latency_us = 20_000;
-        scenario.run_import(100);
-        assert_eq!(scenario.run_import(1000), 16);
-        assert_eq!(scenario.measure_steady_rate(), 1000);
+    fn import_yields_only_to_latency_above_that_of_the_last_pause() {
+        let mut scenario = Scenario::new();
+        scenario.pause_imports(&[(100, 15)]);
+        assert_eq!(scenario.measure_steady_rate(&[(100, 15)]), 256);
+        assert_eq!(scenario.measure_steady_rate(&[(100, 25)]), 16);
+        for commits in [(100, 2), (1, 15)] {
+            scenario.pause_imports(&[commits]);
+            assert_eq!(scenario.measure_steady_rate(&[(100, 15)]), 16);
+        }
     }
 
     #[test]
     fn import_after_a_pause_starts_at_the_initial_rate() {
-        let mut scenario = Scenario::new(100, 2000, 0);
-        assert_eq!(scenario.measure_steady_rate(), 1000);
-        scenario.pause_imports();
-        scenario.run_import(1);
-        assert_eq!(
-            scenario.controller.bytes_per_second,
-            INITIAL_BYTES_PER_SECOND
-        );
+        let mut scenario = Scenario::new();
+        scenario.measure_steady_rate(&[(100, 2)]);
+        scenario.pause_imports(&[(100, 2)]);
+        scenario
+            .controller
+            .adjust_rate(scenario.now, || scenario.counts);
+        let rate = scenario.controller.bytes_per_second;
+        assert_eq!(rate, Some(INITIAL_BYTES_PER_SECOND));
     }
 
     #[tokio::test]
