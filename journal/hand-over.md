@@ -25,10 +25,39 @@ The three were built together, so their separate gains are known only by that ar
 
 A follower that has stopped reading, because its own pipeline is full, gets no heartbeats either. It does not count that as silence.
 
-**A killed primary is slower than it looks on an idle node.** There the pause is 54 to 101 ms. Under load it was 260 to 284 ms, although the
-election took only about 50 ms: the followers' connections closed about 170 ms after the signal. The likely cause is that the kernel frees
-the memory of a process before it closes its sockets. After some minutes of load the process was larger, the pause was about 400 ms, and only the
-timeout for silence bounded it. A second process that shares the address space would let the sockets close first; that was not tried.
+The first survey started at the next poll, up to 50 ms late. With an exact deadline, the election starts 310 to 330 ms after a freeze in most trials, instead of 340 to 360.
+
+## A killed primary
+
+An idle primary was replaced in 54 to 101 ms, and a loaded one in about 400. Its followers' connections closed 100 to 140 ms after the signal, and later
+as the process grew. A profile of the exit of a 1.2 GB process had 335 of 344 samples in `exit_mm`: the last thread frees the memory, and only then closes the descriptors.
+
+| Option | Verdict |
+|---|---|
+| Huge pages for the heap | Not built. They [stall the commit path](page-faults.md), and the delay would still grow with the memory |
+| A second process that shares the address space, and frees it later | Not built. `ps` would show the memory twice, and killing by name or by cgroup ends both |
+| A shorter timeout for silence | Not built. It is already near TCP's 200 ms for a retransmission |
+| **An idle connection, held by a thread with its own descriptor table** | Chosen. A thread that is not the last one closes its table at once |
+
+Each voter has two such connections, because one of those threads can be the last. The thread blocks all signals and wakes no task, as both would write to a
+descriptor that it does not have. The port of the dying process still accepts connections, so the survey cannot get a refusal. It waits 50 ms for an answer
+instead of 150, which keeps a proxy that closes all connections from causing an election.
+
+At 0.8 GB the successor now serves 63 to 69 ms after the signal, in place of 129 to 154. At 1.1 to 1.8 GB it is 38 to 97 ms, in place of about 210. Clients take
+longer, because they start to search only after 100 ms of silence.
+
+## The calls of an election
+
+A trace of three SIGTERMs gave 5 to 10 ms for the drain, 14 to 30 until the election started, and 18 to 26 until the successor served. Then 50 to 75 ms passed
+until the slowest commit ended.
+
+| Change | Result |
+|---|---|
+| **A spare connection to each voter,** so that a call takes one round trip instead of three | The successor serves after a median of 32 ms (27 to 45, 10 trials), in place of 42 to 58 (7 trials while the hosts were quiet) |
+| **The generator waits for a probe before it reconnects,** as the clients do | It had reopened 300 connections to the former primary every few milliseconds, and resent their commits. The gain was hidden by steal time: 109 to 426 ms |
+| The primary names its successor, which skips the survey | Not built. It would save one round trip |
+
+With both changes the slowest commit fell from a median of 106 ms to 63. About 30 ms of that are the new connections and the backlog.
 
 ## Resigning
 
@@ -76,7 +105,21 @@ that fired after 1.2 to 1.4 s. On the next set of VMs, whose commits took longer
 probe deciding, it was not needed at all, and was deleted. The trigger is now 750 ms of the primary's own slow syncs, or one of 1.5 s. The primary
 resigns only during a slow sync, or a stall that all disks shared would end with a passed probe and a needless hand-over.
 
+Syncs of 1 s each reached that trigger only after 3 s, because it needs three of them. The current sync and the earlier slow ones now count together toward the 1.5 s.
+
 Followers whose disks cannot pass the probe even when healthy never get the role this way. Syncs below 50 ms never count as slow.
+
+## A link that is slower than the log
+
+A distant voter fell behind the retention under overload, and then started a re-seed about every 70 s. Frames go before files, so each attempt filled the link and copied nothing.
+
+| Option | Problem |
+|---|---|
+| Send the files first | The seed finishes, the follower never catches up, and it copies everything again |
+| End every attempt whose backlog grows | An import is such a burst, and the retention would have covered it |
+| **After one attempt has lost its frames, end the later ones when the backlog grows for 3 s, and back off** | Chosen. The link is then used for 3 s in 43, and the copy resumes within 40 s of a drop in the load |
+
+The first version left that mode when a part of a file arrived. But an attempt that starts at a new checkpoint has no backlog, gets one part, and so never paused.
 
 ## Readiness without a primary
 
