@@ -129,7 +129,34 @@ primary. A follower that was far behind before stays out. A lone follower cannot
 
 ## Measurements
 
-[The manual](../docs/failover.md#figures) has the table. It comes from three clusters, with `--window-ms 500`, 1,000,000 shipments and events 6 to 34 s
+[The manual](../docs/failover.md#figures) has the table. Its columns for 100,000 commits/s ran the changes of `5f88666` on `a62777a`, and the others `f911bac`, with `--window-ms 250`
+and events 3 to 14 s apart. A trial lasts until the next event, so its last window can include the start of that one, as in the 455 ms of SIGTERM. The row of a follower's slow disk is from
+[the first series](#the-first-series).
+
+| Goal | 40,000 commits/s | 100,000 commits/s |
+|---|---|---|
+| A killed primary costs 300 ms | 10 of 10 | 9 of 10 |
+| A frozen one, 600 ms | 10 of 10 | 8 of 10 |
+| One that is cut off, 600 ms | 6 of 10, and all 4 without the starved VM. On another cluster 8 of 8 | 9 of 10 |
+| SIGTERM, 100 ms | 8 of 10. On another cluster without imports 10 of 10: 52 to 90 ms | **2 of 10** |
+| A slow disk, its backlog gone in 3 s | 6 of 10 | 6 of 10 |
+| Commit p99 is unchanged by a re-seed | **14% higher** | Not run |
+
+**A starved VM.** One node lost 37% of its CPU time to its host. As the primary it had a p99 of 100 to 500 ms, and it won most elections: equal logs are ranked by node id.
+With it, a kill took 361 ms (worst 787), a freeze 532 (841) and SIGTERM 201 (853). Those three rows were repeated after its replacement, and the others were not.
+Nothing makes such a primary resign.
+
+**Slow disks.** With the compressed log, a disk at 10 MiB/s almost keeps up with 40,000 commits/s, and the probe starts after 1.1 to 2.7 s instead of 1.0 to 1.4.
+
+**Re-seeds.** The median p99 of 181 windows during a copy was 20.4 ms, and that of 100 windows between copies 17.9. The doubling in the first series did not recur without imports. Pacing the copy
+was not built: p99 varies more than that by itself, so a controller would mostly follow noise, and prolong the time with one voter less.
+
+**Needless elections.** Five 1-core VMs ran a closed loop with the primary's core saturated, an import each minute, 1% packet loss and 10 ms of jitter on each node, and one voter 80 ms away.
+`a62777a` had no election and no probe in 30 minutes at 22,000 commits/s. `f911bac` had none in 11 minutes.
+
+### The first series
+
+These runs preceded the work on killed primaries and on the calls of an election. They come from three clusters, with `--window-ms 500`, 1,000,000 shipments and events 6 to 34 s
 apart. A trial's figure is the slowest request until the next event, or for 12 s, so it includes imports and the return of the node. The slow
 disks, the follower that is cut off and the column for 70,000 commits/s ran the final trigger; the other rows ran `e50329b`. The run that cut off
 the primary was ended early, and so has no check of its answers.
