@@ -196,11 +196,13 @@ fn crash_before_witness(
 ) -> Result<Bytes> {
     const SYNC_DELAY: Duration = Duration::from_secs(1);
     // The load starts a first sync of the witness, which must be allowed to finish: the sequencer
-    // itself may be waiting in it. The commit's frame is synced before the second one starts.
+    // itself may be waiting in it.
     if let Some(file_system) = file_system {
         file_system.delay_syncs("/wal/witness", SYNC_DELAY);
+        thread::sleep(SYNC_DELAY / 10);
+        // Syncs can overlap, so one that covers the commit may start at once. Only the crash ends it.
+        file_system.delay_syncs("/wal/witness", Duration::from_secs(3600));
     }
-    thread::sleep(SYNC_DELAY / 10);
     send_commit_during(client, commit, || {
         thread::sleep(SYNC_DELAY * 14 / 10);
         crash()

@@ -113,12 +113,13 @@ fn reseed_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
         cluster.nodes[PRIMARY].lock(),
         cluster.nodes[FOLLOWER_COUNT].lock(),
     );
-    follower.crash(true)?;
-    let follower_lsn = Info::fetch(primary.address)?.get_number("durable_lsn")?;
+    // A restarted primary waits for all of its followers, so this precedes the crash.
     primary.shut_down()?;
     primary.arguments.push("--log-retention=1MiB".to_owned());
     primary.start()?;
     primary.wait_until_serving()?;
+    follower.crash(true)?;
+    let follower_lsn = Info::fetch(primary.address)?.get_number("durable_lsn")?;
     let mut connection = Connection::open(primary.address, RECOVERY_TIMEOUT)?;
     let is_truncated = wait_until(RECOVERY_TIMEOUT, || {
         connection.execute_command("DB.CHECKPOINT")?;
