@@ -523,3 +523,9 @@ Both now have a dense variant: few keys, runs of very different lengths, and exp
 |---|---|---|
 | [A merge revived an expired row](#a-merge-revived-an-expired-row) | 55 | 4. It was 0 in a first version with small imports and shorter runs |
 | [A patch lost its row](#a-patch-lost-its-row-after-an-expiry) | 187 | 10 |
+
+## The 20 GB scenario no longer finished
+
+- **Symptom:** `waybill-checker large-log` hung at its first restart that was meant to succeed.
+- **Cause:** a restarted primary waits for its followers, and the scenario keeps its follower stopped. No script ran it after that wait was added.
+- **Fix:** it declares the directory current, and `scripts/test-faults.sh` runs it at a hundredth of its size.

@@ -56,3 +56,38 @@ On a fast disk that time limited a lone primary's peak rate. Since cd86cf1, a gr
   and no other node is left, up to 32 KiB of commits after the checkpoint are unreadable where plain frames would have been intact.
 - **File offsets no longer measure replay.** The flush pacing and the disk reserve had used them, and would have underestimated a compressible log. They now use a count of plain bytes.
 - In a recycled segment, a torn write whose first block is lost and which has no plain frame looks like a clean end. It is erased all the same, but not reported.
+
+## Zstandard for a whole group, packed once (61fa65b)
+
+The design above had three costs. LZ4 was the largest single item of a follower's profile, at 14%, and five nodes compressed the same frames. The
+stream stayed plain. And a primary at peak logged 300 to 340 bytes per commit.
+
+**Wrong guess:** that Zstandard blocks take twice the CPU time. That held for level 1 on short blocks. A negative level turns off Huffman coding, but a separate parameter turns it on again.
+60,000 payloads of real logs, of 314 and 320 bytes. Each cell has the bytes per frame, and the best of five times to compress and to decompress, in ns on a busy machine:
+
+| Codec | Default load | `--rows varied` |
+|---|---|---|
+| LZ4 for each frame, with its header | 233; 622 | 187; 828 |
+| The same with acceleration 5 | 235; 399 | 208; 495 |
+| Zstandard 1, 48 frames | 179; 780, 287 | 130; 1,102, 330 |
+| Level -1 without Huffman coding, 48 frames | 212; 427, 99 | 163; 914, 267 |
+| **Level -2 with it,** 12 frames | 192; 958, 441 | 161; 1,297, 461 |
+| 48 frames | 182; 571, 270 | 139; 789, 343 |
+| 192 frames | 179; 450, 206 | 131; 904, 294 |
+
+A batch now carries its packed frames beside the plain ones. The sender ships them, from memory or from disk, and a follower's writer packs only what is still plain.
+Import chunks are packed too. That removed the LZ4 binding with its `unsafe`, the windows, the salvager's dictionary and the stream's own compressed message.
+
+Five nodes on one disk and 16 cores, 150,000 commits/s for 5 s, alternating, two runs each:
+
+| Per commit | LZ4 | Zstandard |
+|---|---|---|
+| Bytes of log: primary; follower | 270, 270; 233, 232 | 206, 195; 179, 180 |
+| A follower's write and receiver threads, µs | 1.56, 1.48 | 1.20, 1.17 |
+| The primary's write and sender threads, µs | 2.34, 2.42 | 2.45, 2.67 |
+| A lone primary at peak: thousand commits/s; bytes of log | 370, 382; 300, 302 | 357, 354; 219, 225 |
+
+The last row packed up to 256 KiB of each group, which is serial with its sync. We then lowered that to 128 KiB. The limit also keeps packing from bounding the rate.
+
+**The cost:** a flipped bit belongs to no single frame. A halt names the packed frame's offset and its first LSN, which is exactly the first unreadable one, and a repair needs all of its frames.
+Before, the frames of a window that preceded the damage stayed readable.

@@ -73,3 +73,8 @@ on a link capped at 60 MB/s, 150,000 commits/s for 13 s, alternating, two runs e
 |---|---|---|
 | Before | 3,029, 3,045 | 27, 25 |
 | After | 195, 304 | 28, 29 |
+
+## Since 61fa65b
+
+The stream carries the log's own [packed frames](frame-packing.md#zstandard-for-a-whole-group-packed-once-61fa65b), at no cost per follower. The rules above now decide only whether a sender
+packs what the log has left plain.

@@ -45,7 +45,24 @@ We keep it on, because the disk limits a cluster before its cores do, and the ro
 A plain decoding loop in safe Rust, in place of the library's unrolled one, did not help: ten events took 1,689 to 1,849 ns against 1,554 to 1,760.
 
 Merges decode and encode every value again. Sharing one symbol table between the files of a table would let them copy the codes, but needs a rule for retraining
-and a way through the merging iterator. That was not built.
+and a way through the merging iterator. That was built later, as described below.
 
 **Surprise:** ten tests failed, because they filled rows with one repeated letter and relied on the length of the files. Even one random string for all rows
 would have failed, since 255 symbols cover 2 KB. They now derive a different random text from each key.
+
+## Shared symbols
+
+With text, FSST was about 40% of a flush's CPU time, and a merge repeated that work. A new file is now offered the symbols of the table's newest file. It keeps them unless symbols that are
+trained on its own sample save a twelfth more there, a margin that allows for their overfitting. A merge copies each value whose file has the output's symbols.
+
+The store's example `ledger` with values cut from a file, 1.5 million commits, all four runs at once on a busy machine:
+
+| Values | Merges, µs per commit: before | After | MB flushed and merged: before | After |
+|---|--:|--:|--:|--:|
+| This repository's documents | 1.38 | 0.91 | 576 | 576 |
+| Generated JSON | 1.06 | 0.74 | 396 | 394 |
+
+Merges still decode each value, at 25 to 75 ns.
+
+**Not built:** a code of 6 bits per character, or Huffman coding after FSST. By our count either saves 12% of the default load's table bytes, but only because its text is random characters of a small alphabet. Real text
+would gain little, and each uncached read would pay for it.
