@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: write-format-fixture.sh BINARY ARCHIVE
 #
-# Writes a small data directory and a backup of it with BINARY, and stores both in ARCHIVE, a .tar.gz
+# Writes the directories of a primary, its follower and a backup with BINARY, and stores them in ARCHIVE, a .tar.gz
 # for crates/waybill/tests/process/format_fixtures.rs. Run it once for each new format version. Never
 # replace the archive of a released version: it stands for the files that users have.
 set -euo pipefail
@@ -15,15 +15,20 @@ cd "$working_directory"
 
 send_command() { "$cli" -e -u "redis://$address" "$@"; }
 
+# Starts a node in the directory $1 at the address $2, with the further arguments. The directories
+# remember each other's address, so format_fixtures.rs lists both.
+start_node() {
+    mkfifo "$1.output"
+    "$waybill" serve --data-dir "$1" --listen "${@:2}" >"$1.output" &
+    read -r _ _ address <"$1.output"
+    until send_command INFO | grep -q '^state:serving'; do
+        kill -0 $!
+        sleep 0.05
+    done
+}
+
 "$waybill" init --data-dir data
-mkfifo server_output
-"$waybill" serve --data-dir data --listen 127.0.0.1:0 >server_output &
-server_pid=$!
-read -r _ _ address <server_output
-until "$waybill" status --address "$address" >/dev/null 2>&1; do
-    kill -0 "$server_pid"
-    sleep 0.05
-done
+start_node data 127.0.2.2:7790
 
 {
     send_command TABLE.CREATE shipments status TEXT scan_count INT
@@ -50,7 +55,7 @@ done
         PUT shipments SP9 1 status uncommitted PUT labels L9a 1 image "$large_value"
     send_command DB.CHECKPOINT
 
-    # Only the log holds the rest.
+    # The backup has these commits only in its log.
     send_command IMPORT.PART "$committed_import_id" 1 PUT shipments SP5 1 status imported
     send_command COMMIT import IMPORT "$committed_import_id" 2
     send_command TABLE.ADDCOLUMN shipments recipient TEXT
@@ -60,9 +65,46 @@ done
 } >/dev/null
 
 "$waybill" backup --address "$address" --repository backup
+
+# Two switchovers leave votes in both directories, and a follower in the primary's set.
+primary_address=$address
+start_node follower 127.0.2.2:7791 --follow "$primary_address"
+follower_address=$address
+for address in "$follower_address" "$primary_address"; do
+    until send_command INFO | grep -q '^state:serving'; do sleep 0.05; done
+    "$waybill" promote --address "$address"
+done
+
+{
+    # The table files have compressed values, operands, and an expiry marker.
+    send_command TABLE.CREATE tracking scan_count INT note TEXT
+    send_command COMMIT - PUT tracking expired 1 note expired
+    note=$(printf 'left with a neighbour %.0s' {1..8})
+    puts=()
+    for index in {100..399}; do puts+=(PUT tracking "T$index" 2 scan_count 0 note "$note$index"); done
+    lsn=$(send_command COMMIT - "${puts[@]}")
+    send_command TABLE.EXPIRE - tracking BEFORE "$lsn"
+    send_command DB.CHECKPOINT
+    send_command COMMIT - INCR tracking T100 scan_count 1
+    import_id=$(send_command IMPORT.BEGIN)
+    send_command IMPORT.PART "$import_id" 0 MERGE tracking T101 1 scan_count 5 \
+        MERGE tracking expired 1 scan_count 6 PUTIFABSENT tracking T102 1 scan_count 7
+    send_command COMMIT - IMPORT "$import_id" 1
+    send_command IMPORT.PART "$(send_command IMPORT.BEGIN)" 0 \
+        PUT tracking T100 1 scan_count 99 PUT labels L9a 1 image "$large_value"
+    send_command DB.CHECKPOINT
+
+    # Only the log holds these: a packed frame and a patch.
+    send_command COMMIT - "${puts[@]:800}"
+    lsn=$(send_command COMMIT - INCR tracking T100 scan_count 1)
+    address=$follower_address send_command READ MINLSN "$lsn" GET tracking T100
+} >/dev/null
+
+"$waybill" backup --address "$address" --repository backup
 send_command DB.DIGEST
 # SIGKILL prevents a checkpoint at shutdown.
-kill -KILL "$server_pid"
-wait "$server_pid" 2>/dev/null || true
-tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude='spare/*' data backup |
+# shellcheck disable=SC2046
+kill -KILL $(jobs -p)
+wait 2>/dev/null
+tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude='spare/*' data follower backup |
     gzip -9 --no-name >"$archive"

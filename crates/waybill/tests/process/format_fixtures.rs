@@ -1,7 +1,8 @@
-//! Files of format version 1, as `scripts/write-format-fixture.sh` wrote them. A failure here means
-//! that a change breaks existing databases or backups: fix the code, and keep the archive.
+//! Files of each format version, as `scripts/write-format-fixture.sh` wrote them. A failure here means
+//! that a change breaks existing databases or backups: fix the code, and keep the archives.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -10,23 +11,32 @@ use crate::harness::{
     Disk, Node, Repository, assert_contains, build_command, run_command, run_in_directory,
 };
 
-const ARCHIVE_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/fixtures/format-1.tar.gz"
-);
-const EXPECTED_DIGEST: &str = "35a16c89d4d8234def6308e3b7681a43";
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// The state at LSN 24, at which the history of version 1 ends and that of version 2 continues.
+const COMMON_DIGEST: &str = "35a16c89d4d8234def6308e3b7681a43";
+const FORMAT_2_DIGEST: &str = "1a6ce79819a7de1dc5a9c6031365a66a";
+/// The peers that the directories of version 2 remember.
+const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
 
-/// Returns a directory that holds `data` and `backup`.
-fn extract_archive() -> TempDir {
+/// Returns a directory that holds `data` and `backup`, and from version 2 on `follower`.
+fn extract_archive(version: u32) -> TempDir {
     let directory = TempDir::new().unwrap();
+    let archive_path = format!("{FIXTURE_DIRECTORY}/format-{version}.tar.gz");
     let mut command = Command::new("tar");
-    command.args(["-xzf", ARCHIVE_PATH, "--no-same-owner", "-C"]);
+    command.args(["-xzf", &archive_path, "--no-same-owner", "-C"]);
     run_command(command.arg(directory.path())).expect_status(0);
     directory
 }
 
-fn restore_backup(arguments: &str) -> Node {
-    let (directory, disk) = (extract_archive(), Disk::create_plain());
+fn extract_data_directory(version: u32, name: &str) -> Disk {
+    let (directory, disk) = (extract_archive(version), Disk::create_plain());
+    fs::rename(directory.path().join(name), disk.get_data_directory()).unwrap();
+    run_in_directory("wal verify", &disk.get_data_directory()).expect_status(0);
+    disk
+}
+
+fn restore_backup(version: u32, arguments: &str) -> Node {
+    let (directory, disk) = (extract_archive(version), Disk::create_plain());
     let mut command = build_command(&format!("restore {arguments}"));
     command
         .arg("--repository")
@@ -44,9 +54,9 @@ fn start_primary(disk: Disk) -> Node {
     node
 }
 
-fn assert_final_state(node: &Node) {
+fn assert_common_state(node: &Node) {
     let mut connection = node.connect();
-    assert_contains(&connection.get_digest(), EXPECTED_DIGEST);
+    assert_contains(&connection.get_digest(), COMMON_DIGEST);
     let large_value = "x".repeat(70_000);
     let exchanges = [
         (
@@ -92,11 +102,8 @@ fn assert_final_state(node: &Node) {
 
 #[test]
 fn data_directory_of_format_1_opens_and_accepts_commits() {
-    let (directory, disk) = (extract_archive(), Disk::create_plain());
-    fs::rename(directory.path().join("data"), disk.get_data_directory()).unwrap();
-    run_in_directory("wal verify", &disk.get_data_directory()).expect_status(0);
-    let primary = start_primary(disk);
-    assert_final_state(&primary);
+    let primary = start_primary(extract_data_directory(1, "data"));
+    assert_common_state(&primary);
 
     let mut connection = primary.connect();
     connection.execute_for_number("COMMIT - INCR shipments SP1 scan_count 1");
@@ -106,12 +113,12 @@ fn data_directory_of_format_1_opens_and_accepts_commits() {
 
 #[test]
 fn backup_of_format_1_restores_to_its_end() {
-    assert_final_state(&restore_backup(""));
+    assert_common_state(&restore_backup(1, ""));
 }
 
 #[test]
 fn backup_of_format_1_restores_to_lsn_inside_import() {
-    let primary = restore_backup("--lsn 16");
+    let primary = restore_backup(1, "--lsn 16");
     assert_contains(
         &primary.connect().execute("READ SCAN shipments LIMIT 10"),
         "[[[SP1 6 [status accepted scan_count 1]] [SP3 6 []]]]",
@@ -120,7 +127,7 @@ fn backup_of_format_1_restores_to_lsn_inside_import() {
 
 #[test]
 fn backup_of_format_1_is_continued() {
-    let (directory, disk) = (extract_archive(), Disk::create_plain());
+    let (directory, disk) = (extract_archive(1), Disk::create_plain());
     fs::rename(directory.path().join("data"), disk.get_data_directory()).unwrap();
     let (primary, repository) = (start_primary(disk), Repository::create());
     fs::rename(directory.path().join("backup"), repository.directory.path()).unwrap();
@@ -132,4 +139,48 @@ fn backup_of_format_1_is_continued() {
     primary.connect().execute_for_number("DB.CHECKPOINT");
     repository.back_up(&primary, "--keep-checkpoints 1");
     repository.assert_restores_end_of(&primary);
+}
+
+fn assert_final_state_of_format_2(node: &Node) {
+    let mut connection = node.connect();
+    assert_contains(&connection.get_digest(), FORMAT_2_DIGEST);
+    for (key, expected) in [
+        ("T100", "[scan_count 2 note left with a neighbour left"),
+        ("T101", "[scan_count 5 note left with a neighbour left"),
+        ("T102", "[scan_count 0 note left with a neighbour left"),
+        ("T399", "neighbour 399]"),
+        ("expired", "[scan_count 6]"),
+    ] {
+        assert_contains(
+            &connection.execute(&format!("READ GET tracking {key}")),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn data_directories_of_format_2_keep_their_term_and_resume_replication() {
+    // The nodes find silent peers there. If a bind fails, a concurrent run of this test provides one.
+    let _listeners = FORMAT_2_ADDRESSES.map(TcpListener::bind);
+    let primary = start_primary(extract_data_directory(2, "data"));
+    assert_final_state_of_format_2(&primary);
+    let mut connection = primary.connect();
+    assert!(connection.get_info_number("term") >= 3);
+    assert_contains(
+        &connection.execute("COMMIT - IMPORT 36 1"),
+        "import 36 is not open",
+    );
+
+    connection.execute_for_number("COMMIT - INCR tracking T100 scan_count 1");
+    let arguments = format!("--follow {}", primary.address);
+    let mut follower = Node::new(extract_data_directory(2, "follower"), &arguments);
+    follower.start();
+    follower.assert_same_data(&primary);
+    assert_eq!(follower.connect().get_info_number("reseed_count"), 0);
+}
+
+#[test]
+fn backup_of_format_2_restores_to_its_end_and_to_an_earlier_term() {
+    assert_final_state_of_format_2(&restore_backup(2, ""));
+    assert_common_state(&restore_backup(2, "--lsn 24"));
 }
