@@ -529,3 +529,13 @@ Both now have a dense variant: few keys, runs of very different lengths, and exp
 - **Symptom:** `waybill-checker large-log` hung at its first restart that was meant to succeed.
 - **Cause:** a restarted primary waits for its followers, and the scenario keeps its follower stopped. No script ran it after that wait was added.
 - **Fix:** it declares the directory current, and `scripts/test-faults.sh` runs it at a hundredth of its size.
+
+`lagging-follower` failed for the same reason, and now restarts the primary before it stops the follower. `chain-crash` had assumed one witness sync at a time. With overlapping syncs, its import
+was rightly acknowledged before the crash. Every sync that starts after the commit is sent now lasts until the crash.
+
+## A repair took a frame from the payload of a damaged one
+
+- **Symptom:** the fuzz target `segments` salvaged a frame that was never written.
+- **Cause:** the salvager searched all bytes after the last valid frame. The fuzzer had copied a frame of another run, with the same predecessor, into a payload.
+- **Fix:** it searches only behind frames from another node. A damaged frame directly behind those could still hide one, if its writer knew the running checksum.
+- **Test:** `salvager_ignores_a_frame_in_the_payload_of_a_damaged_one`.

@@ -3,12 +3,13 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use waybill_fuzz::{DATABASE_ID, Damage, FrameInput};
+use waybill_fuzz::{Damage, FrameInput, derive_database_id};
 use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Packer};
 
 fuzz_target!(|input: (Vec<FrameInput>, Vec<Damage>, u8, u16)| {
+    let database_id = derive_database_id(&input);
     let (frames, damages, split_lsn, packing_budget_bytes) = input;
-    let origin = LogPosition::origin(DATABASE_ID);
+    let origin = LogPosition::origin(database_id);
     let mut builder = BatchBuilder::new(origin);
     frames
         .iter()

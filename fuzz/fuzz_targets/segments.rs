@@ -8,15 +8,16 @@ use std::path::Path;
 
 use libfuzzer_sys::fuzz_target;
 use waybill_faultfs::FaultFileSystem;
-use waybill_fuzz::{DATABASE_ID, Damage, FrameInput, damage_file, get_database_options};
+use waybill_fuzz::{Damage, FrameInput, damage_file, derive_database_id, get_database_options};
 use waybill_wal::{BatchBuilder, LogPosition, LogSalvager, create_log, open_log};
 
 fuzz_target!(|input: (Vec<(u8, Damage)>, u8, Vec<Vec<FrameInput>>)| {
+    let database_id = derive_database_id(&input);
     let (damages, witnessed_group_count, groups) = input;
     let (disk, directory) = (FaultFileSystem::with_seed(0), Path::new("/wal"));
-    let (origin, options) = (LogPosition::origin(DATABASE_ID), get_database_options().log);
-    let open = || open_log(&disk.to_shared(), directory, DATABASE_ID, origin, &options);
-    create_log(&disk.to_shared(), directory, DATABASE_ID, origin).unwrap();
+    let (origin, options) = (LogPosition::origin(database_id), get_database_options().log);
+    let open = || open_log(&disk.to_shared(), directory, database_id, origin, &options);
+    create_log(&disk.to_shared(), directory, database_id, origin).unwrap();
 
     let (mut log, mut builder, mut written_bytes) =
         (open().unwrap(), BatchBuilder::new(origin), Vec::new());

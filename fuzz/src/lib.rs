@@ -1,5 +1,6 @@
 //! Inputs and fixtures that several fuzz targets share.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ pub const DATABASE_ID: DatabaseId = DatabaseId(1);
 pub const DATA_DIRECTORY: &str = "/data";
 
 /// A change of stored or transmitted bytes. Offsets wrap around at the length.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Debug, Hash)]
 pub enum Damage {
     Xor {
         offset: u16,
@@ -77,7 +78,7 @@ impl Damage {
 }
 
 /// A frame before its checksums are computed.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Debug, Hash)]
 pub struct FrameInput<'a> {
     kind_index: u8,
     payload: &'a [u8],
@@ -102,6 +103,16 @@ impl FrameInput<'_> {
             &[payload],
         );
     }
+}
+
+/// Returns another id for each `input`. The fuzzer copies compared bytes into later inputs, and under
+/// one id it could thereby use the valid frames of another run as damage.
+pub fn derive_database_id(input: &impl Hash) -> DatabaseId {
+    DatabaseId(
+        BuildHasherDefault::<DefaultHasher>::new()
+            .hash_one(input)
+            .into(),
+    )
 }
 
 /// A clock that stays at 0.

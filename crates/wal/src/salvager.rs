@@ -1,11 +1,14 @@
 //! Reads the intact frames of a damaged log, for a repair. Changes no file.
 //!
-//! A frame is found by searching its segment for bytes that continue the caller's running checksum.
-//! Reading can therefore resume behind damage, once the caller has the missing frames from elsewhere.
+//! Behind damage, the caller has the missing frames from elsewhere, and the next one is found by
+//! searching its segment for bytes that continue their running checksum. No other frame is searched
+//! for, because a damaged payload could hold such bytes.
 
 use std::path::{Path, PathBuf};
 
-use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError, read_or_zero_blocks};
+use waybill_vfs::{
+    BLOCK_SIZE_BYTES, IoContext, OpenMode, SharedFileSystem, StorageError, read_or_zero_blocks,
+};
 
 use crate::packed_frame::{peek_positions, unpack_frames};
 use crate::segment::{SegmentHeader, list_segments};
@@ -87,18 +90,27 @@ impl LogSalvager {
         let end_lsn = self.find_segment_boundary(previous.lsn).unwrap_or(Lsn::MAX);
         let (_, bytes) = self.loaded.as_ref().expect("the segment was just loaded");
         let resumed = self.last_read.filter(|last| last.0 == previous);
-        let (mut last, mut offset) = resumed.unwrap_or((previous, 0));
-        let mut output = Vec::new();
-        while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES && offset < bytes.len() {
-            let Some((position, length)) =
-                copy_frames(last, end_lsn, &bytes[offset..], &mut output)
-            else {
-                offset += 1;
-                continue;
+        let is_segment_start = self.segments[index].0 == previous.lsn;
+        let mut end_offset =
+            (resumed.map(|last| last.1)).or(is_segment_start.then_some(BLOCK_SIZE_BYTES));
+        let (mut last, mut output) = (previous, Vec::new());
+        while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES {
+            let copy_from = |offset: usize| {
+                let (position, length) =
+                    copy_frames(last, end_lsn, bytes.get(offset..)?, &mut output)?;
+                Some((position, offset + length))
             };
-            (last, offset) = (position, offset + length);
+            let found = match end_offset {
+                Some(end) => {
+                    ([end, end.next_multiple_of(BLOCK_SIZE_BYTES)].into_iter()).find_map(copy_from)
+                }
+                None => (0..bytes.len()).find_map(copy_from),
+            };
+            let Some((position, offset)) = found else {
+                break;
+            };
+            (last, end_offset, self.last_read) = (position, Some(offset), found);
         }
-        self.last_read = Some((last, offset));
         Ok(FrameBatch::from_verified(previous, last, output.into()))
     }
 

@@ -223,6 +223,25 @@ fn salvager_starts_inside_a_packed_frame_also_behind_earlier_damage() -> Result 
 }
 
 #[test]
+fn salvager_ignores_a_frame_in_the_payload_of_a_damaged_one() -> Result {
+    let (file_system, mut log, batch) = create_packed_log(10);
+    let mut builder = BatchBuilder::new(batch.get_last());
+    builder.append(
+        FrameKind::Commit,
+        &[build_batch(batch.get_last(), &[100]).as_bytes()],
+    );
+    log.write_batch(builder.take_batch())?;
+    let damaged = locate_frame(&file_system, 11);
+    file_system.flip_bit(&damaged.path, damaged.offset * 8);
+    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    assert_eq!(
+        [0, 10].map(|lsn| salvage_after(&mut salvager, &log, lsn)),
+        [10, 10]
+    );
+    Ok(())
+}
+
+#[test]
 fn empty_segment_of_version_1_gets_version_2_before_its_first_frame() {
     let (file_system, log) = TestLog::create(0);
     let path = &list_segments(&file_system)[0];
