@@ -97,3 +97,20 @@ Three followers of one primary, in [the run beyond memory](row-cache.md#the-seco
 | **1.5; 16 KiB** | 0.21, 0.25, 0.28, 0.34, 0.33, 0.37, 0.40, 0.40 | 32 |
 
 The price is that such a follower writes half as much again in merges. Nodes without cold scans are unaffected. Whether it pays on a disk that five nodes share was not measured.
+
+## At full length (d21dc62)
+
+Five machines with 8 cores for the primary and 4 for each follower, and a generator on a sixth. The hosts withheld 12 to 39% of the CPU time. Each run had an import per minute, and no wrong answer.
+
+| Offered commits/s; reads/s | Seconds | Reached commits/s | Highest lag, ms | Bytes per commit of five nodes |
+|---|--:|--:|--:|--:|
+| 150,000; 150,000 | 270 | 140,000 | 10,740 | **3,485** |
+| 150,000; 20,000, on a new database | 60 | 150,000 | 477 | 3,110 |
+| Then 200,000; 20,000 | 50 | 111,000 | 301 | 2,849 |
+| Then 150,000; 150,000 | 60 | 130,000 | 407 | 3,071 |
+
+The first run had 37.8 million commits. The primary wrote 248 bytes of log, 278 of flushes and 290 of merges for each, and a follower 202, 270 and 145 to 217. **The target of 3.2 kB is still missed.**
+Less than half of its reads were served. We did not find the cause of its lag: in the one sample that we took, all frames had been sent, and one follower's replay was behind. The primary sent 115 MB/s in all.
+
+Two further steps were considered, and not built. A ratio of 20 for tables that nothing scans would save an estimated 4% here, and nothing at 2 TB. Follower memtables that grow with a limit above 4 GiB would
+lengthen a follower's restart, for which a restarted primary waits.

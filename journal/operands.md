@@ -40,3 +40,19 @@ pairs, of which the sequencer had 0.3; the runs are too few to attribute the res
   model test found this. The engine logs range deletes first.
 - The lowest version of a run must count overwritten entries. Otherwise a lookup skips the run in which the base was folded.
 - A stored row ends in a trailer that lists its patched columns. One path logged a row with it, which broke the feed (ad170da).
+
+## Other shapes and a merging import (d21dc62)
+
+A primary, a follower and the generator on one VM with 8 cores: 20,000 commits/s and 30,000 reads/s over 200,000 rows of 1 KiB, three alternating runs of 20 s. The follower's time includes its replay.
+The disk's speed varied, and a faster disk means smaller groups and more CPU time.
+
+| Shape | Primary, µs per commit: 2bc7889 | Now | Follower, µs per read: 2bc7889 | Now | Follower's log per commit, from 1,170 bytes |
+|---|---|---|---|---|--:|
+| `hot-column` | 64, 96, 79 | 76, 93, 78 | 25, 30, 27 | 28, 30, 28 | 47 |
+| `any-column` | 91, 52, 96 | 75, 83, 94 | 29, 23, 30 | 28, 30, 32 | 247 |
+| `replace` | 75, 78, 68 | 87, 95, 68 | 28, 28, 26 | 31, 34, 29 | 785 |
+
+`replace` took about 13% more CPU time. A profile showed FSST first, which led to [a higher threshold](table-compression.md#a-higher-threshold), and then the packing of the log, which remains.
+
+A merging import of 200 MB beside 40,000 commits/s and 150,000 reads/s, with five nodes on one VM of 32 cores, took 2.1 s. Commit p99 was 6.6 ms, read p99 1.9 ms, the slowest commit 12 ms and the lag 16 ms, in one run.
+That run was cut off before its final audit. One with a single follower on a busy VM passed the audit, and missed the latency limits.

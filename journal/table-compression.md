@@ -66,3 +66,7 @@ Merges still decode each value, at 25 to 75 ns.
 
 **Not built:** a code of 6 bits per character, or Huffman coding after FSST. By our count either saves 12% of the default load's table bytes, but only because its text is random characters of a small alphabet. Real text
 would gain little, and each uncached read would pay for it.
+
+## A higher threshold
+
+The 1 KiB rows of `--shape replace` shrank by just over an eighth. Their flushes took 4.2 ns per written byte with FSST and 1.1 without, in one pair of simultaneous runs. A file must now save a fifth.

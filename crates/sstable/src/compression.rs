@@ -17,8 +17,9 @@ use crate::block::PackedValue;
 /// Entries are compressed in batches of this length, which is twice as fast as one by one. The first
 /// batch of a file is the sample for its symbol table.
 const BATCH_BYTES: usize = 32 << 10;
-/// A file is compressed if that saves this fraction of the sample's keys and values.
-const MIN_SAVING_DIVISOR: usize = 8;
+/// A file is compressed if that saves this fraction of the sample's keys and values. Values that
+/// shrink less have the most codes, and so take the most time.
+const MIN_SAVING_DIVISOR: usize = 5;
 /// New symbols replace the suggested ones if they save this fraction of the codes of their own sample.
 const MIN_RETRAINING_GAIN_DIVISOR: usize = 12;
 /// Bounds the buffers of both directions, which must have room for the worst case.
