@@ -53,8 +53,10 @@ pub fn write_log(
     let mut connection = Connection::open(primary.address, RECOVERY_TIMEOUT)?;
     connection.execute_command("TABLE.CREATE rows value BYTES count INT")?;
     follower.start()?;
-    let follower_lsn = follower.wait_until_serving()?.get_number("durable_lsn")?;
+    let mut follower_lsn = follower.wait_until_serving()?.get_number("durable_lsn")?;
     follower.shut_down()?;
+    // A membership frame may have reached it meanwhile.
+    follower.visit_frames(|frame| follower_lsn = frame.lsn)?;
 
     let start = Instant::now();
     let batch_count = log_bytes.div_ceil(WRITER_COUNT * PIPELINE_LENGTH * STORED_VALUE_BYTES);
