@@ -531,7 +531,8 @@ Both now have a dense variant: few keys, runs of very different lengths, and exp
 - **Fix:** it declares the directory current, and `scripts/test-faults.sh` runs it at a hundredth of its size.
 
 `lagging-follower` failed for the same reason, and now restarts the primary before it stops the follower. `chain-crash` had assumed one witness sync at a time. With overlapping syncs, its import
-was rightly acknowledged before the crash. Every sync that starts after the commit is sent now lasts until the crash.
+was rightly acknowledged before the crash. Every sync that starts after the commit is sent now lasts until the crash. A first version of that assumed that the load starts a sync within 100 ms, and
+failed 1 of 20 runs on a busy machine with an absent, unacknowledged import. The scenario now waits for that sync.
 
 ## A repair took a frame from the payload of a damaged one
 

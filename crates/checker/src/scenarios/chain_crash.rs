@@ -18,8 +18,8 @@ use crate::cluster::{Cluster, Topology};
 use crate::connection::Info;
 use crate::faults::crash_nodes;
 use crate::load::{
-    Client, Commit, Import, LoadOptions, Recorder, Target, count_manifest_parts, join_thread,
-    wait_for_recovery,
+    Client, Commit, Import, LoadOptions, RECOVERY_TIMEOUT, Recorder, Target, count_manifest_parts,
+    join_thread, wait_for_recovery,
 };
 use crate::run::RunArguments;
 
@@ -194,17 +194,22 @@ fn crash_before_witness(
     file_system: Option<&FaultFileSystem>,
     crash: impl FnOnce() -> Result<()>,
 ) -> Result<Bytes> {
-    const SYNC_DELAY: Duration = Duration::from_secs(1);
+    const STEP_TIME: Duration = Duration::from_secs(1);
     // The load starts a first sync of the witness, which must be allowed to finish: the sequencer
     // itself may be waiting in it.
-    if let Some(file_system) = file_system {
-        file_system.delay_syncs("/wal/witness", SYNC_DELAY);
-        thread::sleep(SYNC_DELAY / 10);
+    let hold = file_system.map(|file_system| file_system.hold_syncs("/wal/witness"));
+    if let Some((file_system, hold)) = file_system.zip(hold.as_ref()) {
+        ensure!(
+            hold.wait_until_blocked(RECOVERY_TIMEOUT),
+            "the load started no sync of the witness"
+        );
         // Syncs can overlap, so one that covers the commit may start at once. Only the crash ends it.
-        file_system.delay_syncs("/wal/witness", Duration::from_secs(3600));
+        file_system.delay_syncs("/wal/witness", RECOVERY_TIMEOUT);
     }
     send_commit_during(client, commit, || {
-        thread::sleep(SYNC_DELAY * 14 / 10);
+        thread::sleep(STEP_TIME);
+        drop(hold);
+        thread::sleep(STEP_TIME);
         crash()
     })
 }
