@@ -13,6 +13,7 @@ import csv
 import dataclasses
 import filecmp
 import functools
+import gc
 import gzip
 import json
 import os
@@ -337,6 +338,8 @@ def run_python_client(shape, row_count, cluster):
     row_type = dataclasses.make_dataclass("Value", fields)
     table, values = Table("t", row_type), {row[0].encode(): row_type(*row[1:]) for row in rows}
     keys = list(values)[:10_000]
+    # A full collection of these rows would be charged to whichever step triggers it.
+    gc.freeze()
     with Client(cluster.addresses[:2]) as client:
         lsn = client.create_table(table)
         with cluster.measure_step("import"), client.begin_import() as upload:
