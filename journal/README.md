@@ -52,6 +52,7 @@ current ones.
 | | [Backup](backup.md) | How are backup, restore and repair built on the log? |
 | Product | [Change feed](change-feed.md) | How does a feed page through an import? |
 | | [Import and export](import-export.md) | How is a file never applied twice? |
+| | [The tools and the clients](interfaces.md) | Where did export, `tail`, import and the clients lose time? |
 | | [Security](security.md) | How are TLS, roles, monitoring and settings added? |
 | Testing | [Fault model](fault-model.md) | What may a disk do at a power loss? |
 | | [Simulation](simulation.md) | How does a whole cluster run from one seed? |
