@@ -233,6 +233,17 @@ fn followers_that_advertise_one_address_can_restart() {
 }
 
 #[test]
+fn follower_that_is_rolled_back_to_an_earlier_node_id_blocks_no_restart() {
+    let mut cluster = create_cluster(1, 0);
+    let backup = cluster.machines[FOLLOWER].disk.clone_disk();
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    cluster.wait_for_convergence(FOLLOWER);
+    cluster.restart_node(FOLLOWER, Some(backup));
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_convergence(FOLLOWER);
+}
+
+#[test]
 fn moved_follower_does_not_hide_a_frozen_replacement_at_its_previous_address() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
