@@ -75,3 +75,6 @@ cgroup or a machine, so the governor also counts what other processes leave.
 so the documented `cargo install --git` command sets it. Routing those sizes to the system allocator was not tried.
 
 **Direct I/O** was not built. The page cache keeps about 300 MB of the cgroup, most of which is headroom that the row cache could not use either.
+
+**Replacing the pages that the cache takes.** In one run at 175,000 commits/s, follower lag rose from 30 ms to 402 during the second import. We suspect that the growing cache had used up the spare pages, so that the import
+faulted its own in. The background thread now replaces them, at up to 100 MB/s. Neither the gain nor the cost at the read peak was measured.

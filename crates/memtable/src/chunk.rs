@@ -7,7 +7,7 @@
 
 use std::alloc::{self, Layout};
 use std::ptr::{self, NonNull};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use rustix::mm::{self, MapFlags, ProtFlags};
@@ -24,6 +24,8 @@ const SMALL_PAGE_BYTES: usize = 4096;
 static SPARE_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
 /// Mapped, but not resident.
 static UNTOUCHED_PAGES: Mutex<Vec<HugePage>> = Mutex::new(Vec::new());
+/// The spare pages that have become a [`PooledPage`], and that no prepared page has replaced.
+static LENT_PAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
 static IS_POOL_USED: AtomicBool = AtomicBool::new(false);
 
 /// Background step that keeps `reserve_bytes` of huge pages resident, so that writers take no page
@@ -32,18 +34,29 @@ pub fn prepare_spare_page(reserve_bytes: usize) -> bool {
     let page_count = reserve_bytes / HUGE_PAGE_BYTES;
     let is_needed = IS_POOL_USED.load(Ordering::Relaxed) && SPARE_PAGES.lock().len() < page_count;
     if is_needed {
-        let page = HugePage::take_untouched();
-        for offset in (0..HUGE_PAGE_BYTES).step_by(SMALL_PAGE_BYTES) {
-            // SAFETY: the offset is within the page, which nothing else refers to.
-            unsafe { page.0.add(offset).write_volatile(0) };
-        }
-        page.recycle();
+        decrement_lent_page_count();
+        HugePage::prepare_spare();
     }
     is_needed
 }
 
+/// Background step that replaces one of the spare pages that a [`PooledPage`] has taken. The memtables'
+/// next peak would otherwise have to fault them all in at once.
+pub fn replace_lent_page() {
+    if decrement_lent_page_count() {
+        HugePage::prepare_spare();
+    }
+}
+
+/// Returns whether [`LENT_PAGE_COUNT`] was above 0.
+fn decrement_lent_page_count() -> bool {
+    let decrement = |count: usize| count.checked_sub(1);
+    (LENT_PAGE_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement)).is_ok()
+}
+
 /// Returns the recycled pages to the kernel, except for `reserve_bytes`.
 pub fn release_spare_pages(reserve_bytes: usize) {
+    LENT_PAGE_COUNT.store(0, Ordering::Relaxed);
     let pop_surplus_page = || {
         let mut spare_pages = SPARE_PAGES.lock();
         (spare_pages.len() > reserve_bytes / HUGE_PAGE_BYTES).then(|| spare_pages.pop())?
@@ -67,6 +80,7 @@ impl PooledPage {
 
     /// Takes a resident page if the pool has one.
     pub fn allocate() -> Self {
+        LENT_PAGE_COUNT.fetch_add((get_spare_page_bytes() > 0).into(), Ordering::Relaxed);
         Self(Chunk::new(HUGE_PAGE_BYTES))
     }
 
@@ -126,6 +140,15 @@ struct HugePage(NonNull<u8>);
 unsafe impl Send for HugePage {}
 
 impl HugePage {
+    fn prepare_spare() {
+        let page = Self::take_untouched();
+        for offset in (0..HUGE_PAGE_BYTES).step_by(SMALL_PAGE_BYTES) {
+            // SAFETY: the offset is within the page, which nothing else refers to.
+            unsafe { page.0.add(offset).write_volatile(0) };
+        }
+        page.recycle();
+    }
+
     fn take_untouched() -> Self {
         let mut pages = UNTOUCHED_PAGES.lock();
         if pages.is_empty() {

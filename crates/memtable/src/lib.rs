@@ -42,7 +42,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use waybill_entry::EntryValue;
 
-pub use crate::chunk::{PooledPage, get_spare_page_bytes, prepare_spare_page, release_spare_pages};
+pub use crate::chunk::{
+    PooledPage, get_spare_page_bytes, prepare_spare_page, release_spare_pages, replace_lent_page,
+};
 use crate::filter::Filter;
 pub use crate::filter::KeyHash;
 use crate::node::Tree;

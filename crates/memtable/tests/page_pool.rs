@@ -5,7 +5,10 @@ use std::ops::Bound;
 
 use waybill_entry::Concatenation;
 use waybill_entry::EntryValue;
-use waybill_memtable::{Entry, MemtableWriter, SequenceNumber, prepare_spare_page};
+use waybill_memtable::{
+    Entry, MemtableWriter, PooledPage, SequenceNumber, get_spare_page_bytes, prepare_spare_page,
+    replace_lent_page,
+};
 
 /// Returns a memtable of about 20 MB whose values consist of `byte`.
 fn fill_memtable(byte: u8) -> MemtableWriter {
@@ -36,6 +39,12 @@ fn pages_are_prepared_on_demand_and_recycled() {
     assert_eq!(count_prepared_pages(), 8);
     drop(fill_memtable(2));
     assert_eq!(count_prepared_pages(), 0);
+
+    let spare_bytes = get_spare_page_bytes();
+    let _lent_pages = [PooledPage::allocate(), PooledPage::allocate()];
+    assert!(get_spare_page_bytes() < spare_bytes);
+    (0..5).for_each(|_| replace_lent_page());
+    assert_eq!(get_spare_page_bytes(), spare_bytes);
 
     for (writer, byte) in [(first, 1), (fill_memtable(3), 3), (fill_memtable(4), 4)] {
         let entries = writer

@@ -40,7 +40,9 @@ pub use read::view::{LOOKUP_BATCH_LENGTH, View};
 pub use row_cache::{CachedRows, RowCacheStatistics};
 pub use store::{CacheUsage, Store, StoreStatistics, TableStatistics};
 pub use waybill_entry::{Concatenation, EntryValue, FoldedEntry, MergeOperator, MergeOutcome};
-pub use waybill_memtable::{get_spare_page_bytes, prepare_spare_page, release_spare_pages};
+pub use waybill_memtable::{
+    get_spare_page_bytes, prepare_spare_page, release_spare_pages, replace_lent_page,
+};
 pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };

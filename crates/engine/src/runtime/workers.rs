@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use waybill_store::prepare_spare_page;
+use waybill_store::{prepare_spare_page, replace_lent_page};
 use waybill_vfs::{StorageError, prioritize_bulk_requests, set_bulk_idle_ratio};
 use waybill_wal::MAX_WRITES_IN_FLIGHT;
 
@@ -208,6 +208,7 @@ fn run_disk_check_step(database: &Database, stage: Stage) -> Result<Duration, St
 /// log is active and the store keeps up, and faults in the memory of future memtables.
 fn run_pacing_step(database: &Database, _: Stage) -> Result<Duration, StorageError> {
     while prepare_spare_page(database.options.get_memory_plan().get_page_reserve_bytes()) {}
+    replace_lent_page();
     let is_active = observe_log_activity(database);
     let replay_bytes = database
         .log
