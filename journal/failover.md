@@ -141,6 +141,26 @@ machine.
 With k = 0, the commit before this feature (`5a41acf`) and the one that adds it (`7e10c51`) used 16.8, 15.4, 14.9
 and 16.7, 14.5, 15.1 µs of primary CPU per commit, alternately, at load averages of 400 to 740.
 
+### The ledger load with k = 2 on one host
+
+The goal was to pass at 80% of the asynchronous rate. **That was not shown.** The peaks reach 81 to 97%, but no run of the full load passed in either mode.
+Commit p99 in ms, in three alternating runs:
+
+| Load | k = 0 | k = 2, at 80% of that rate |
+|---|---|---|
+| `973b460`, the full load for 20 s on its own VM, 100,000 commits/s | 18.8, 14.3, 13.0 | 22.8, 19.4, 30.5 |
+| The same at 150,000 | 150, 39, 58 | 25, 977, 333 |
+| `61fa65b`, 100,000 commits/s for 6 s on 16 cores, half of the reads and no import | 41.8, 4.4, 4.7 | 7.3, 19.6, 7.8 |
+
+With all data in memory, k = 2 adds 0.4 ms to the median. On one disk it more than doubles it, from 1.6 to 3.7 ms: a commit waits for four syncs in a row instead of two,
+and five nodes instead of one sync each group. The disk of the first two rows was not probed.
+
+| Option | Verdict |
+|---|---|
+| Short time slices for the sender and supervisor threads | Built and dropped. In memory at 60,000 commits/s, p99 was 6.1, 13.2 and 4.8 ms with them, and 4.2, 4.3 and 3.2 without |
+| Only k voters sync each group | Not built. When one of them stalls, commits would wait up to 20 ms for another |
+| Ship a group before its witness | Not built. It saves one sync of four, but a follower could then hold frames that the primary's recovery may trim |
+
 ## What the simulation catches
 
 `waybill-simulation failover` adds promotions, membership changes, lost disks and partitions of the primary. Its
