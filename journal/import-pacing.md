@@ -44,3 +44,31 @@ The sequencer's window of 1.5 ms of staging work still applies. And a node whose
 It does not guarantee an import of 3 s. The final code took 4.5, 4.6, 2.4 and 3.6 s beside 40,000 commits/s with a p99 of 7 to 9 ms, which is where the controller steers. Alone on its disk, a node took 1.4 to 1.7 s.
 
 With two cores per node and 15,000 commits/s, the import took 8.9, 6.5 and 6.9 s with both old limits, and 8.0, 9.0 and 10.4 with the new one. The slowest commit took 21 to 27 ms with either.
+
+## Replacing the target of 7.5 ms
+
+That target comes from the ledger load's limit of 10 ms. We tried two designs without it, and **kept it, because both were worse.**
+
+**No controller, only the sequencer's window.** Imports ran back to back, and the variants [alternated every 250 ms](tail-latency.md#method). Commit p90 and p99 in ms, one run per row:
+
+| | Controller | Window of 1 MiB | 512 KiB | 256 KiB |
+|---|---|---|---|---|
+| A lone primary on 2 cores, 20,000 commits/s | 2.7, 8.2 | 8.0, 16.8 | 7.4, 12.6 | 7.2, 14.4 |
+| On 4 cores, 60,000 | 3.4, 6.9 | 4.7, 9.4 | 4.6, 9.7 | 4.4, 9.8 |
+| Five nodes, 150,000; 5% steal time | 6.5, 8.9 | 9.3, 13.9 | 7.9, 11.5 | 6.9, 10.4 |
+
+On few cores, the slow commits wait for their I/O thread, which no window of the log relieves.
+
+**A limit on the added mean latency.** 1682baa learns the mean without imports and allows 1 ms more; 973b460 removes it. Five nodes on one disk, single runs, with the import's seconds and commit p99 in ms:
+
+| Target | Beside 100,000 commits/s | Beside 200,000 |
+|---|---|---|
+| **A p99 of 7.5 ms** | 1.55, 6.8; 1.48, 13.4† | 5.2, 11.1† |
+| 1 ms more | 2.72, 7.2 | 6.7, 14.4† |
+| 2 ms more | 2.16, 9.2 | 4.8, 22.8† |
+| 3 ms more | 1.68, 8.3 | 2.4, 20.3† |
+| 1 ms more, and parts encoded on blocking threads | 3.76, 5.3 | 5.3, 9.1 |
+| 2 ms more, and the same | | 2.6, 8.4 |
+
+A second run of the first row at 200,000 fell 3 s behind. On 2 and 4 cores of a busy machine, p99 was 15 and 18 ms with 1 ms more, against 12 and 12. A mean hardly shows that a few commits wait for a scheduler tick.
+A limit on the added p99 is untried. Encoding on blocking threads may help on many cores, but its runs had the least steal time, and on 2 cores p99 rose to 29 ms.

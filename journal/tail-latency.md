@@ -68,3 +68,27 @@ from 6.3 to 16 ms, and `SCHED_IDLE` raised p99 there from 12.5 to 25.
 
 A lone primary at 20,000 commits/s. A commit of 3,000 `PUT`s every 0.1 s leaves p99 at 2.3 ms. **One of 30,000 `INCR`s on rows of 100 bytes every 0.3 s raises it to 33 ms.**
 Its rows exceed the limit for a prefetch, so the sequencer executes it. The slowest small commits waited 19 ms for that, and 12 ms for its replay.
+
+## Whole runs
+
+Five nodes on one disk, with the import. These are single runs of successive builds, not an alternating series. **250,000 commits/s is missed, and so is 400,000 with followers on tmpfs.**
+
+| Commits/s | Build | Seconds | Steal time, % | Commit p99 of the windows, ms |
+|---|---|---|---|---|
+| 150,000 | 87afcc0 | 20 | 0.2 | 7.0, 5.7 |
+| 150,000 | 91ee76e | 70 | 0.2 | 4.4 to 7.3 |
+| 175,000 | 4b82ab5 with the early replay | 140 | 14 | 11.6 to 1,539 |
+| 200,000 | Nine runs with [variants of import pacing](import-pacing.md#replacing-the-target-of-75-ms) | 7 to 11 | Up to 0.5 | 9.1, 8.6, 8.4, 8.6 |
+| | | | 1.2 to 7.5 | 11.1, 14.4, 20.3, 22.8, 2,988 |
+| 250,000 | Four runs | 15 to 30 | 0.1 to 6.2 | 10.8 at best; each run fell 1 s or more behind |
+| 300,000, followers on tmpfs | 61fa65b with such a variant | 15 | 0.2 | 11.9, 9.1 |
+| 350,000, followers on tmpfs | 87afcc0 | 10 | 0.1 | 125 |
+
+973b460 at 100,000 commits/s for 10 s, with 1,000,000 shipments, on 28 cores of a machine with 2 to 6% steal time:
+
+| Variation | Commit p99, ms |
+|---|---|
+| Uniform keys | 7.3 |
+| Transfers between hot accounts | 7.4 |
+| An import of 10 MB every 3 s | 8.6 |
+| 3,000 connections | **52.9.** The slowest commit took 156 ms. It was not traced |
