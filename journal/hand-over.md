@@ -139,7 +139,7 @@ and events 3 to 14 s apart. A trial lasts until the next event, so its last wind
 | A frozen one, 600 ms | 10 of 10 | 8 of 10 |
 | One that is cut off, 600 ms | 6 of 10, and all 4 without the starved VM. On another cluster 8 of 8 | 9 of 10 |
 | SIGTERM, 100 ms | 8 of 10. On another cluster without imports 10 of 10: 52 to 90 ms | **2 of 10** |
-| A slow disk, its backlog gone in 3 s | 6 of 10 | 6 of 10 |
+| A slow disk, its backlog gone in 3 s | 7 of 10 | 6 of 10 |
 | Commit p99 is unchanged by a re-seed | **14% higher** | Not run |
 
 **A starved VM.** One node lost 37% of its CPU time to its host. As the primary it had a p99 of 100 to 500 ms, and it won most elections: equal logs are ranked by node id.
