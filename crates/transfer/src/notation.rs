@@ -57,7 +57,7 @@ pub fn format_text(bytes: &[u8]) -> Cow<'_, str> {
     text.map_or_else(|| format_bytes(bytes).into(), Cow::Borrowed)
 }
 
-/// Appends the result of [`format_text`] as a JSON string.
+/// Appends `bytes` as a JSON string, in hexadecimal if they are not UTF-8 or start with `\x`.
 #[inline]
 pub fn write_json_text(output: &mut Vec<u8>, bytes: &[u8]) {
     if has_byte(bytes, |byte| needs_json_escape(byte) | !byte.is_ascii()) {

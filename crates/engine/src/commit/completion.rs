@@ -103,7 +103,7 @@ impl Completion {
     }
 }
 
-/// Resolves to one result per command of a [`WriteRequest`], once those are durable and visible.
+/// Resolves to one result per command of a `WriteRequest`, once those are durable and visible.
 #[derive(Debug)]
 pub struct PendingOutcomes {
     receiver: oneshot::Receiver<Outcomes>,
