@@ -55,4 +55,5 @@ The disk's speed varied, and a faster disk means smaller groups and more CPU tim
 `replace` took about 13% more CPU time. A profile showed FSST first, which led to [a higher threshold](table-compression.md#a-higher-threshold), and then the packing of the log, which remains.
 
 A merging import of 200 MB beside 40,000 commits/s and 150,000 reads/s, with five nodes on one VM of 32 cores, took 2.1 s. Commit p99 was 6.6 ms, read p99 1.9 ms, the slowest commit 12 ms and the lag 16 ms, in one run.
-That run was cut off before its final audit. One with a single follower on a busy VM passed the audit, and missed the latency limits.
+That run was cut off before its final audit. The same load on 16 cores and a shared disk passed the audit, with a commit p99 of 12.8 ms during the import.
+One with a single follower on a busy VM also passed it, at 165 ms.
