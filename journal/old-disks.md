@@ -100,8 +100,8 @@ announced without such a witness, or something else answers for a member. Each r
 | A running A stores its removal and then leaves the set; its answer makes an older disk wait | It misses a disk that was saved after the removal, while A still streamed |
 | A removed A blocks restarts like any member | A primary whose last follower was retired would stop at its next restart. Such a disk counts as one without followers |
 | A disk that has proved to be old accepts no emptied member (6f43d59, removed in 567e42b) | A rolled-back primary with one current and one replaced follower then needs the operator. A process test requires that it serves |
-| A node has moved if it is not at its first address | 2 of 9,000 random histories moved a former member back there, and it needs another field in two messages |
-| A node has moved if its stored set names it at any address (0f89bc6) | It closes that case, but a follower that is rolled back to before a wipe looks the same, and blocked the primary's restart in the history checker. Now the set must name it at another address, and the random test moves each node once |
+| A node has moved if it is not at its first address | 2 of 9,000 random histories moved a former member back there. Now it is any node whose stored set names it |
+| A former member at its last address replaces the member there (1f1ef78, reverted) | It let a follower that was rolled back to before a wipe unblock a restart. But a dropped follower then answered for one that had moved to its address, and an old disk served. The stored sets cannot tell the two apart, so both wait, and the history checker restores no block-level image of an earlier node id. Storing the replaced node ids would separate them |
 
 **What remains.** Compare two histories. In the first, the primary stops, and A moves or loses its disk. In the second, the primary's disk is saved at
 that moment and it runs on; B takes A's address or is recorded by A's lost disk, receives commits and stops; then the primary is rolled back.

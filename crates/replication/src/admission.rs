@@ -232,7 +232,7 @@ impl NodeState {
         if role == Role::Primary && hello.purpose != Purpose::Probe {
             let set = &self.get_record().followers;
             let is_former_member =
-                set.has_moved(follower, &hello.followers) && !set.contains(follower.node_id);
+                hello.followers.contains(follower.node_id) && !set.contains(follower.node_id);
             // As a member, it would be taken for the replacement of the absent one with its address.
             if is_former_member
                 && !source.database.is_synchronous()

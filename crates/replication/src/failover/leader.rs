@@ -254,9 +254,7 @@ impl Leader {
                     announce_followers(&self.node, &state.peer, state.followers.version);
                 }
                 let node_id = state.peer.node_id;
-                if !(record.followers.contains(node_id)
-                    || record.followers.has_moved(&state.peer, &state.followers))
-                {
+                if !(record.followers.contains(node_id) || state.followers.contains(node_id)) {
                     self.node.drop_lost_follower(&state.peer.address);
                 }
             }

@@ -86,12 +86,10 @@ impl FollowerSet {
         is_later
     }
 
-    /// Returns whether `peer`, which has stored `peer_set`, was a follower at another address. Unlike
-    /// a new node or an old disk, it does not show that the disk which had its address is lost.
+    /// Returns whether `peer`, which has stored `peer_set`, was a follower before it took its present
+    /// address. Unlike a new node, it does not show that the disk which had that address is lost.
     pub fn has_moved(&self, peer: &Peer, peer_set: &Self) -> bool {
-        let set = [self, peer_set]
-            .into_iter()
-            .find(|set| set.contains(peer.node_id));
-        set.is_some_and(|set| !set.peers.contains(peer))
+        !self.peers.contains(peer)
+            && (self.contains(peer.node_id) || peer_set.contains(peer.node_id))
     }
 }

@@ -27,8 +27,6 @@ struct History {
     has_synchronous_commits: bool,
     /// Any other node would declare the disk that had its new address lost, which is a second fault.
     movable_indexes: BTreeSet<usize>,
-    /// A node that moves back would look like an old disk of the one that has had its address since.
-    moved_indexes: BTreeSet<usize>,
 }
 
 impl History {
@@ -86,9 +84,6 @@ impl History {
     }
 
     fn exchange_command_lines(&mut self, index: usize, other: usize) {
-        if !(self.moved_indexes.insert(index) && self.moved_indexes.insert(other)) {
-            return;
-        }
         self.cluster.crash_node(index);
         self.cluster.crash_node(other);
         if let Ok([left, right]) = self.cluster.machines.get_disjoint_mut([index, other]) {
@@ -120,7 +115,6 @@ fn check_rollback(seed: u64) {
         has_removals: seed % 3 != 1,
         has_synchronous_commits: seed % 3 != 2,
         movable_indexes: BTreeSet::new(),
-        moved_indexes: BTreeSet::new(),
     };
     let mut shown_commit = None;
     for _ in 0..history.random.random_range(4..24) {

@@ -233,13 +233,15 @@ fn followers_that_advertise_one_address_can_restart() {
 }
 
 #[test]
-fn follower_that_is_rolled_back_to_an_earlier_node_id_blocks_no_restart() {
+fn follower_that_is_rolled_back_to_an_earlier_node_id_blocks_a_restart_until_it_is_emptied() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[FOLLOWER].disk.clone_disk();
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
     cluster.wait_for_convergence(FOLLOWER);
     cluster.restart_node(FOLLOWER, Some(backup));
     cluster.restart_node(PRIMARY, None);
+    cluster.assert_node_waits(PRIMARY, "followers 1,");
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(8)));
     cluster.wait_for_convergence(FOLLOWER);
 }
 
