@@ -20,6 +20,7 @@ use waybill_wal::Lsn;
 use crate::archive::{Archive, FailedAudit};
 use crate::continuity::HistoryConflict;
 use crate::lease::LeaseLost;
+use crate::reporting::report_backup;
 use crate::session::{Backup, UnsuitableNode};
 use crate::writer::Writer;
 use crate::{Repository, Sources, is_corruption};
@@ -165,6 +166,8 @@ async fn copy_once(
         return Ok(None);
     }
     backup.report.last_lsn = backup.archive.finish(backup.options).await?;
+    let connector = backup.sources.connector.clone();
+    report_backup(connector, address.to_owned(), backup.report.last_lsn).await;
     Ok(Some(backup.report))
 }
 

@@ -25,6 +25,7 @@ mod log_upload;
 mod objects;
 mod planner;
 mod repair;
+mod reporting;
 mod repository;
 mod restore;
 mod retention;

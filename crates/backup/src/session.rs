@@ -13,6 +13,7 @@ use crate::checkpoint_upload::CheckpointUpload;
 use crate::continuity::check_continuity;
 use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::log_upload::LogUpload;
+use crate::reporting::{REPORT_INTERVAL, report_backup};
 use crate::{BackupOptions, BackupReport, Sources};
 
 /// Why another node should be tried.
@@ -56,7 +57,7 @@ impl Backup<'_> {
     /// Returns when a single backup is complete, the next checkpoint is due, or it is stopped.
     pub async fn copy_from_node(&mut self, address: &str) -> Result<()> {
         let mut session = self.open_session(address).await?;
-        let result = self.receive_events(&mut session).await;
+        let result = self.receive_events(&mut session, address).await;
         // Whatever ended the session, the frames and files so far need not be copied again.
         if let Some(checkpoint) = session.checkpoint.take() {
             checkpoint.abandon(*self.is_stopped.borrow()).await;
@@ -152,8 +153,9 @@ impl Backup<'_> {
         .await
     }
 
-    async fn receive_events(&mut self, session: &mut Session) -> Result<()> {
+    async fn receive_events(&mut self, session: &mut Session, address: &str) -> Result<()> {
         let (mut quorum_lsn, mut first_quorum_lsn) = (0, None);
+        let mut next_report_time = Instant::now();
         let mut freshness = Freshness::default();
         let is_continuous = self.options.is_continuous;
         loop {
@@ -194,10 +196,17 @@ impl Backup<'_> {
                 && first_quorum_lsn.is_some_and(|lsn| lsn <= committed_lsn);
             let required_lsn = freshness.get_required_lsn();
             let is_checkpoint_due = self.is_checkpoint_due()?;
-            if has_caught_up
-                && required_lsn.is_some_and(|lsn| lsn <= committed_lsn)
-                && (!is_continuous || is_checkpoint_due)
+            let is_current = has_caught_up && required_lsn.is_some_and(|lsn| lsn <= committed_lsn);
+            if is_continuous
+                && is_current
+                && !freshness.is_stale()
+                && Instant::now() >= next_report_time
             {
+                next_report_time = Instant::now() + REPORT_INTERVAL;
+                let (connector, lsn) = (self.sources.connector.clone(), session.log.archived.lsn);
+                tokio::spawn(report_backup(connector, address.to_owned(), lsn));
+            }
+            if is_current && (!is_continuous || is_checkpoint_due) {
                 return Ok(());
             }
             if freshness.is_stale() && (is_continuous || required_lsn.is_none()) {

@@ -360,3 +360,17 @@ fn commit_without_quorum_is_not_archived_and_restore_needs_no_followers() {
     assert_eq!(restored.connect().get_digest(), digest);
     restored.connect().put_rows("new/", 1);
 }
+
+#[test]
+fn single_and_continuous_backups_report_their_lsn_to_the_node() {
+    let (primary, repository) = (Node::create_primary(""), Repository::create());
+    let has_reported = |lsn| primary.connect().get_info_number("backup_lsn") == lsn;
+    let lsn = primary.connect().put_rows("single/", 1);
+    repository.back_up(&primary, "");
+    assert!(has_reported(lsn));
+
+    let lsn = primary.connect().put_rows("continuous/", 1);
+    let backup = repository.start_archiving(&primary);
+    wait_until("the backup reports its LSN", || has_reported(lsn));
+    backup.stop();
+}
