@@ -127,3 +127,9 @@ An import or export of two rows takes 13 to 16 ms, against 11 to 12 ms. A queue 
 | `--commit-id-retention 0s` | Accepted | Refused, like other limits of 0 |
 
 A CSV file with only a header still imports 0 rows: it is the export of an empty table. `verify` still compares the nodes of two databases.
+
+## The runbooks
+
+Running the steps of the backup, failover, replication and operations pages found two defects. `waybill backup` never sent `BACKUP.REPORT`:
+the only test of the backup metrics sent it itself. And `member add` directly after `member remove --lost` is refused with k = 0, because the new
+node could not catch up before. The steps for packages, systemd, Docker, S3 and a full disk were not run.
