@@ -151,7 +151,10 @@ fn only_unauthenticated_connections_time_out() {
     });
 
     silent.assert_closed();
-    assert_eq!(authenticated.get_info_number("connection_count"), 1);
+    // The node closes a socket before it releases the connection's slot.
+    wait_until("only the authenticated connection remains", || {
+        authenticated.get_info_number("connection_count") == 1
+    });
 }
 
 #[test]
