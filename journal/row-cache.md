@@ -144,6 +144,19 @@ skewed shipments. Also admitting shipments at their first miss cost 8 to 12%. Ne
 
 **A patch and its base** took two rounds of disk reads. A miss in a run of mostly operands now also starts the read of the key's oldest entry. It was not measured alone.
 
+### With all changes (068fe99)
+
+Ten minutes at the default limit, from a cold page cache. The first primary's host withheld over two cores, so we promoted the follower with the least steal time before the run.
+
+| Node | Cores withheld, per minute | Windows within 10 ms, of 60 | Disk reads per tracking read |
+|---|---|---|---|
+| Primary | 2.0 in one minute, otherwise at most 0.4 | 52; the slowest commit took 240 ms | |
+| Follower | 0.1 to 0.6 | 60 | 0.13, 0.19, 0.26, 0.28, 0.32, 0.42, 0.36, 0.38, 0.45, 0.43 |
+| Three void followers | 0.3 to 3.1 | 57, 29, 31 | At most 0.48 |
+
+**Both targets are missed.** The primary's run is void too, and we did not match its eight failures with the steal time. The disk reads exceed 0.35 from the sixth minute on, and have not clearly levelled off:
+the histories still grow, and filters and ids take memory from the cache, which falls from 490 to 394 MiB.
+
 ## Fully cold reads
 
 5 million shipments with 10 events on average, in a cgroup of 700 MB, on an 8-core VM that also ran the generator. Both builds were idle for a minute after their load. Three alternating runs of 6 s, with 128 uniform reads in flight.
