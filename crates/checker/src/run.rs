@@ -101,7 +101,7 @@ impl RunArguments {
             use_fuse: !self.no_fuse,
             arguments,
         })?;
-        if !cluster.can_lose_power() {
+        if !self.no_fuse && !cluster.can_lose_power() {
             println!(
                 "  skipped: power loss, I/O errors and block-level snapshots, which need FUSE"
             );
