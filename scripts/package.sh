@@ -15,7 +15,6 @@ install_files() {
     install -D --strip "$waybill" "$1/bin/waybill"
     install -D --mode 644 --target-directory "$share/doc/waybill" README.md CHANGELOG.md LICENSE
     install -D --mode 644 --target-directory "$share/doc/waybill/docs" docs/*.*
-    install -D --mode 644 --target-directory "$share/doc/waybill/docs/plots" docs/plots/*
     install -D --mode 644 --target-directory "$share/doc/waybill/deploy" deploy/{alerts.yml,waybill.*}
     mkdir -p "$share"/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
     "$waybill" completions bash >"$share/bash-completion/completions/waybill"
