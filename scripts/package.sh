@@ -78,7 +78,8 @@ check_installations() {
         "$work_directory/python/bin/python" -I -c 'from waybill import Client'
     fi
 
-    cargo package --workspace --locked
+    # The fault tools are not published.
+    cargo package --workspace --locked --exclude=waybill-{checker,simulation,testkit}
 
     mkdir "$work_directory/from-tarball"
     tar --extract --strip-components 1 --file "$tarball" --directory "$work_directory/from-tarball"
