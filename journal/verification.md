@@ -681,3 +681,59 @@ No check of data was weakened. Three changes check less of availability:
   compute whether a quorum remains. The tests allow 5% of their seeds to end so, and 11 of 2,000 did.
 - **Clones** (a2f8483) get no accompanying faults if the command line has k = 0, even after k was raised.
 - **The rolling restart** (1f92678) no longer requires that a killed synchronous primary wins again. Its count of commits and its term are as exact as before.
+
+## Check of packed groups, shared symbols and the follower set
+
+### Runs at 42425c2
+
+A model that wrote none of the code ran release builds. No run in this table had a violation.
+
+| Run | Size |
+|---|---|
+| `faults --seed 92000 --scale 0.2` | 216 faults, 756,897 commits |
+| `failover --scale 0.1`, k = 2 (seed 92200) and k = 0 (92400) | 27 and 5 kinds of fault; 454,402 commits |
+| `chain-crash --seed 92600 --scale 0.25` | 5 power losses, 314,933 commits |
+| Those four with 4 ms added to each sync, and each seed plus 100; `faults` at scale 0.15 | 154 random faults; 1,059,358 commits in all |
+| `large-log --scale 0.05`; `lagging-follower --scale 0.1` | 1.22 GB; 41,930 recorded commits |
+| Five separate machines, k = 0, seed 93000: in 170 s, 3 power losses of all nodes and 6 of one, and 6 partitions | 3.3 million commits; the longest pause was 5.1 s, for a restart in a partition |
+| The same machines and faults at the same time, k = 2, seed 93002 | 2.9 million commits; pauses of at most 519 ms while a quorum remained |
+| Simulation from seed 92000000: 4,000 `transitions`, 3,000 `old-disks`, 1,000 `random`, 500 `failover`, 500 `operands`, 1 `disk-faults` | 28 seeds end in a wait for a lost node |
+| Simulation at 068fe99, from seed 91000000, in every mode | 14,002 seeds, and 1,057,328 single bit flips |
+| A second model on three nodes, k = 0 and 1 | 6 runs: 1.9 million commits, 2.0 million queries, 72 faults, 18 repairs, 11 restores |
+| The same at 068fe99 | 8 runs, 4.6 million commits |
+
+The second model keeps every version of up to 66,400 rows, and checks each read, snapshot and `restore --lsn` at its LSN. It mixes patches, merging imports,
+expiry, range deletes and resent ids, with checkpoints every 1 to 16 MiB and text whose alphabet changes. It starts the feed at random commits, flips and repairs
+a bit in a packed frame, and upgrades directories and a backup of 2bc7889. Separately, 12,894 rebuilt FSST tables decoded exactly, and so did files through `import`, `export` and `tail`.
+
+**Without a verdict:** `chain-crash` at scale 1 gave the five expected outcomes, but our timeout of 240 s ended it during the check of its history.
+Eight earlier runs of the checker stopped because the shared machine had less than a third of its memory available.
+
+### Findings
+
+A third test adds, stops, removes and moves followers at random. It then rolls back the asynchronous primary while the followers with its last commits are absent.
+
+- **An empty node answers for a follower that has moved,** in 4 of 200 histories. The old disk knows one follower, at an address that a node without a database now has.
+  The primary serves old rows and reuses LSNs, although no disk was lost. This remains, and promise 6 states it as a limit.
+- **1f1ef78 let a former follower answer for the member that had moved to its address.** The rolled-back primary acknowledged LSN 7 after LSN 15.
+  Reading the commit's test change found it: the random model no longer moved a node back. 19df282 reverts both, and the reproduction passes.
+
+Of 41 cases of the earlier reproductions, 36 pass on a busy machine, and the two [known ones](#runs-at-39e37f6) fail as before. The large catalog and the largest
+commit were reduced to fit the present limits. The other three cases limit the delay of unrelated commits, and ran again on 16 cores of their own:
+
+| Slowest unrelated commit, in ms | Busy machine | Own cores | Own cores, at a62777a |
+|---|---|---|---|
+| 50 imports into 4,000 tables | 1,922, fails | 641 and 803 | 723 and 725 |
+| Writes across 4,000 tables in 512 MiB | 2,046, fails | 738 | 810 |
+| **One commit of 45,588 `DELETERANGE`s, which always exceeds the script's 100 ms** | 267 to 606 | 131 to 271 | 170 to 272 |
+
+### Review of changed tests
+
+This covers the changes since a62777a, and ecfb2a6 and c729f7a. Apart from 1f1ef78, no check of data was weakened. The wait for a lost node is now computed
+from ids and quorums instead of messages, though it shares `has_moved` with the nodes. These changes check less:
+
+- **Damage is located at its packed frame,** and no longer at a frame inside it (61fa65b, d21dc62). The format allows no more.
+- **`faults` restores no block-level image of a follower's earlier node id** (19df282). A restart of the primary then waits for the operator, which a directed test asserts.
+- **`old-disks` skips or settles some histories** (7808ffc, 972369b, fa16bed). It lets the cluster converge before it rolls back a node that may have become
+  an asynchronous primary, empties a voter only if all voters run, and points that node at the current primary.
+- **`large-log` restarts its primary with `--trust-copied-directory`** (d21dc62), because its follower is stopped.
