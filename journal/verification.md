@@ -709,6 +709,9 @@ a bit in a packed frame, and upgrades directories and a backup of 2bc7889. Separ
 **Without a verdict:** `chain-crash` at scale 1 gave the five expected outcomes, but our timeout of 240 s ended it during the check of its history.
 Eight earlier runs of the checker stopped because the shared machine had less than a third of its memory available.
 
+We then ran two scenarios at full size ourselves, with the same binaries and seed 9301, and both passed. `chain-crash` checked 2.9 million commits.
+`lagging-follower` checked 4.8 million; catching up took 13.7 s, and the re-seed 11.0 s. Each history check takes about 150 s.
+
 ### Findings
 
 A third test adds, stops, removes and moves followers at random. It then rolls back the asynchronous primary while the followers with its last commits are absent.
