@@ -169,3 +169,32 @@ The host withheld at most 0.7% of the CPU time in the ledger loads of 2bc7889. I
 The bytes fell by 46%, and 150,000/s no longer falls behind on a quiet host. The rest is no gain: a read in memory costs about 30% more CPU, and a commit at
 peak 25% more. Likely causes, none of them measured alone here: a hit in the row cache still encodes the reply, which the result cache had stored; and
 speculation and the insert threads spend CPU time to shorten the serial stages.
+
+## 6c989eb and d022b79 against 2bc7889
+
+Two series of three alternating runs, each on a fresh VM, with the new commit's generators. The first (6c989eb) has the idle latency and
+ledger loads of 20 s, and the second (d022b79) the rest. Steal time was under 2%, except for 8.3% in the first run of reads of d022b79.
+
+| Figure | 2bc7889 | New |
+|---|---|---|
+| Worst window's commit p99 at 40,000/s, ms | Not run | 6.76, 5.86, 5.75 |
+| At 100,000/s | 8.48, 7.28, 7.58 | 7.00, 6.58, 34.0 |
+| At 150,000/s | 7.04, 11.8, 11.0 | 8.54, 8.61, 7.15 |
+| At 200,000/s | Not run | 9.88, 11.6, 11.3 |
+| Median commit at 100,000/s, ms | 2.69, 2.21, 2.10 | 2.04, 2.02, 1.94 |
+| Bytes per commit there | 6,930, 6,640, 6,560 | 3,530, 3,480, 3,530 |
+| Primary's CPU per commit there, µs | 45.7, 44.1, 43.6 | 39.1, 38.7, 34.9 |
+| Idle median, ms; two durable writes alone | 1.32, 1.27, 1.21; 0.48, 0.59, 0.63 | 1.46, 1.35, 1.18; 0.52, 0.48, 0.48 |
+| Peak with 16 in flight, thousands/s | 229, 220, 270 | 351, 416, 413 |
+| Commit p99 there, ms | 100, 106, 86.5 | 21.8, 16.3, 16.5 |
+| Primary's CPU per commit there, µs | 16.4, 15.3, 16.4 | 20.5, 18.5, 18.7 |
+| Peak with 1 in flight, thousands/s | 121, 125, 124 | 132, 134, 141 |
+| Peak reads, thousands/s | 1,598, 1,778, 1,714 | 1,231, 1,645, 1,510 |
+| Follower's CPU per read there, µs | 8.87, 7.75, 8.14 | 11.6, 9.76, 10.5 |
+| Replay, thousand commits/s | 448, 477, 444 | 593, 699, 771 |
+| Import beside 40,000/s, s | 5.24, 2.78, 2.60 | 2.72, 2.59, 2.95 |
+| Restart, s | 1.12, 0.77, 1.20 | 1.40, 1.44, 1.40 |
+
+Bytes, replay and the commit peaks improved. But 2bc7889 reached 340 to 382 thousand commits/s in the previous series, so the gain with 16 in flight depends on the host.
+By the medians, reads are 12% slower and cost 29% more CPU time, a commit at peak costs 14% more, and a restart takes 0.3 s longer.
+The idle ranges overlap. The p99 of 34 ms came at 0.03% steal time and was not traced.
