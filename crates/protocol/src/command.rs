@@ -40,7 +40,8 @@ pub struct Hello<'a> {
 ///
 /// Operations and queries stay unparsed, so that they are parsed without an intermediate list and
 /// so that deduplication precedes their validation.
-#[derive(Debug)]
+#[derive(Debug, strum::EnumDiscriminants)]
+#[strum_discriminants(name(CommandKind), allow(missing_docs))]
 #[expect(
     missing_docs,
     reason = "the variants and fields mirror the command reference"
@@ -145,9 +146,13 @@ pub enum Command<'a> {
 impl<'a> Command<'a> {
     /// Parses a request.
     pub fn parse(mut arguments: Arguments<'a>) -> Result<Self, Error> {
-        let name = arguments.take_keyword("command")?;
-        let command = match name.as_bytes() {
-            b"COMMIT" => {
+        Self::parse_arguments(arguments.take_command_kind()?, arguments)
+    }
+
+    /// Parses the `arguments` that [`Arguments::take_command_kind`] has left.
+    pub fn parse_arguments(kind: CommandKind, mut arguments: Arguments<'a>) -> Result<Self, Error> {
+        let command = match kind {
+            CommandKind::Commit => {
                 let id = arguments.take_commit_id()?;
                 return Ok(Self::Commit {
                     id,
@@ -155,21 +160,21 @@ impl<'a> Command<'a> {
                     operations: arguments,
                 });
             }
-            b"READ" => {
+            CommandKind::Read => {
                 let options = arguments.take_read_options()?;
                 return Ok(Self::Read {
                     options,
                     queries: arguments,
                 });
             }
-            b"IMPORT.PART" => {
+            CommandKind::AddImportPart => {
                 return Ok(Self::AddImportPart {
                     import_id: arguments.take_number("import_id")?,
                     part_index: arguments.take_number("part_index")?,
                     operations: arguments,
                 });
             }
-            b"COMMIT.RESOLVE" => match arguments.take_commit_id()? {
+            CommandKind::ResolveCommit => match arguments.take_commit_id()? {
                 Some(id) => Self::ResolveCommit {
                     id,
                     after_lsn: arguments.take_after_lsn()?,
@@ -180,49 +185,58 @@ impl<'a> Command<'a> {
                     ));
                 }
             },
-            b"TABLE.CREATE" => Self::CreateTable(arguments.take_table_definition()?),
-            b"TABLE.ADDCOLUMN" => Self::AddColumn {
+            CommandKind::CreateTable => Self::CreateTable(arguments.take_table_definition()?),
+            CommandKind::AddColumn => Self::AddColumn {
                 table: arguments.take_bytes("table")?,
                 column: arguments.take_column()?,
             },
-            b"TABLE.SETLOG" => Self::SetLogMode {
+            CommandKind::SetLogMode => Self::SetLogMode {
                 table: arguments.take_bytes("table")?,
                 mode: arguments.take_log_mode()?,
             },
-            b"TABLE.DROP" => Self::DropTable {
+            CommandKind::DropTable => Self::DropTable {
                 id: arguments.take_commit_id()?,
                 after_lsn: arguments.take_after_lsn()?,
                 table: arguments.take_bytes("table; TABLE.DROP takes an id, or -, before it")?,
             },
-            b"TABLE.EXPIRE" => Self::ExpireRows {
+            CommandKind::ExpireRows => Self::ExpireRows {
                 id: arguments.take_commit_id()?,
                 after_lsn: arguments.take_after_lsn()?,
                 table: arguments.take_bytes("table")?,
                 bound: arguments.take_expiry_bound()?,
             },
-            b"TABLE.LIST" => Self::ListTables,
-            b"TABLE.STATS" => Self::ListTableSizes,
-            b"IMPORT.BEGIN" => Self::BeginImport,
-            b"IMPORT.ABORT" => Self::AbortImport {
+            CommandKind::ListTables => Self::ListTables,
+            CommandKind::ListTableSizes => Self::ListTableSizes,
+            CommandKind::BeginImport => Self::BeginImport,
+            CommandKind::AbortImport => Self::AbortImport {
                 import_id: arguments.take_number("import_id")?,
             },
-            b"FEED.READ" => Self::ReadFeed(arguments.take_feed_request()?),
-            b"SNAPSHOT.OPEN" => Self::OpenSnapshot(arguments.take_read_options()?),
-            b"SNAPSHOT.CLOSE" => Self::CloseSnapshot {
+            CommandKind::ReadFeed => Self::ReadFeed(arguments.take_feed_request()?),
+            CommandKind::OpenSnapshot => Self::OpenSnapshot(arguments.take_read_options()?),
+            CommandKind::CloseSnapshot => Self::CloseSnapshot {
                 snapshot_id: arguments.take_number("snapshot_id")?,
             },
-            b"DB.DIGEST" => Self::Digest {
+            CommandKind::Digest => Self::Digest {
                 at_lsn: arguments
                     .take_if_keyword("AT")
                     .then(|| arguments.take_number("AT"))
                     .transpose()?,
             },
-            b"DB.CHECKPOINT" => Self::Checkpoint,
+            CommandKind::Checkpoint => Self::Checkpoint,
             // Stock clients pass section names and subcommands, which all get the same reply.
-            b"INFO" => return Ok(Self::Info),
-            b"COMMAND" => return Ok(Self::DescribeCommands),
-            b"CLIENT" => return arguments.take_client_subcommand(),
-            b"SLOWLOG" => {
+            CommandKind::Info => return Ok(Self::Info),
+            CommandKind::DescribeCommands => return Ok(Self::DescribeCommands),
+            CommandKind::SetClientAttribute => return Ok(Self::SetClientAttribute),
+            CommandKind::DisableReplies => return Ok(Self::DisableReplies),
+            CommandKind::SetClientName => Self::SetClientName(arguments.take_bytes("name")?),
+            CommandKind::ListClients => Self::ListClients,
+            CommandKind::KillClient => {
+                arguments.expect_keyword("ID")?;
+                Self::KillClient {
+                    id: arguments.take_number("ID")?,
+                }
+            }
+            CommandKind::ListSlowRequests => {
                 arguments.expect_keyword("GET")?;
                 let count = if arguments.is_empty() {
                     DEFAULT_SLOW_LOG_COUNT
@@ -231,58 +245,46 @@ impl<'a> Command<'a> {
                 };
                 Self::ListSlowRequests { count }
             }
-            b"BACKUP.REPORT" => Self::ReportBackup {
+            CommandKind::ReportBackup => Self::ReportBackup {
                 lsn: arguments.take_number("lsn")?,
             },
             // These take effect whatever their arguments, as the client pipelines requests after them.
-            b"MULTI" => return Ok(Self::BeginMulti),
-            b"SELECT" => {
+            CommandKind::BeginMulti => return Ok(Self::BeginMulti),
+            CommandKind::SelectDatabase => {
                 let is_default = arguments.eq([b"0"]);
                 return Ok(Self::SelectDatabase { is_default });
             }
-            b"EXEC" => Self::ExecuteMulti,
-            b"DISCARD" => Self::DiscardMulti,
-            b"WATCH" => {
-                return Err(Error::invalid(
-                    "WATCH is not supported; use CHECK table key version in the COMMIT",
-                ));
-            }
-            b"HELLO" => Self::Hello(arguments.take_hello()?),
-            b"AUTH" => {
+            CommandKind::ExecuteMulti => Self::ExecuteMulti,
+            CommandKind::DiscardMulti => Self::DiscardMulti,
+            CommandKind::Hello => Self::Hello(arguments.take_hello()?),
+            CommandKind::Authenticate => {
                 let (user, password) = match (arguments.take_bytes("password")?, arguments.next()) {
                     (user, Some(password)) => (Some(user), password),
                     (password, None) => (None, password),
                 };
                 Self::Authenticate(Credentials { user, password })
             }
-            b"PING" => Self::Ping(arguments.next()),
-            b"ECHO" => Self::Echo(arguments.take_bytes("message")?),
-            b"QUIT" => Self::Quit,
-            b"CLUSTER.PROMOTE" => {
+            CommandKind::Ping => Self::Ping(arguments.next()),
+            CommandKind::Echo => Self::Echo(arguments.take_bytes("message")?),
+            CommandKind::Quit => Self::Quit,
+            CommandKind::Promote => {
                 let accepts_data_loss = arguments.take_if_keyword("ACCEPTLOSS");
                 Self::Promote {
                     accepts_data_loss,
                     ignores_majority: accepts_data_loss && arguments.take_if_keyword("NOMAJORITY"),
                 }
             }
-            b"CLUSTER.ADD" => Self::AddMember {
+            CommandKind::AddMember => Self::AddMember {
                 name: arguments.take_bytes("node")?,
             },
-            b"CLUSTER.REMOVE" => Self::RemoveMember {
+            CommandKind::RemoveMember => Self::RemoveMember {
                 name: arguments.take_bytes("node")?,
                 is_lost: arguments.take_if_keyword("LOST"),
             },
-            b"CLUSTER.SYNC" => Self::SetSyncFollowers {
+            CommandKind::SetSyncFollowers => Self::SetSyncFollowers {
                 count: arguments.take_number("count")?,
             },
-            b"REPLICATE" => Self::Replicate,
-            _ => {
-                return Err(Error::invalid(format_args!(
-                    "unknown command {}; read with READ GET table key, write with COMMIT id \
-                     operation, and see COMMAND DOCS for the rest",
-                    Quoted(name.original)
-                )));
-            }
+            CommandKind::Replicate => Self::Replicate,
         };
         arguments.expect_end()?;
         Ok(command)
@@ -290,6 +292,63 @@ impl<'a> Command<'a> {
 }
 
 impl<'a> Arguments<'a> {
+    /// Takes the name of a command, and that of its subcommand if they differ in their role.
+    #[inline]
+    pub fn take_command_kind(&mut self) -> Result<CommandKind, Error> {
+        let name = self.take_keyword("command")?;
+        Ok(match name.as_bytes() {
+            b"COMMIT" => CommandKind::Commit,
+            b"READ" => CommandKind::Read,
+            b"IMPORT.PART" => CommandKind::AddImportPart,
+            b"COMMIT.RESOLVE" => CommandKind::ResolveCommit,
+            b"TABLE.CREATE" => CommandKind::CreateTable,
+            b"TABLE.ADDCOLUMN" => CommandKind::AddColumn,
+            b"TABLE.SETLOG" => CommandKind::SetLogMode,
+            b"TABLE.DROP" => CommandKind::DropTable,
+            b"TABLE.EXPIRE" => CommandKind::ExpireRows,
+            b"TABLE.LIST" => CommandKind::ListTables,
+            b"TABLE.STATS" => CommandKind::ListTableSizes,
+            b"IMPORT.BEGIN" => CommandKind::BeginImport,
+            b"IMPORT.ABORT" => CommandKind::AbortImport,
+            b"FEED.READ" => CommandKind::ReadFeed,
+            b"SNAPSHOT.OPEN" => CommandKind::OpenSnapshot,
+            b"SNAPSHOT.CLOSE" => CommandKind::CloseSnapshot,
+            b"DB.DIGEST" => CommandKind::Digest,
+            b"DB.CHECKPOINT" => CommandKind::Checkpoint,
+            b"INFO" => CommandKind::Info,
+            b"COMMAND" => CommandKind::DescribeCommands,
+            b"SLOWLOG" => CommandKind::ListSlowRequests,
+            b"BACKUP.REPORT" => CommandKind::ReportBackup,
+            b"MULTI" => CommandKind::BeginMulti,
+            b"SELECT" => CommandKind::SelectDatabase,
+            b"EXEC" => CommandKind::ExecuteMulti,
+            b"DISCARD" => CommandKind::DiscardMulti,
+            b"HELLO" => CommandKind::Hello,
+            b"AUTH" => CommandKind::Authenticate,
+            b"PING" => CommandKind::Ping,
+            b"ECHO" => CommandKind::Echo,
+            b"QUIT" => CommandKind::Quit,
+            b"CLUSTER.PROMOTE" => CommandKind::Promote,
+            b"CLUSTER.ADD" => CommandKind::AddMember,
+            b"CLUSTER.REMOVE" => CommandKind::RemoveMember,
+            b"CLUSTER.SYNC" => CommandKind::SetSyncFollowers,
+            b"REPLICATE" => CommandKind::Replicate,
+            b"CLIENT" => self.take_client_subcommand()?,
+            b"WATCH" => {
+                return Err(Error::invalid(
+                    "WATCH is not supported; use CHECK table key version in the COMMIT",
+                ));
+            }
+            _ => {
+                return Err(Error::invalid(format_args!(
+                    "unknown command {}; read with READ GET table key, write with COMMIT id \
+                     operation, and see COMMAND DOCS for the rest",
+                    Quoted(name.original)
+                )));
+            }
+        })
+    }
+
     fn take_commit_id(&mut self) -> Result<Option<&'a [u8]>, Error> {
         let id = self.take_bytes("id")?;
         if !(1..=MAX_COMMIT_ID_BYTES).contains(&id.len()) {
@@ -301,24 +360,20 @@ impl<'a> Arguments<'a> {
         Ok((id != b"-").then_some(id))
     }
 
-    fn take_client_subcommand(&mut self) -> Result<Command<'a>, Error> {
+    fn take_client_subcommand(&mut self) -> Result<CommandKind, Error> {
         let subcommand = self.take_keyword("subcommand")?;
-        let command = match subcommand.as_bytes() {
-            b"SETINFO" => return Ok(Command::SetClientAttribute),
-            b"REPLY" if self.take_if_keyword("ON") => Command::SetClientAttribute,
-            b"REPLY" => return Ok(Command::DisableReplies),
-            b"SETNAME" => Command::SetClientName(self.take_bytes("name")?),
-            b"LIST" => Command::ListClients,
-            b"KILL" => {
-                self.expect_keyword("ID")?;
-                Command::KillClient {
-                    id: self.take_number("ID")?,
-                }
+        Ok(match subcommand.as_bytes() {
+            b"SETINFO" => CommandKind::SetClientAttribute,
+            b"REPLY" if self.take_if_keyword("ON") => {
+                self.expect_end()?;
+                CommandKind::SetClientAttribute
             }
+            b"REPLY" => CommandKind::DisableReplies,
+            b"SETNAME" => CommandKind::SetClientName,
+            b"LIST" => CommandKind::ListClients,
+            b"KILL" => CommandKind::KillClient,
             _ => return Err(subcommand.reject("SETNAME, SETINFO, LIST or KILL")),
-        };
-        self.expect_end()?;
-        Ok(command)
+        })
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Arguments, Error, Quoted};
+use crate::{Arguments, Error, Quoted, parse_duration};
 
 /// Selects the rows that `TABLE.EXPIRE` deletes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,10 +29,10 @@ impl Arguments<'_> {
         str::from_utf8(bytes)
             .ok()
             .filter(|text| text.ends_with(char::is_alphabetic))
-            .and_then(|text| humantime::parse_duration(text).ok())
+            .and_then(|text| parse_duration(text).ok())
             .ok_or_else(|| {
                 Error::invalid(format_args!(
-                    "AGE must be a duration with a unit, such as 90d, 12h or 30s, got {}",
+                    "AGE must be a duration with a unit, such as 90d, 12h or 30s, up to 1000y, got {}",
                     Quoted(bytes)
                 ))
             })

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod command;
+mod duration;
 mod error;
 mod expiry;
 mod feed;
@@ -13,7 +14,8 @@ mod request;
 mod schema;
 
 pub use arguments::{Arguments, OwnedArguments, parse_integer};
-pub use command::{Command, Credentials, Hello};
+pub use command::{Command, CommandKind, Credentials, Hello};
+pub use duration::parse_duration;
 pub use error::{Error, ErrorCode, Quoted};
 pub use expiry::ExpiryBound;
 pub use feed::{FeedCursor, FeedRequest};

@@ -67,6 +67,9 @@ impl ServerContext {
         limits: ResourceLimits,
         budget_bytes: usize,
     ) -> Self {
+        // The other threads remain for commits, feeds and digests.
+        let blocking_read_count = (budget_bytes.div_ceil(MAX_ROW_BYTES))
+            .min(limits.descriptors.blocking_thread_count * 3 / 4);
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
@@ -84,7 +87,7 @@ impl ServerContext {
             snapshots: Snapshots::default(),
             feed_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_FEED_PAGE_COUNT)),
             digest_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT)),
-            blocking_read_permits: Arc::new(Semaphore::new(budget_bytes.div_ceil(MAX_ROW_BYTES))),
+            blocking_read_permits: Arc::new(Semaphore::new(blocking_read_count)),
             start_time: Instant::now(),
             run_id: rand::random(),
         }

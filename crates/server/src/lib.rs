@@ -40,6 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
+pub use waybill_protocol::parse_duration;
 use waybill_replication::{Node, NodeError};
 use waybill_vfs::OsFileSystem;
 

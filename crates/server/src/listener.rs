@@ -104,10 +104,12 @@ fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Returns only if the I/O threads cannot be started.
 pub async fn accept_connections(mut listener: Listener, context: &Arc<ServerContext>) -> io::Error {
-    let threads = match IoThreads::start(context.options.get_io_thread_count()) {
-        Ok(threads) => threads,
-        Err(error) => return error,
-    };
+    let blocking_thread_count = context.limits.descriptors.blocking_thread_count;
+    let threads =
+        match IoThreads::start(context.options.get_io_thread_count(), blocking_thread_count) {
+            Ok(threads) => threads,
+            Err(error) => return error,
+        };
     loop {
         let (socket, address) = listener.accept_socket().await;
         let socket = socket.into_std();

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use waybill_engine::DatabaseOptions;
 use waybill_net::{Connector, parse_address};
+use waybill_protocol::parse_duration;
 use waybill_replication::{NodeOptions, ReplicationTimings};
 
 use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
@@ -61,7 +62,7 @@ pub struct ServeOptions {
     pub log_retention: Option<u64>,
     /// Also keep newer log than this, while it is smaller than the free disk space [default: 2m, or
     /// 0s if --log-retention is set]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub log_retention_time: Option<Duration>,
     /// Maximum log between two checkpoints [default: 256MiB, but up to 640MiB on an asynchronous
     /// follower]
@@ -83,7 +84,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_nonzero_duration)]
     pub snapshot_timeout: Duration,
     /// Pause between two verifications of all stored files
-    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     pub scrub_interval: Duration,
     /// Maximum number of client connections. It is lowered to fit the limit on open files
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
@@ -178,14 +179,14 @@ fn parse_size(text: &str) -> Result<u64, String> {
 }
 
 fn parse_nonzero_duration(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+    match parse_duration(text)? {
         Duration::ZERO => Err("expected more than 0s".to_owned()),
         duration => Ok(duration),
     }
 }
 
 fn parse_election_timeout(text: &str) -> Result<Duration, String> {
-    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let timeout = parse_duration(text)?;
     match (MIN_ELECTION_TIMEOUT..=Duration::from_secs(3600)).contains(&timeout) {
         true => Ok(timeout),
         false => Err(format!("expected {MIN_ELECTION_TIMEOUT:?} to 1h")),

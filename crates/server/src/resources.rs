@@ -38,6 +38,8 @@ pub struct DescriptorPlan {
     pub peer_count: usize,
     pub http_count: usize,
     pub table_file_count: usize,
+    /// Each blocking thread can hold a table file that is already evicted from its share.
+    pub blocking_thread_count: usize,
 }
 
 impl ResourceLimits {
@@ -101,6 +103,7 @@ impl DescriptorPlan {
             peer_count,
             http_count,
             table_file_count: (remaining_count - client_count).min(MAX_OPEN_TABLE_FILE_COUNT),
+            blocking_thread_count: file_count / 4,
         })
     }
 }

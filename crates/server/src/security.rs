@@ -10,7 +10,7 @@ use ring::digest::{Digest, SHA256, digest};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpStream;
 use waybill_net::{Connector, Password, Stream, TlsAcceptor};
-use waybill_protocol::{Command, Credentials};
+use waybill_protocol::{CommandKind, Credentials, parse_duration};
 
 use crate::ServerError;
 use crate::certificate::Validity;
@@ -36,7 +36,7 @@ pub struct SecurityOptions {
     #[arg(long)]
     pub insecure_no_auth: bool,
     /// Close a connection that has not finished its TLS handshake and AUTH after this long
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     pub auth_timeout: Duration,
     /// Require TLS on all connections, and present this PEM certificate chain
     #[arg(long, value_name = "FILE", requires = "tls_key")]
@@ -66,49 +66,49 @@ impl Role {
         clippy::match_wildcard_for_single_variants,
         reason = "a new command must not compile until it names its role"
     )]
-    pub fn get_required(command: &Command<'_>) -> Self {
+    pub fn get_required(command: CommandKind) -> Self {
         match command {
-            Command::Authenticate(_)
-            | Command::Hello(_)
-            | Command::Quit
-            | Command::DisableReplies => Self::Unauthenticated,
-            Command::Read { .. }
-            | Command::ReadFeed(_)
-            | Command::ListTables
-            | Command::ListTableSizes
-            | Command::OpenSnapshot(_)
-            | Command::CloseSnapshot { .. }
-            | Command::Info
-            | Command::Ping(_)
-            | Command::Echo(_)
-            | Command::SetClientAttribute
-            | Command::SetClientName(_)
-            | Command::BeginMulti
-            | Command::ExecuteMulti
-            | Command::DiscardMulti
-            | Command::SelectDatabase { .. }
-            | Command::DescribeCommands => Self::Read,
-            Command::Commit { .. }
-            | Command::ResolveCommit { .. }
-            | Command::CreateTable(_)
-            | Command::AddColumn { .. }
-            | Command::ExpireRows { .. }
-            | Command::SetLogMode { .. }
-            | Command::BeginImport
-            | Command::AddImportPart { .. }
-            | Command::AbortImport { .. } => Self::Write,
-            Command::DropTable { .. }
-            | Command::Digest { .. }
-            | Command::Checkpoint
-            | Command::ListClients
-            | Command::KillClient { .. }
-            | Command::ListSlowRequests { .. }
-            | Command::ReportBackup { .. }
-            | Command::Replicate
-            | Command::Promote { .. }
-            | Command::AddMember { .. }
-            | Command::RemoveMember { .. }
-            | Command::SetSyncFollowers { .. } => Self::Admin,
+            CommandKind::Authenticate
+            | CommandKind::Hello
+            | CommandKind::Quit
+            | CommandKind::DisableReplies => Self::Unauthenticated,
+            CommandKind::Read
+            | CommandKind::ReadFeed
+            | CommandKind::ListTables
+            | CommandKind::ListTableSizes
+            | CommandKind::OpenSnapshot
+            | CommandKind::CloseSnapshot
+            | CommandKind::Info
+            | CommandKind::Ping
+            | CommandKind::Echo
+            | CommandKind::SetClientAttribute
+            | CommandKind::SetClientName
+            | CommandKind::BeginMulti
+            | CommandKind::ExecuteMulti
+            | CommandKind::DiscardMulti
+            | CommandKind::SelectDatabase
+            | CommandKind::DescribeCommands => Self::Read,
+            CommandKind::Commit
+            | CommandKind::ResolveCommit
+            | CommandKind::CreateTable
+            | CommandKind::AddColumn
+            | CommandKind::ExpireRows
+            | CommandKind::SetLogMode
+            | CommandKind::BeginImport
+            | CommandKind::AddImportPart
+            | CommandKind::AbortImport => Self::Write,
+            CommandKind::DropTable
+            | CommandKind::Digest
+            | CommandKind::Checkpoint
+            | CommandKind::ListClients
+            | CommandKind::KillClient
+            | CommandKind::ListSlowRequests
+            | CommandKind::ReportBackup
+            | CommandKind::Replicate
+            | CommandKind::Promote
+            | CommandKind::AddMember
+            | CommandKind::RemoveMember
+            | CommandKind::SetSyncFollowers => Self::Admin,
         }
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use waybill_vfs::{
     Advice, File, IoContext, OpenMode, SharedFileSystem, StorageError, open_durable_file,
-    read_durable_bytes, run_bulk_request,
+    read_durable_bytes, run_bulk_request, run_without_recording_misses,
 };
 
 use crate::cache::{BlockCache, FileId};
@@ -107,7 +107,13 @@ impl Descriptor {
             return Ok(read_durable_bytes(&**file, &self.path, buffer, offset)?);
         }
         // The blocking read that follows an error tells whether it is damage.
-        if file.try_read_cached_at(buffer, offset).unwrap_or(false) {
+        let mut read_cached = || file.try_read_cached_at(buffer, offset).unwrap_or(false);
+        let is_complete = match self.pinned_file {
+            Some(_) => read_cached(),
+            // An evicted descriptor must close, so only a running thread may hold it.
+            None => run_without_recording_misses(read_cached),
+        };
+        if is_complete {
             return Ok(());
         }
         self.cache.page_cache_miss_count.fetch_add(1, Relaxed);

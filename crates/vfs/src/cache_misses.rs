@@ -80,6 +80,15 @@ impl CacheMisses {
     }
 }
 
+/// Calls `read` outside the running attempt, if there is one. A recorded miss would keep its file
+/// open for as long as the operation is queued.
+pub fn run_without_recording_misses<T>(read: impl FnOnce() -> T) -> T {
+    let misses = CURRENT_MISSES.take();
+    let output = read();
+    CURRENT_MISSES.set(misses);
+    output
+}
+
 /// Fills `buffer` from a loaded range, or else with `read_cached`, whose miss it records. A miss
 /// replaces the pending ranges that it contains, so that they are read in one request.
 pub(crate) fn read_or_record_miss(

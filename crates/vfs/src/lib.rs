@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use aligned_buffer::AlignedBuffer;
-pub use cache_misses::CacheMisses;
+pub use cache_misses::{CacheMisses, run_without_recording_misses};
 pub use durable_read::{
     UnreadableBlock, open_durable_file, read_durable_bytes, read_or_zero_blocks,
 };

@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use waybill_net::parse_address;
+use waybill_protocol::parse_duration;
 
 use crate::context::ServerContext;
 use crate::listener::Listener;
@@ -51,10 +52,10 @@ pub struct HttpOptions {
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub http_allow_host: Vec<String>,
     /// /ready fails on a follower that lags more than this
-    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
     pub ready_max_lag: Duration,
     /// SLOWLOG GET lists the recent requests that took longer than this
-    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = parse_duration)]
     pub slow_log_threshold: Duration,
 }
 

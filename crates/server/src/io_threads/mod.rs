@@ -73,13 +73,15 @@ pub struct IoThreads {
 }
 
 impl IoThreads {
-    pub fn start(thread_count: usize) -> io::Result<Arc<Self>> {
+    pub fn start(thread_count: usize, max_blocking_thread_count: usize) -> io::Result<Arc<Self>> {
         let scaler = Arc::new(ThreadScaler::new(thread_count, Instant::now()));
         let mut runtimes = Vec::new();
         for index in 0..thread_count {
             let runtime = Builder::new_current_thread()
                 .enable_all()
-                .max_blocking_threads(thread_count * BLOCKING_THREAD_COUNT)
+                .max_blocking_threads(
+                    max_blocking_thread_count.min(thread_count * BLOCKING_THREAD_COUNT),
+                )
                 .thread_name("disk-read")
                 .on_thread_start(|| ThreadClass::Background(BLOCKING_THREAD_NICENESS).apply())
                 .on_thread_unpark(|| with_current_thread(IoThread::begin_work))
@@ -157,6 +159,7 @@ mod tests {
             peer_count: 0,
             http_count: 0,
             table_file_count: 0,
+            blocking_thread_count: 1,
         });
         let slot = clients
             .admit_connection(([127, 0, 0, 1], 1).into())
@@ -169,7 +172,7 @@ mod tests {
                 .unwrap();
             std::future::pending().await
         };
-        let (threads, client) = (IoThreads::start(2).unwrap(), &slot.client);
+        let (threads, client) = (IoThreads::start(2, 1).unwrap(), &slot.client);
         let expected_index = threads.scaler.choose_thread(client.id);
         let other_index = 1 - expected_index;
         let task =

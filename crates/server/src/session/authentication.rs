@@ -1,6 +1,6 @@
 //! `AUTH`, and the checks of each command's role and slot.
 
-use waybill_protocol::{Command, Credentials, Error, ErrorCode};
+use waybill_protocol::{Arguments, Command, CommandKind, Credentials, Error, ErrorCode};
 
 use super::Session;
 use crate::security::Role;
@@ -10,9 +10,27 @@ impl Session<'_> {
         self.role != Role::Unauthenticated
     }
 
+    /// Parses `request`. Its arguments reach their parser only if the connection has the role.
+    #[inline]
+    pub(super) fn parse_command<'a>(
+        &self,
+        mut request: Arguments<'a>,
+    ) -> Result<Command<'a>, Error> {
+        let kind = request.take_command_kind()?;
+        match kind {
+            // `UnsupportedModes` must see these even if they are refused. They have no parser.
+            CommandKind::BeginMulti
+            | CommandKind::ExecuteMulti
+            | CommandKind::DiscardMulti
+            | CommandKind::SelectDatabase => {}
+            _ => self.authorize(kind)?,
+        }
+        Command::parse_arguments(kind, request)
+    }
+
     /// Fails unless the connection's role may run `command`.
     #[inline]
-    pub(super) fn authorize(&self, command: &Command<'_>) -> Result<(), Error> {
+    pub(super) fn authorize(&self, command: CommandKind) -> Result<(), Error> {
         match Role::get_required(command) {
             required if required <= self.role => Ok(()),
             required => Err(self.reject_role(required)),
@@ -26,7 +44,7 @@ impl Session<'_> {
         if !self.slot.is_in_reserve() {
             return Ok(());
         }
-        match (Role::get_required(command), command) {
+        match (Role::get_required(command.into()), command) {
             (Role::Unauthenticated | Role::Admin, _)
             | (
                 _,

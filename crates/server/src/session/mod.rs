@@ -91,13 +91,13 @@ impl<'a> Session<'a> {
             self.transport.wait_until(Transport::has_capacity).await?;
         }
         self.slot.client.count_request();
-        let command = Command::parse(request);
+        let command = self.parse_command(request);
         if !matches!(command, Ok(Command::Read { .. })) {
             self.answer_reads().await?;
         }
         let result = match command {
             Ok(command) if let Err(error) = self.modes.check_command(&command) => Err(error.into()),
-            Ok(command) if let Err(error) = self.authorize(&command) => Err(error.into()),
+            Ok(command) if let Err(error) = self.authorize((&command).into()) => Err(error.into()),
             Ok(command) if let Err(error) = self.acquire_slot(&command) => {
                 self.reject(&error).await?;
                 return Ok(Disposition::Close);

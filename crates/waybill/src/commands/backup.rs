@@ -69,5 +69,5 @@ fn parse_interval(text: &str) -> Result<Duration> {
         !text.trim_end().ends_with('M'),
         "the unit M is ambiguous; expected a duration such as 30min or 1h"
     );
-    Ok(humantime::parse_duration(text)?)
+    waybill_server::parse_duration(text).map_err(anyhow::Error::msg)
 }

@@ -17,7 +17,7 @@ pub struct Options {
     #[command(flatten)]
     nodes: AddressOptions,
     /// How long to wait for all nodes to reach one LSN. The hashing itself has no time limit.
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = waybill_server::parse_duration)]
     timeout: Duration,
 }
 

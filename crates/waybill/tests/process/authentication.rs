@@ -63,6 +63,18 @@ fn each_role_runs_only_its_commands() {
 }
 
 #[test]
+fn role_is_checked_before_the_arguments_are_parsed() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "");
+    let request = "TABLE.EXPIRE - t AGE 18446744073709551615s1000000000ns";
+
+    assert_contains(&primary.connect().execute(request), "NOAUTH");
+    assert_contains(&connect_as(&primary, "read").execute(request), "NOPERM");
+    let reply = connect_as(&primary, "write").execute(request);
+    assert_contains(&reply, "ERR AGE must be a duration");
+}
+
+#[test]
 fn accepts_the_forms_of_stock_clients_and_reveals_no_password() {
     let secrets = Secrets::generate();
     secrets.write_file("write", "write-s3cret\r\nprevious-s3cret\r\n");

@@ -4,7 +4,7 @@ use std::fs::File;
 
 use rustix::fs::{Advice, fadvise};
 
-use crate::harness::{Node, assert_contains};
+use crate::harness::{Node, assert_contains, generate_puts};
 
 /// More runs than one operation may read through the ring, unless compaction merges them first.
 const RUN_COUNT: usize = 20;
@@ -60,4 +60,44 @@ fn cold_pipeline_gets_the_replies_of_a_warm_one_in_order() {
         let reply = client.execute(&format!("COMMIT - INSERT t {key} 0"));
         assert_contains(&reply, "CONFLICT");
     }
+}
+
+#[test]
+fn burst_of_cold_reads_stays_within_the_descriptors_of_table_files() {
+    const TABLE_COUNT: usize = 100;
+    const ROW_COUNT: usize = 300;
+    const PIPELINE_DEPTH: usize = 32;
+    let mut primary = Node::create_primary("");
+    let mut client = primary.connect();
+    for index in 0..TABLE_COUNT {
+        client.execute_for_number(&format!("TABLE.CREATE t{index} s TEXT"));
+        let puts = generate_puts("", ROW_COUNT).replace("PUT t ", &format!("PUT t{index} "));
+        client.execute_for_number(&format!("COMMIT - {puts}"));
+    }
+    client.execute_for_number("DB.CHECKPOINT");
+    primary.kill();
+    primary.descriptor_limit = Some(400);
+    primary.start();
+    let client_count = primary.connect().get_info_number("max_connections") - 4;
+    let mut clients: Vec<_> = (0..client_count).map(|_| primary.connect()).collect();
+    let generate_query = |_| {
+        let [table_index, key] = [TABLE_COUNT, ROW_COUNT].map(|count| rand::random_range(0..count));
+        format!(" GET t{table_index} {key:05}")
+    };
+    let generate_read = |()| format!("READ{}", (0..8).map(generate_query).collect::<String>());
+
+    for _ in 0..3 {
+        for client in &mut clients {
+            evict_table_files(&primary);
+            let reads = [(); PIPELINE_DEPTH].map(generate_read);
+            client.send(&reads.each_ref().map(String::as_str));
+        }
+        for client in &mut clients {
+            for reply in (0..PIPELINE_DEPTH).map(|_| client.receive()) {
+                let is_refused = reply.starts_with("TRYAGAIN the disk is overloaded");
+                assert!(reply.starts_with('[') || is_refused, "{reply}");
+            }
+        }
+    }
+    assert!(!primary.read_stderr().contains("Too many open files"));
 }

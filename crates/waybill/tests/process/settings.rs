@@ -144,3 +144,20 @@ fn limit_of_zero_is_a_usage_error() {
         );
     }
 }
+
+#[test]
+fn duration_that_overflows_is_a_usage_error() {
+    for option in [
+        "serve --data-dir absent --auth-timeout",
+        "serve --data-dir absent --scrub-interval",
+        "serve --data-dir absent --import-timeout",
+        "serve --data-dir absent --ready-max-lag",
+        "verify --timeout",
+        "backup --log-interval",
+    ] {
+        for duration in ["18446744073709551615s1000000000ns", "500000000000y"] {
+            let output = run_command(build_command(option).arg(duration));
+            assert_contains(&output.expect_status(2).stderr, "at most 1000y");
+        }
+    }
+}
