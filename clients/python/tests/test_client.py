@@ -227,6 +227,37 @@ def test_paged_scan_of_large_rows_uses_shorter_pages(client, shipments):
     assert keys == list(range(24))
 
 
+@pytest.mark.parametrize("variant", ["put_in_body", "check_in_body", "text_version", "update"])
+def test_every_put_of_a_checked_row_keeps_other_columns(client, shipments, variant):
+    @dataclass
+    class Older:
+        scan_count: int
+        status: str | None
+
+    def add_body(transaction: Transaction, body: Transaction) -> Transaction:
+        return transaction.apply_if(older, "a", ("scan_count", "EQ", 1), body)
+
+    older, value, expected_label = Table(shipments.name, Older), Older(2, None), b"first"
+    initial = Shipment(1, "held", b"first")
+    client.commit(Transaction().put(shipments, "a", initial).put(shipments, "b", initial))
+    version = client.get(older, "a").version
+    version = int(str(version)) if variant == "text_version" else version
+    transaction = Transaction().check_version(older, "a", version)
+    if variant == "check_in_body":
+        transaction = add_body(Transaction(), transaction)
+    if variant == "update":
+        expected_label = b"second"
+        transaction.update(shipments, "a", label=expected_label)
+    if variant == "put_in_body":
+        body = Transaction().put(older, "b", value).delete(older, "c").put(older, "a", value)
+        add_body(transaction, add_body(Transaction(), body.delete(older, "d")))
+    else:
+        transaction.put(older, "b", value).put(older, "a", value)
+    client.commit(transaction)
+    assert client.get(shipments, "a").value == Shipment(2, None, expected_label)
+    assert client.get(shipments, "b").value == Shipment(2, None, None)
+
+
 def test_put_after_a_version_check_keeps_columns_that_the_dataclass_lacks(client, shipments):
     @dataclass
     class Older:

@@ -14,6 +14,7 @@ from waybill import (
     Client,
     ConflictError,
     OutcomeUnknownError,
+    PipelineError,
     Scan,
     ServerError,
     Table,
@@ -103,6 +104,74 @@ def test_refused_commit_is_not_reported_as_unknown(proxy, shipments, code):
     with Client(proxy.address, retry_timeout=0) as client, pytest.raises(ServerError) as raised:
         client.commit(Transaction().delete(shipments, "a"))
     assert (raised.value.code, str(raised.value)) == (code, f"{code} reason")
+
+
+@pytest.mark.parametrize("name", [b"COMMIT", b"INFO"])
+@pytest.mark.parametrize("code", [b"LOADING", b"NOPERM"])
+def test_refused_repetition_of_a_commit_is_unknown(
+    proxy, client, shipments, monkeypatch, name, code
+):
+    monkeypatch.setattr("waybill.router.MAX_PRIMARY_LSN_AGE_S", 0)
+    monkeypatch.setattr("waybill.client.PIPELINE_DEPTH", 1)
+    transactions = [Transaction().increment(shipments, "a", "scan_count")] * 2
+    commit_ids = [shipments.name, client.create_commit_id()]
+    client.commit_many(transactions, commit_ids)
+    with Client(proxy.address, retry_timeout=0) as sender:
+        reply_to_command(proxy, name, b"-%s reason\r\n" % code)
+        with pytest.raises(PipelineError) as raised:
+            sender.commit_many(transactions, commit_ids)
+    assert [type(error) for error in raised.value.results] == [OutcomeUnknownError] * 2
+
+
+@pytest.mark.parametrize("id_source", ["caller", "generated", "created", "other_client"])
+def test_rejection_after_an_unknown_outcome_is_final(proxy, client, shipments, id_source):
+    update = Transaction().update(shipments, "a", status="sorted")
+    with Client(proxy.address, retry_timeout=0) as sender:
+        commit_id = {"caller": shipments.name, "created": sender.create_commit_id()}.get(id_source)
+        lose_replies(proxy, b"-CONFLICT", {0})
+        with pytest.raises(OutcomeUnknownError) as raised:
+            sender.commit(update, commit_id)
+        with pytest.raises(ConflictError):
+            (client if id_source == "other_client" else sender).commit(
+                update, raised.value.commit_id
+            )
+    # The first attempt could arrive only now, when its condition holds.
+    client.commit(Transaction().put(shipments, "a", Shipment()))
+    with pytest.raises(ServerError, match="cannot commit"):
+        client.commit(update, raised.value.commit_id)
+
+
+def test_id_can_be_used_again_after_a_first_call_is_rejected(client, shipments):
+    for commit_id in [shipments.name, client.create_commit_id()]:
+        for _ in range(2):
+            with pytest.raises(ConflictError):
+                client.commit(Transaction().update(shipments, "a", status="sorted"), commit_id)
+        assert client.commit(Transaction().delete(shipments, "a"), commit_id) > 0
+
+
+def test_import_commits_again_under_the_id_of_its_unknown_outcome(proxy, client, shipments):
+    with Client(proxy.address, retry_timeout=0) as sender, sender.begin_import() as manifest:
+        manifest.put(shipments, "a", Shipment())
+        lose_replies(proxy, b":", {0})
+        with pytest.raises(OutcomeUnknownError) as raised:
+            manifest.commit()
+        assert manifest.commit() == client.resolve_commit(raised.value.commit_id)
+
+
+def test_rejections_of_a_pipeline_are_resolved_in_one_attempt(proxy, shipments):
+    updates = [Transaction().update(shipments, "a", status="sorted")] * 20
+    resolve_counts = []
+
+    def intercept_request(chunk: bytes) -> None:
+        if resolve_count := chunk.count(b"COMMIT.RESOLVE"):
+            resolve_counts.append(resolve_count)
+
+    proxy.intercept_request = intercept_request
+    lose_replies(proxy, b"-CONFLICT", {0})
+    with Client(proxy.address) as client, pytest.raises(PipelineError) as raised:
+        client.commit_many(updates)
+    assert [type(error) for error in raised.value.results] == [ConflictError] * 20
+    assert resolve_counts == [20]
 
 
 def test_divergence_is_reported_once(proxy, shipments):

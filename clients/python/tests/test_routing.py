@@ -103,6 +103,35 @@ def test_client_does_not_return_to_a_deposed_primary(cluster, nodes, shipments):
     assert deposed.commands == []
 
 
+@pytest.mark.parametrize("is_in_flight", [False, True])
+def test_connection_keeps_its_term_after_its_address_moves(cluster, shipments, is_in_flight):
+    def move_address() -> None:
+        service.target_address = successor.address
+        # An import holds a connection, so that one of them needs a new one.
+        while not successor.commands:
+            imports.enter_context(client.begin_import())
+
+    def intercept_request(chunk: bytes) -> None:
+        if is_in_flight and b"COMMIT" in chunk and not successor.commands:
+            move_address()
+
+    with (
+        ObservedNode(cluster.addresses[0], run_id=1) as deposed,
+        ObservedNode(cluster.addresses[0], run_id=2, term=2) as successor,
+        Proxy(deposed.address) as service,
+        Client(service.address) as client,
+        ExitStack() as imports,
+    ):
+        service.intercept_request = intercept_request
+        if not is_in_flight:
+            imports.enter_context(client.begin_import())
+            move_address()
+            imports.close()
+        client.commit(Transaction().delete(shipments, "a"))
+    assert b"COMMIT" in successor.commands
+    assert deposed.commands.count(b"COMMIT") == is_in_flight
+
+
 def test_reads_use_the_primary_only_just_after_a_commit(nodes, shipments, monkeypatch):
     monkeypatch.setattr(session, "FOLLOWER_DELAY_S", 3600)
     monkeypatch.setattr("waybill.topology.LATENESS_MARGIN_S", 3600)

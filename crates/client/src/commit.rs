@@ -3,6 +3,9 @@
 //! The primary forgets a commit id after its retention. So each attempt names, with `AFTER`, an LSN
 //! from before the first one. If the primary has forgotten any id since that LSN, it answers
 //! `EXPIRED` instead of applying the commit again or reporting it as absent.
+//!
+//! A caller's id may have been sent before, also by another process. So only the primary, which
+//! looks the id up first, can show that such a commit was not applied.
 
 use std::collections::HashMap;
 
@@ -14,24 +17,53 @@ use crate::{Client, Command, Error, ErrorCode, Lsn, Result, Transaction, Value};
 const LSN_MARKER: &str = "@lsn";
 const MAX_UNSETTLED_IDS: usize = 1 << 16;
 
-/// For each id of the caller whose outcome is not known, an LSN from before its first attempt.
+/// The calls with one id whose attempts may still be in transit.
+#[derive(Clone, Copy, Debug)]
+struct UnsettledCalls {
+    /// An LSN from before the first attempt.
+    after_lsn: Lsn,
+    call_count: u64,
+}
+
+/// The ids of the caller, and those created for it, that are not known to be in the log.
 #[derive(Debug, Default)]
-pub(crate) struct UnsettledIds(Mutex<HashMap<Vec<u8>, Lsn>>);
+pub(crate) struct UnsettledIds(Mutex<HashMap<Vec<u8>, UnsettledCalls>>);
 
 impl UnsettledIds {
-    /// Stores `lsn` for `commit_id`, unless it has an earlier one, which is then returned.
-    fn insert_if_absent(&self, commit_id: &[u8], lsn: Lsn) -> Option<Lsn> {
-        let mut lsns = self.0.lock();
-        if let Some(&earlier_lsn) = lsns.get(commit_id) {
-            return Some(earlier_lsn);
+    /// Adds `call_count` to the entry of `commit_id`, or else to `initial`, and returns its LSN.
+    fn add_calls(&self, commit_id: &[u8], initial: UnsettledCalls, call_count: u64) -> Lsn {
+        let mut entries = self.0.lock();
+        if entries.len() >= MAX_UNSETTLED_IDS && !entries.contains_key(commit_id) {
+            let mut sorted: Vec<_> = entries.drain().collect();
+            // An id that holds its LSN is safe without an entry.
+            sorted.sort_by_cached_key(|(id, calls)| {
+                (parse_embedded_lsn(id).is_none(), calls.after_lsn)
+            });
+            entries.extend(sorted.drain(MAX_UNSETTLED_IDS / 2..));
         }
-        if lsns.len() >= MAX_UNSETTLED_IDS {
-            let mut entries: Vec<_> = lsns.drain().collect();
-            entries.sort_unstable_by_key(|&(_, lsn)| lsn);
-            lsns.extend(entries.drain(MAX_UNSETTLED_IDS / 2..));
-        }
-        lsns.insert(commit_id.to_vec(), lsn)
+        let calls = entries.entry(commit_id.to_vec()).or_insert(initial);
+        calls.call_count += call_count;
+        calls.after_lsn
     }
+
+    /// Removes a call that the primary has rejected, unless another one may be in transit.
+    fn remove_only_call(&self, commit_id: &[u8]) -> bool {
+        let mut entries = self.0.lock();
+        match entries
+            .get_mut(commit_id)
+            .filter(|calls| calls.call_count == 1)
+        {
+            None => return false,
+            Some(calls) if parse_embedded_lsn(commit_id).is_some() => calls.call_count = 0,
+            Some(_) => drop(entries.remove(commit_id)),
+        }
+        true
+    }
+}
+
+fn generate_commit_id(after_lsn: Lsn) -> String {
+    let random = rand::random::<u128>() >> 32;
+    format!("{random:024x}{LSN_MARKER}{after_lsn}")
 }
 
 fn parse_embedded_lsn(commit_id: &[u8]) -> Option<Lsn> {
@@ -55,18 +87,20 @@ fn build_command(name: &str, commit_id: &[u8], after_lsn: Lsn) -> Command {
 impl Client {
     /// Applies `transaction` exactly once, and returns its LSN when it is durable.
     pub async fn commit(&self, transaction: &Transaction) -> Result<Lsn> {
-        self.commit_with_id(self.create_commit_id().await?, transaction)
-            .await
+        (self.execute_commit("COMMIT", None, &transaction.operations)).await
     }
 
     /// Returns a unique id that holds the primary's current LSN. Store it before its commit, and any
     /// process can resend or resolve that commit later without mistaking an expired id for a new one.
     pub async fn create_commit_id(&self) -> Result<String> {
-        let lsn = self.get_router().get_recent_primary_lsn().await?;
-        Ok(format!(
-            "{:024x}{LSN_MARKER}{lsn}",
-            rand::random::<u128>() >> 32
-        ))
+        let after_lsn = self.get_router().get_recent_primary_lsn().await?;
+        let commit_id = generate_commit_id(after_lsn);
+        let initial = UnsettledCalls {
+            after_lsn,
+            call_count: 0,
+        };
+        (self.get_unsettled_ids()).add_calls(commit_id.as_bytes(), initial, 0);
+        Ok(commit_id)
     }
 
     /// As [`Self::commit`], under the caller's id of 1 to 128 bytes. While the primary remembers
@@ -74,14 +108,15 @@ impl Client {
     /// with [`Error::OutcomeUnknown`] if the id is from [`Self::create_commit_id`], or if this client
     /// has not learned its outcome. Any other id counts as new.
     ///
-    /// If a connection fails and the resent commit is then rejected, the id is resolved with
-    /// [`Self::resolve_commit`], and a new attempt needs a new id.
+    /// If the commit is rejected while an earlier attempt may be in transit, the id is resolved with
+    /// [`Self::resolve_commit`], and a new attempt needs a new id. Every failure other than a
+    /// rejection by the primary is [`Error::OutcomeUnknown`].
     pub async fn commit_with_id(
         &self,
         commit_id: impl AsRef<[u8]>,
         transaction: &Transaction,
     ) -> Result<Lsn> {
-        (self.execute_commit("COMMIT", commit_id.as_ref(), &transaction.operations)).await
+        (self.execute_commit("COMMIT", Some(commit_id.as_ref()), &transaction.operations)).await
     }
 
     /// Returns the LSN of the commit that has `commit_id`. `None` means that it was not applied
@@ -89,7 +124,7 @@ impl Client {
     pub async fn resolve_commit(&self, commit_id: impl AsRef<[u8]>) -> Result<Option<Lsn>> {
         let commit_id = commit_id.as_ref();
         let after_lsn = parse_embedded_lsn(commit_id)
-            .or_else(|| self.get_unsettled_ids().0.lock().get(commit_id).copied());
+            .or_else(|| Some(self.get_unsettled_ids().0.lock().get(commit_id)?.after_lsn));
         let result = self.resolve_after(commit_id, after_lsn.unwrap_or(0)).await;
         result.map_err(|error| match error.get_code() {
             Some(ErrorCode::Expired) => report_unknown(commit_id, error),
@@ -97,34 +132,38 @@ impl Client {
         })
     }
 
-    /// Sends the command `name`, which commits under `commit_id`, until its outcome is certain.
+    /// Sends the command `name` under `commit_id`, or a new id, until its outcome is certain.
     pub(crate) async fn execute_commit(
         &self,
         name: &str,
-        commit_id: &[u8],
+        commit_id: Option<&[u8]>,
         arguments: &Command,
     ) -> Result<Lsn> {
+        let Some(commit_id) = commit_id else {
+            let after_lsn = self.get_router().get_recent_primary_lsn().await?;
+            let commit_id = generate_commit_id(after_lsn).into_bytes();
+            return (self.commit_after(name, &commit_id, after_lsn, arguments, false)).await;
+        };
         if commit_id == b"-" {
             let reason = "the commit id - disables deduplication, which makes a resend unsafe";
             return Err(Error::InvalidArgument(reason));
         }
-        if let Some(after_lsn) = parse_embedded_lsn(commit_id) {
-            return self
-                .commit_after(name, commit_id, after_lsn, arguments)
-                .await;
-        }
-        let recent_lsn = self.get_router().get_recent_primary_lsn().await?;
+        let initial = match parse_embedded_lsn(commit_id) {
+            // The client that has created the id may have sent it.
+            Some(after_lsn) => UnsettledCalls {
+                after_lsn,
+                call_count: 1,
+            },
+            None => UnsettledCalls {
+                after_lsn: (self.get_router().get_recent_primary_lsn().await)
+                    .map_err(|error| report_unknown(commit_id, error))?,
+                call_count: 0,
+            },
+        };
         // The entry is made first, so that it remains if this call is cancelled.
-        let earlier_lsn = self
-            .get_unsettled_ids()
-            .insert_if_absent(commit_id, recent_lsn);
-        let after_lsn = earlier_lsn.unwrap_or(recent_lsn);
-        let result = self
-            .commit_after(name, commit_id, after_lsn, arguments)
-            .await;
-        // A rejection says nothing about an earlier call.
-        let is_settled = |error: &Error| !error.is_ambiguous() && earlier_lsn.is_none();
-        if result.as_ref().err().is_none_or(is_settled) {
+        let after_lsn = self.get_unsettled_ids().add_calls(commit_id, initial, 1);
+        let result = (self.commit_after(name, commit_id, after_lsn, arguments, true)).await;
+        if result.is_ok() {
             self.get_unsettled_ids().0.lock().remove(commit_id);
         }
         result
@@ -136,6 +175,7 @@ impl Client {
         commit_id: &[u8],
         after_lsn: Lsn,
         arguments: &Command,
+        is_from_caller: bool,
     ) -> Result<Lsn> {
         let mut command = build_command(name, commit_id, after_lsn);
         command.append(arguments);
@@ -143,16 +183,21 @@ impl Client {
         let outcome = self.get_router().execute_on_primary(&command).await;
         let rejection = match outcome.result {
             Ok(reply) => return self.observe_commit(reply),
-            Err(error) if error.get_code() == Some(ErrorCode::Expired) => {
-                return Err(report_unknown(error));
-            }
-            Err(error) if !outcome.is_ambiguous => return Err(error),
-            Err(error) if error.is_transient() => return Err(report_unknown(error)),
-            Err(error) => error,
+            Err(error) => match error.get_code() {
+                Some(ErrorCode::Conflict | ErrorCode::Invalid) => error,
+                Some(ErrorCode::Expired) => return Err(report_unknown(error)),
+                _ if outcome.is_ambiguous || is_from_caller => return Err(report_unknown(error)),
+                _ => return Err(error),
+            },
         };
+        let unsettled_ids = self.get_unsettled_ids();
+        if !outcome.is_ambiguous && (!is_from_caller || unsettled_ids.remove_only_call(commit_id)) {
+            return Err(rejection);
+        }
         // An earlier attempt may still be in transit, and could commit after this rejection.
         let resolution = Box::pin(self.resolve_after(commit_id, after_lsn)).await;
         if resolution.map_err(report_unknown)?.is_none() {
+            unsettled_ids.0.lock().remove(commit_id);
             return Err(rejection);
         }
         // The id has committed. Only a resend shows whether it did so with these operations.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep};
 use waybill_net::{Refusal, Stream, create_closed_error, create_timeout_error};
 
 use crate::{
@@ -62,11 +63,16 @@ impl Connection {
 
     /// As [`Self::connect`], with the password and TLS settings of `connector`.
     pub async fn connect_with(address: &str, connector: &Connector) -> Result<Self> {
-        Self::start(address, connector.connect(address).await)
+        Self::start(address, connector.connect(address).await, None)
     }
 
-    /// Starts the task that owns `stream`, or converts its error.
-    pub(crate) fn start(address: &str, stream: io::Result<Box<dyn Stream>>) -> Result<Self> {
+    /// Starts the task that owns `stream`, or converts its error. The connection fails once it has
+    /// waited `reply_timeout` for its next reply, also if no caller waits for that.
+    pub(crate) fn start(
+        address: &str,
+        stream: io::Result<Box<dyn Stream>>,
+        reply_timeout: Option<Duration>,
+    ) -> Result<Self> {
         let stream = stream.map_err(|cause| match cause.downcast::<Refusal>() {
             Ok(Refusal(reply)) => Error::Server(ServerError::parse(reply.as_bytes())),
             Err(cause) => Error::Connect {
@@ -80,7 +86,9 @@ impl Connection {
         let task = tokio::spawn(async move {
             // The reply senders outlive the loop, so that their receivers find the failure set.
             let mut unanswered = VecDeque::new();
-            if let Err(cause) = run_io_loop(stream, &mut queue, &mut unanswered).await {
+            if let Err(cause) =
+                run_io_loop(stream, &mut queue, &mut unanswered, reply_timeout).await
+            {
                 task_failure.get_or_init(|| Arc::new(cause));
             }
         });
@@ -185,11 +193,15 @@ async fn run_io_loop(
     stream: impl AsyncRead + AsyncWrite,
     queue: &mut mpsc::Receiver<Request>,
     unanswered: &mut VecDeque<ReplyTarget>,
+    reply_timeout: Option<Duration>,
 ) -> io::Result<()> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (mut input, mut output) = (BytesMut::new(), BytesMut::new());
     let mut parser = ReplyParser::default();
     let mut has_output = false;
+    let reply_timeout = reply_timeout.unwrap_or(Duration::MAX);
+    let mut reply_timer = pin!(sleep(reply_timeout));
+    let mut wait_start_time = Instant::now();
     loop {
         if input.capacity() - input.len() < READ_BUFFER_BYTES / 8 {
             input.reserve(READ_BUFFER_BYTES);
@@ -202,6 +214,9 @@ async fn run_io_loop(
             request = queue.recv(), if has_capacity => {
                 let Some((bytes, target)) = request else { return Ok(()) };
                 output.extend_from_slice(&bytes);
+                if unanswered.is_empty() {
+                    wait_start_time = Instant::now();
+                }
                 unanswered.push_back(target);
                 has_output = true;
             }
@@ -209,9 +224,16 @@ async fn run_io_loop(
                 if result? == 0 {
                     return Err(create_closed_error());
                 }
+                wait_start_time = Instant::now();
                 deliver_replies(&mut parser, &mut input, unanswered)?;
             }
             result = send_output(&mut writer, &mut output), if has_output => has_output = result?,
+            () = &mut reply_timer, if !unanswered.is_empty() => {
+                match reply_timeout.checked_sub(wait_start_time.elapsed()) {
+                    Some(remaining_time) => reply_timer.set(sleep(remaining_time)),
+                    None => return Err(create_timeout_error("the request", reply_timeout)),
+                }
+            }
         }
     }
 }
@@ -268,7 +290,13 @@ mod tests {
         };
         requests.try_send((b"request".to_vec(), target)).unwrap();
         tokio::spawn(async move {
-            run_io_loop(BufWriter::new(stream), &mut queue, &mut VecDeque::new()).await
+            run_io_loop(
+                BufWriter::new(stream),
+                &mut queue,
+                &mut VecDeque::new(),
+                None,
+            )
+            .await
         });
 
         let mut received = [0; 7];

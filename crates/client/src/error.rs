@@ -41,7 +41,7 @@ pub enum Error {
         /// What the node has reported.
         reason: String,
     },
-    /// The retry timeout expired while a commit may have been applied. Commit the transaction
+    /// This call, or an earlier one with the same id, may have been applied. Commit the transaction
     /// again with this id, or pass the id to [`Client::resolve_commit`](crate::Client::resolve_commit).
     /// If the cause has the code [`ErrorCode::Expired`], only the data can tell.
     #[error("the outcome of commit {} is unknown: {cause}", commit_id.escape_ascii())]

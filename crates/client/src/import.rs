@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::router::NodeIndex;
-use crate::{Client, Columns, Command, Connection, Error, Lsn, PendingReply, Result, Transaction};
+use crate::router::{NodeConnection, NodeIndex};
+use crate::{Client, Columns, Command, Error, Lsn, PendingReply, Result, Transaction};
 
 const PART_SIZE_BYTES: usize = 256 * 1024;
 const MAX_UNACKNOWLEDGED_PARTS: usize = 32;
@@ -21,7 +21,7 @@ pub struct Import {
     client: Client,
     node: NodeIndex,
     /// Its own connection, so that the client's commits do not wait behind megabytes of parts.
-    connection: Result<Connection>,
+    connection: Result<NodeConnection>,
     id: Bytes,
     /// The operations of the next part.
     part: Transaction,
@@ -30,6 +30,8 @@ pub struct Import {
     unacknowledged: VecDeque<(Command, Result<PendingReply>)>,
     /// Set while parts are being exchanged, so that it remains set if that does not complete.
     is_poisoned: bool,
+    /// The id of a commit of this import that has not been rejected.
+    commit_id: Option<Vec<u8>>,
 }
 
 impl Client {
@@ -50,6 +52,7 @@ impl Client {
             part_count: 0,
             unacknowledged: VecDeque::new(),
             is_poisoned: false,
+            commit_id: None,
         })
     }
 }
@@ -117,11 +120,11 @@ impl Import {
         self.exchange_parts(0).await
     }
 
-    /// Publishes all rows, and returns the LSN of the commit when it is durable.
+    /// Publishes all rows, and returns the LSN of the commit when it is durable. After an unknown
+    /// outcome of [`Self::commit_with`], it uses the id of that call.
     pub async fn commit(mut self) -> Result<Lsn> {
         self.flush().await?;
-        let commit_id = self.client.create_commit_id().await?;
-        self.commit_with(commit_id, &Transaction::new()).await
+        self.send_commit(&Transaction::new()).await
     }
 
     /// As [`Self::commit`], under the caller's id and in one transaction with `operations`, which
@@ -132,12 +135,21 @@ impl Import {
         operations: &Transaction,
     ) -> Result<Lsn> {
         self.flush().await?;
+        self.commit_id = Some(commit_id.as_ref().to_vec());
+        let result = self.send_commit(operations).await;
+        if result.as_ref().is_err_and(|error| !error.is_ambiguous()) {
+            self.commit_id = None;
+        }
+        result
+    }
+
+    async fn send_commit(&self, operations: &Transaction) -> Result<Lsn> {
         let mut command = Command::new("IMPORT");
         command.add(&self.id).add_integer(self.part_count);
         command.append(&operations.operations);
         (self
             .client
-            .execute_commit("COMMIT", commit_id.as_ref(), &command))
+            .execute_commit("COMMIT", self.commit_id.as_deref(), &command))
         .await
     }
 
@@ -180,10 +192,10 @@ impl Import {
 
     async fn send_part(&mut self, command: Command) {
         let send = async {
-            let connection = self.connection.as_ref().map_err(Error::clone)?;
-            let reply = connection.send_command(&command);
+            let open = self.connection.as_ref().map_err(Error::clone)?;
+            let reply = open.connection.send_command(&command);
             (self.client.get_router())
-                .wait_for_primary_reply(self.node, connection, reply)
+                .wait_for_primary_reply(self.node, open, reply)
                 .await
         };
         let reply = send.await;

@@ -81,9 +81,8 @@ impl Client {
 
     /// Drops a table with its rows, and aborts the imports into it.
     pub async fn drop_table(&self, table: &str) -> Result<Lsn> {
-        let commit_id = self.create_commit_id().await?;
         let mut arguments = Command::default();
-        self.execute_commit("TABLE.DROP", commit_id.as_bytes(), arguments.add(table))
+        self.execute_commit("TABLE.DROP", None, arguments.add(table))
             .await
     }
 
@@ -99,11 +98,9 @@ impl Client {
     }
 
     async fn execute_expiry(&self, table: &str, keyword: &str, bound: &str) -> Result<Lsn> {
-        let commit_id = self.create_commit_id().await?;
         let mut arguments = Command::default();
         arguments.add(table).add(keyword).add(bound);
-        self.execute_commit("TABLE.EXPIRE", commit_id.as_bytes(), &arguments)
-            .await
+        self.execute_commit("TABLE.EXPIRE", None, &arguments).await
     }
 
     /// Returns the tables that the primary has. Later reads of this session reflect them, and

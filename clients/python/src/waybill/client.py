@@ -8,8 +8,8 @@ from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import Any, Literal
 
-from waybill.commits import Committer, check_commit_ids
-from waybill.errors import ConnectError, PipelineError, WaybillError
+from waybill.commits import Committer, check_commit_ids, create_unsent_error
+from waybill.errors import ConnectError, OutcomeUnknownError, PipelineError, WaybillError
 from waybill.feed import ChangeFeed
 from waybill.imports import Import
 from waybill.monitor import Monitor, Options
@@ -23,6 +23,11 @@ from waybill.transaction import Transaction
 
 PIPELINE_DEPTH = 1024
 """The number of commits that `Client.commit_many` sends before it waits."""
+
+
+def _is_retry_timeout(error: WaybillError) -> bool:
+    cause = error.__cause__ if isinstance(error, OutcomeUnknownError) else error
+    return isinstance(cause, WaybillError) and cause.is_transient
 
 
 class Client:
@@ -123,8 +128,9 @@ class Client:
         same LSN. After that, it raises `OutcomeUnknownError` if the id is from `create_commit_id`,
         or if this client has not learned its outcome. Any other id counts as new.
 
-        If a connection fails and the resent commit is then rejected, the id is resolved as by
-        `resolve_commit`, and a new attempt needs a new id.
+        If the commit is rejected while an earlier attempt may be in transit, the id is resolved as
+        by `resolve_commit`, and a new attempt needs a new id. With a `commit_id`, every failure
+        other than a rejection by the primary raises `OutcomeUnknownError`.
         """
         return self._session.execute_commit(b"COMMIT", commit_id, transaction.arguments)
 
@@ -145,12 +151,11 @@ class Client:
         results: list[int | WaybillError] = []
         while window := list(itertools.islice(commits, PIPELINE_DEPTH)):
             results += self._session.execute_commits(b"COMMIT", window)
-            last = results[-1]
-            if isinstance(last, WaybillError) and (last.is_transient or last.is_ambiguous):
+            errors = [item for item in results[-len(window) :] if isinstance(item, WaybillError)]
+            if failures := [error for error in errors if _is_retry_timeout(error)]:
                 # Each further window would wait for the whole retry timeout.
-                results += [
-                    ConnectError(f"not sent after an earlier failure: {last}") for _ in commits
-                ]
+                cause = ConnectError(f"not sent after an earlier failure: {failures[-1]}")
+                results += [create_unsent_error(commit_id, cause) for commit_id, _ in commits]
         lsns = [result for result in results if isinstance(result, int)]
         if len(lsns) < len(results):
             raise PipelineError(results)

@@ -3,6 +3,9 @@
 The primary forgets a commit id after its retention. So each attempt names, with `AFTER`, an LSN
 from before the first one. If the primary has forgotten any id since that LSN, it answers `EXPIRED`
 instead of applying the commit again or reporting it as absent.
+
+A caller's id may have been sent before, also by another process. So only the primary, which looks
+the id up first, can show that such a commit was not applied.
 """
 
 from __future__ import annotations
@@ -10,11 +13,12 @@ from __future__ import annotations
 import secrets
 import threading
 from collections.abc import Sequence
-from contextlib import suppress
-from typing import NamedTuple
+from dataclasses import dataclass
+from typing import TypeVar
 
 from waybill.connection import encode_command
 from waybill.errors import OutcomeUnknownError, ServerError, WaybillError
+from waybill.process_local import ProcessLocal
 from waybill.router import Outcome, Router
 from waybill.table import Key, encode_key
 
@@ -26,11 +30,16 @@ Commit = tuple[Key | None, Sequence[bytes]]
 """A commit id, or `None` for a generated one, and the arguments that follow it."""
 
 
-class _Identity(NamedTuple):
+V = TypeVar("V")
+
+
+@dataclass(slots=True)
+class _Identity:
     commit_id: bytes
     after_lsn: int
-    is_first_call: bool
-    """Whether no earlier call with this id has had an unknown outcome."""
+    is_from_caller: bool = True
+    is_repeated: bool = False
+    """Whether an attempt of another call with this id may still be in transit."""
 
 
 def check_commit_ids(commit_ids: Sequence[bytes | None]) -> None:
@@ -51,17 +60,43 @@ def _has_code(error: WaybillError, code: str) -> bool:
     return isinstance(error, ServerError) and error.code == code
 
 
+def _encode_resolve(commit_id: bytes, after_lsn: int) -> bytes:
+    return encode_command([b"COMMIT.RESOLVE", commit_id, b"AFTER", b"%d" % after_lsn])
+
+
+def _insert_bounded(entries: dict[bytes, V], commit_id: bytes, value: V) -> None:
+    if len(entries) >= MAX_UNSETTLED_IDS:
+        del entries[next(iter(entries))]
+    entries[commit_id] = value
+
+
+def _create_unknown_error(commit_id: bytes, cause: WaybillError) -> OutcomeUnknownError:
+    error = OutcomeUnknownError(commit_id)
+    error.__cause__ = cause
+    return error
+
+
+def create_unsent_error(commit_id: bytes | None, cause: WaybillError) -> WaybillError:
+    """Returns the result of a commit that this call has not sent because of `cause`."""
+    return cause if commit_id is None else _create_unknown_error(commit_id, cause)
+
+
 class Committer:
     """Sends commits for all sessions of a client."""
 
     def __init__(self, router: Router) -> None:
         self._router = router
-        # For each id of the caller whose outcome is unknown, an LSN from before its first attempt.
-        self._unsettled_ids: dict[bytes, int] = {}
-        self._lock = threading.Lock()
+        # The ids of the caller whose outcome is unknown.
+        self._unsettled_ids: dict[bytes, _Identity] = {}
+        # The results of `create_commit_id` that have no attempt in transit.
+        self._unused_ids = ProcessLocal(dict[bytes, bool])
+        self._lock = ProcessLocal(threading.Lock)
 
     def create_commit_id(self) -> bytes:
-        return _generate_commit_id(self._router.get_recent_primary_lsn())
+        commit_id = _generate_commit_id(self._router.get_recent_primary_lsn())
+        with self._lock.get_value():
+            _insert_bounded(self._unused_ids.get_value(), commit_id, True)
+        return commit_id
 
     def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
         """Pipelines the command `name` for each commit, and returns its LSN or its error."""
@@ -70,73 +105,89 @@ class Committer:
         try:
             recent_lsn = self._router.get_recent_primary_lsn()
         except WaybillError as error:
-            return [error] * len(commits)
+            return [create_unsent_error(commit_id, error) for commit_id in commit_ids]
         identities = [self._identify_commit(commit_id, recent_lsn) for commit_id in commit_ids]
         requests = [
-            encode_command((name, commit_id, b"AFTER", b"%d" % after_lsn, *arguments))
-            for (commit_id, after_lsn, _), (_, arguments) in zip(identities, commits, strict=True)
+            encode_command((name, item.commit_id, b"AFTER", b"%d" % item.after_lsn, *arguments))
+            for item, (_, arguments) in zip(identities, commits, strict=True)
         ]
         outcomes = self._router.execute_all_on_primary(requests)
-        results = list(map(self._settle_outcome, identities, outcomes))
+        pairs = list(zip(identities, outcomes, strict=True))
+        self._settle_errors([pair for pair in pairs if isinstance(pair[1].reply, WaybillError)])
+        for identity, outcome in pairs:
+            if identity.is_from_caller and not isinstance(outcome.reply, OutcomeUnknownError):
+                self._remove_settled_id(identity, outcome)
+        results = [outcome.reply for outcome in outcomes]
         if lsns := [result for result in results if isinstance(result, int)]:
             self._router.record_commit(max(lsns))
         return results
 
     def resolve_commit(self, commit_id: bytes) -> int | None:
-        after_lsn = _parse_embedded_lsn(commit_id) or self._unsettled_ids.get(commit_id, 0)
+        identity = self._unsettled_ids.get(commit_id)
+        after_lsn = identity.after_lsn if identity else _parse_embedded_lsn(commit_id) or 0
         try:
-            return self._resolve_after(commit_id, after_lsn)
+            lsn: int | None = self._router.execute_on_primary(_encode_resolve(commit_id, after_lsn))
         except WaybillError as error:
             if _has_code(error, "EXPIRED"):
                 raise OutcomeUnknownError(commit_id) from error
             raise
+        return lsn
 
     def _identify_commit(self, commit_id: bytes | None, recent_lsn: int) -> _Identity:
         if commit_id is None:
-            return _Identity(_generate_commit_id(recent_lsn), recent_lsn, True)
-        if (after_lsn := _parse_embedded_lsn(commit_id)) is not None:
-            return _Identity(commit_id, after_lsn, True)
+            return _Identity(_generate_commit_id(recent_lsn), recent_lsn, is_from_caller=False)
         # The entry is made first, so that it remains if the call is interrupted.
-        with self._lock:
-            if (after_lsn := self._unsettled_ids.get(commit_id)) is not None:
-                return _Identity(commit_id, after_lsn, False)
-            if len(self._unsettled_ids) >= MAX_UNSETTLED_IDS:
-                del self._unsettled_ids[next(iter(self._unsettled_ids))]
-            self._unsettled_ids[commit_id] = recent_lsn
-        return _Identity(commit_id, recent_lsn, True)
+        with self._lock.get_value():
+            if identity := self._unsettled_ids.get(commit_id):
+                identity.is_repeated = True
+                return identity
+            if (after_lsn := _parse_embedded_lsn(commit_id)) is None:
+                identity = _Identity(commit_id, recent_lsn)
+            else:
+                is_unused = self._unused_ids.get_value().pop(commit_id, False)
+                identity = _Identity(commit_id, after_lsn, is_repeated=not is_unused)
+            _insert_bounded(self._unsettled_ids, commit_id, identity)
+        return identity
 
-    def _settle_outcome(self, identity: _Identity, outcome: Outcome) -> int | WaybillError:
-        result: int | WaybillError = outcome.reply
-        if isinstance(result, WaybillError):
-            result = self._settle_error(identity, outcome, result)
-        # A rejection says nothing about an earlier call.
-        is_settled = isinstance(result, int) or (identity.is_first_call and not result.is_ambiguous)
-        if is_settled and self._unsettled_ids:
-            with self._lock:
-                self._unsettled_ids.pop(identity.commit_id, None)
-        return result
+    def _remove_settled_id(self, identity: _Identity, outcome: Outcome) -> None:
+        is_logged = isinstance(outcome.reply, int) or outcome.is_ambiguous
+        with self._lock.get_value():
+            if not is_logged and identity.is_repeated:
+                # Another call with this id has begun since the rejection.
+                return
+            self._unsettled_ids.pop(identity.commit_id, None)
+            if not is_logged and _parse_embedded_lsn(identity.commit_id) is not None:
+                _insert_bounded(self._unused_ids.get_value(), identity.commit_id, True)
 
-    def _settle_error(
-        self, identity: _Identity, outcome: Outcome, error: WaybillError
-    ) -> int | WaybillError:
-        is_expired = _has_code(error, "EXPIRED")
-        if not outcome.is_ambiguous and not is_expired:
-            return error
-        if not error.is_transient and not is_expired:
-            # An earlier attempt may still be in transit, and could commit after this rejection.
-            with suppress(WaybillError):
-                if self._resolve_after(identity.commit_id, identity.after_lsn) is None:
-                    return error
-                # Only a resend shows whether the id has committed with these operations.
-                resend = self._router.execute_all_on_primary([outcome.request])[0]
-                reply: int | WaybillError = resend.reply
-                if isinstance(reply, int) or _has_code(reply, "ERR"):
-                    return reply
-        unknown = OutcomeUnknownError(identity.commit_id)
-        unknown.__cause__ = error
-        return unknown
+    def _settle_errors(self, failures: Sequence[tuple[_Identity, Outcome]]) -> None:
+        """Replaces the reply of each outcome, unless it shows that the id has not committed."""
+        rejections = []
+        for identity, outcome in failures:
+            error = outcome.reply
+            outcome.is_ambiguous |= identity.is_repeated
+            if _has_code(error, "CONFLICT") or _has_code(error, "ERR"):
+                if outcome.is_ambiguous:
+                    rejections.append((identity, outcome))
+            elif outcome.is_ambiguous or identity.is_from_caller or _has_code(error, "EXPIRED"):
+                outcome.reply = _create_unknown_error(identity.commit_id, error)
+        if rejections:
+            self._resolve_rejections(rejections)
 
-    def _resolve_after(self, commit_id: bytes, after_lsn: int) -> int | None:
-        request = encode_command([b"COMMIT.RESOLVE", commit_id, b"AFTER", b"%d" % after_lsn])
-        lsn: int | None = self._router.execute_on_primary(request)
-        return lsn
+    def _resolve_rejections(self, rejections: Sequence[tuple[_Identity, Outcome]]) -> None:
+        """An earlier attempt may still be in transit, and could commit after the rejection."""
+        requests = [_encode_resolve(item.commit_id, item.after_lsn) for item, _ in rejections]
+        resolutions = self._router.execute_all_on_primary(requests)
+        committed = []
+        for (identity, outcome), resolution in zip(rejections, resolutions, strict=True):
+            if isinstance(resolution.reply, WaybillError):
+                outcome.reply = _create_unknown_error(identity.commit_id, resolution.reply)
+            elif resolution.reply is not None:
+                committed.append((identity, outcome))
+        if not committed:
+            return
+        # Only a resend shows whether the id has committed with these operations.
+        resends = self._router.execute_all_on_primary([item.request for _, item in committed])
+        for (identity, outcome), resend in zip(committed, resends, strict=True):
+            outcome.reply = resend.reply
+            if isinstance(resend.reply, WaybillError) and not _has_code(resend.reply, "ERR"):
+                outcome.reply = _create_unknown_error(identity.commit_id, resend.reply)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+import selectors
 import socket
 import ssl
 import time
@@ -13,6 +15,7 @@ from typing import Any, Final
 import hiredis
 
 from waybill.errors import ConflictError, DisconnectedError, ServerError
+from waybill.topology import Status
 from waybill.transport import Endpoint
 
 PENDING: Final = object()
@@ -21,6 +24,10 @@ PENDING: Final = object()
 RECEIVE_BUFFER_BYTES = 64 * 1024
 IDLE_CHECK_AGE_S = 0.1
 """A connection that has been idle for longer is checked for a close before it is reused."""
+
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+"""Unlike `DefaultSelector`, it needs no file descriptor."""
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 def encode_command(arguments: Sequence[bytes]) -> bytes:
@@ -34,21 +41,36 @@ def _create_server_error(message: str) -> ServerError:
     return ConflictError(message) if message.startswith("CONFLICT ") else ServerError(message)
 
 
+def _is_socket_error(error: OSError) -> bool:
+    """Returns `False` for the exception of a signal handler, such as a plain `TimeoutError`."""
+    return error.errno is not None or isinstance(error, ssl.SSLError)
+
+
 class Connection:
-    """A connection that one thread at a time uses. After an exception it can only be closed."""
+    """A connection that one thread at a time uses. After an exception it can only be closed.
+
+    A signal handler can raise at any point. So `unanswered_count` rises before a request is
+    queued, and falls after its reply is consumed.
+    """
 
     def __init__(self, address: str, open_socket: socket.socket) -> None:
         self.address = address
         self.unanswered_count = 0
+        self.status = Status()
+        """The newest answer to `INFO` on this connection."""
+        self.process_id = os.getpid()
+        """The only process that may use the socket."""
+        open_socket.setblocking(False)
         self._socket = open_socket
-        self._timeout: float | None = None
+        self._selector = _Selector()
+        self._selector.register(open_socket, selectors.EVENT_READ)
         self._output: deque[memoryview] = deque()
         self._reader: Any = hiredis.Reader(replyError=_create_server_error, notEnoughData=PENDING)
 
     def queue_requests(self, requests: Sequence[bytes]) -> None:
         """Adds encoded commands, which later polls send."""
-        self._output.append(memoryview(b"".join(requests)))
         self.unanswered_count += len(requests)
+        self._output.append(memoryview(b"".join(requests)))
 
     def poll_reply(self, timeout: float) -> Any:
         """Returns the next reply, which may be a `ServerError`, or else `PENDING`.
@@ -58,10 +80,14 @@ class Connection:
         try:
             reply = self._reader.gets()
             if reply is PENDING:
+                self._send_output()
+                self._wait_for_socket(timeout)
                 # A node whose replies are not read stops reading requests.
-                self._receive_input(timeout if self._send_output(timeout) else 0)
+                self._receive_input()
                 reply = self._reader.gets()
         except (OSError, hiredis.ProtocolError) as error:
+            if isinstance(error, OSError) and not _is_socket_error(error):
+                raise
             raise self.describe_failure(error) from error
         if reply is not PENDING:
             self.unanswered_count -= 1
@@ -70,62 +96,50 @@ class Connection:
     def start_sending(self) -> None:
         """Sends what the socket accepts without waiting."""
         try:
-            self._send_output(0)
+            self._send_output()
         except OSError as error:
+            if not _is_socket_error(error):
+                raise
             raise self.describe_failure(error) from error
 
     def is_open(self) -> bool:
         """Returns whether the node has kept an idle connection open."""
         try:
-            return not self._receive_input(0)
-        except OSError:
+            return self.poll_reply(0) is PENDING and not self._reader.has_data()
+        except DisconnectedError:
             return False
 
     def close(self) -> None:
+        self._selector.close()
         self._socket.close()
 
     def describe_failure(self, cause: object) -> DisconnectedError:
         return DisconnectedError(f"connection to {self.address} failed: {cause}")
 
-    def _set_timeout(self, timeout: float) -> None:
-        if timeout != self._timeout:
-            self._socket.settimeout(timeout)
-            self._timeout = timeout
-
-    def _send_output(self, timeout: float) -> bool:
-        """Returns whether all output has been sent."""
-        while self._output:
-            self._set_timeout(timeout)
-            try:
+    def _send_output(self) -> None:
+        try:
+            while self._output:
                 byte_count = self._socket.send(self._output[0])
-            except _WOULD_BLOCK as error:
-                _raise_if_fatal(error)
-                return False
-            if remainder := self._output.popleft()[byte_count:]:
-                self._output.appendleft(remainder)
-        return True
+                if remainder := self._output.popleft()[byte_count:]:
+                    self._output.appendleft(remainder)
+        except _WOULD_BLOCK:
+            pass
 
-    def _receive_input(self, timeout: float) -> bool:
-        """Returns whether any input has arrived."""
-        self._set_timeout(timeout)
+    def _wait_for_socket(self, timeout: float) -> None:
+        if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():
+            return
+        events = selectors.EVENT_READ | (selectors.EVENT_WRITE if self._output else 0)
+        self._selector.modify(self._socket, events)
+        self._selector.select(timeout)
+
+    def _receive_input(self) -> None:
         try:
             data = self._socket.recv(RECEIVE_BUFFER_BYTES)
-        except _WOULD_BLOCK as error:
-            _raise_if_fatal(error)
-            return False
+        except _WOULD_BLOCK:
+            return
         if not data:
-            raise ConnectionResetError("the peer closed the connection")
+            raise self.describe_failure("the peer closed the connection")
         self._reader.feed(data)
-        return True
-
-
-_WOULD_BLOCK = (TimeoutError, BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
-
-
-def _raise_if_fatal(error: OSError) -> None:
-    """The kernel's `ETIMEDOUT` has the same class as the expiry of a socket's own timeout."""
-    if isinstance(error, TimeoutError) and error.errno is not None:
-        raise error
 
 
 class ConnectionPool:
@@ -144,7 +158,8 @@ class ConnectionPool:
                 connection, release_time = self._idle.pop()
             except IndexError:
                 return None
-            if time.monotonic() - release_time < IDLE_CHECK_AGE_S or connection.is_open():
+            is_recent = time.monotonic() - release_time < IDLE_CHECK_AGE_S
+            if connection.process_id == os.getpid() and (is_recent or connection.is_open()):
                 return connection
             connection.close()
 

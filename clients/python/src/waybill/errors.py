@@ -56,7 +56,7 @@ class DisconnectedError(WaybillError):
 
 
 class OutcomeUnknownError(WaybillError):
-    """The retry timeout expired while a commit may have been applied.
+    """A commit may have been applied, by this call or by an earlier one with the same id.
 
     Commit the transaction again with `commit_id`, or pass that to `Client.resolve_commit`. If the
     cause has the code `EXPIRED`, the primary may have forgotten the id, and only the data can tell.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, wait
@@ -10,7 +11,7 @@ from typing import Any
 from waybill.connection import PENDING, Connection
 from waybill.errors import DisconnectedError, IneligibleNodeError
 from waybill.monitor import MIN_SEARCH_INTERVAL_S, Monitor
-from waybill.topology import Node
+from waybill.topology import Node, Status
 from waybill.transport import run_in_thread
 
 
@@ -25,7 +26,7 @@ class Exchange:
         self,
         monitor: Monitor,
         node: Node,
-        check_node: Callable[[Node], None],
+        check_node: Callable[[Node, Status], None],
         needs_new_status: bool = False,
     ) -> None:
         self.node = node
@@ -36,7 +37,8 @@ class Exchange:
         self._unsent: list[bytes] = []
         self._wait_start_time: float | None = None
         self._is_checked = False
-        self._connection = None if needs_new_status else monitor.get_pool(node).take_idle()
+        self._process_id = os.getpid()
+        self._connection = None if needs_new_status else monitor.take_idle_connection(node)
         self._opening: Future[Connection] | None = None
         if not self._connection:
             self._opening = run_in_thread(monitor.open_verified_connection, node)
@@ -79,7 +81,7 @@ class Exchange:
         try:
             while (reply := self.poll_reply(MIN_SEARCH_INTERVAL_S)) is PENDING:
                 self._check_successor(start_time)
-            self._monitor.topology.check_eligibility(self.node)
+            self._monitor.topology.check_eligibility(self.node, self._get_status())
         except IneligibleNodeError as error:
             if not self.has_sent:
                 raise
@@ -93,23 +95,31 @@ class Exchange:
             self._check_successor(start_time)
 
     def close(self) -> None:
-        if self._connection:
-            self._monitor.release_connection(self.node, self._connection)
-        elif self._opening:
-            self._opening.add_done_callback(self._release_unused_connection)
-        self._connection = None
+        # Cleared first, so that a call after an interrupted one releases nothing twice.
+        connection, opening = self._connection, self._opening
         self._opening = None
+        self._connection = None
+        if connection:
+            self._monitor.release_connection(self.node, connection)
+        elif opening:
+            opening.add_done_callback(self._release_unused_connection)
+
+    def _get_status(self) -> Status:
+        assert self._connection
+        return self.node.get_newest_status(self._connection.status)
 
     def _check_successor(self, start_time: float) -> None:
         if successor := self._monitor.find_successor(self.node, start_time):
             raise self.node.reject(f"{successor.address} has become the primary")
 
     def _prepare_connection(self, timeout: float) -> Connection | None:
+        if self._process_id != os.getpid():
+            raise DisconnectedError(f"process {self._process_id} owns the connection")
         if self._opening and wait([self._opening], timeout).done:
             self._connection = self._opening.result()
             self._opening = None
         if self._connection and not self._is_checked:
-            self._check_node(self.node)
+            self._check_node(self.node, self._get_status())
             self._is_checked = True
         if self._connection and self._unsent:
             self._connection.queue_requests(self._unsent)

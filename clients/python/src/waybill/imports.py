@@ -39,6 +39,8 @@ class Import:
         self._exchange: Exchange | None = session.router.open_primary_exchange()
         self._is_poisoned = False
         self._is_finished = False
+        # The id of a call of `commit` whose outcome is unknown.
+        self._unsettled_id: Key | None = None
 
     def __enter__(self) -> Import:
         return self
@@ -81,12 +83,20 @@ class Import:
         """Publishes all rows, and returns the LSN of the commit when it is durable.
 
         `operations` are part of the same transaction and see the imported rows. After a
-        `ConflictError` the import remains open.
+        `ConflictError` the import remains open. After an unknown outcome, `commit_id` defaults to
+        the id of that call.
         """
         self.flush()
         arguments = [b"IMPORT", self._id, encode_integer(self._part_count)]
         arguments += operations.arguments if operations else []
-        lsn = self._session.execute_commit(b"COMMIT", commit_id, arguments)
+        if commit_id is None:
+            commit_id = self._unsettled_id or self._session.committer.create_commit_id()
+        self._unsettled_id = commit_id
+        try:
+            lsn = self._session.execute_commit(b"COMMIT", commit_id, arguments)
+        except ServerError:
+            self._unsettled_id = None
+            raise
         self._finish()
         return lsn
 

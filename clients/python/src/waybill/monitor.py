@@ -5,16 +5,15 @@ Requests start the probes, so an idle client has no threads and sends nothing.
 
 from __future__ import annotations
 
-import os
 import threading
 import time
-import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from waybill.connection import PENDING, Connection, ConnectionPool, encode_command
 from waybill.errors import ConnectError, DisconnectedError, ServerError, WaybillError
+from waybill.process_local import ProcessLocal
 from waybill.topology import PROBE_INTERVAL_S, Node, Status, Topology
 from waybill.transport import Endpoint, run_in_thread
 
@@ -49,16 +48,22 @@ class Monitor:
             raise ValueError("addresses is empty")
         self.options = options
         self.topology = Topology(addresses, options.max_lag)
-        self.lock = threading.Lock()
-        self._probe_end = threading.Condition(self.lock)
+        self._synchronization = ProcessLocal(self._initialize_process)
         self._pools = {node: self._create_pool(node) for node in self.topology.nodes}
         self._is_closed = False
-        _monitors.add(self)
         try:
             self._survey_nodes()
         except BaseException:
             self.close()
             raise
+
+    @property
+    def lock(self) -> threading.Lock:
+        return self._synchronization.get_value()[0]
+
+    @property
+    def _probe_end(self) -> threading.Condition:
+        return self._synchronization.get_value()[1]
 
     def close(self) -> None:
         self._is_closed = True
@@ -68,8 +73,17 @@ class Monitor:
     def get_pool(self, node: Node) -> ConnectionPool:
         return self._pools.get(node) or self._pools.setdefault(node, self._create_pool(node))
 
+    def take_idle_connection(self, node: Node) -> Connection | None:
+        """Closes obsolete connections, because a new one to that address may reach another node."""
+        pool = self.get_pool(node)
+        while connection := pool.take_idle():
+            if not self.topology.is_obsolete(node, connection.status):
+                return connection
+            connection.close()
+        return None
+
     def release_connection(self, node: Node, connection: Connection) -> None:
-        if self._is_closed:
+        if self._is_closed or self.topology.is_obsolete(node, connection.status):
             connection.close()
         else:
             self.get_pool(node).release(connection)
@@ -94,7 +108,7 @@ class Monitor:
         """Returns a connection that has just answered `INFO` with the client's database id."""
         connection = self._connect_and_record_status(node)
         try:
-            self.topology.check_database(node)
+            self.topology.check_database(node, connection.status)
         except WaybillError:
             connection.close()
             raise
@@ -125,15 +139,12 @@ class Monitor:
                     return
                 self._probe_end.wait(min(remaining_time, self._run_search_round(start_time)))
 
-    def reset_after_fork(self) -> None:
-        """The child has none of the parent's threads, and must not use its sockets."""
-        self.lock = threading.Lock()
-        self._probe_end = threading.Condition(self.lock)
+    def _initialize_process(self) -> tuple[threading.Lock, threading.Condition]:
+        """A child of `fork` has none of the threads that run the parent's probes."""
         for node in self.topology.nodes:
             node.is_probe_pending = False
-        for pool in self._pools.values():
-            pool.endpoint.reset_lookup()
-            pool.close_idle()
+        lock = threading.Lock()
+        return lock, threading.Condition(lock)
 
     def _create_pool(self, node: Node) -> ConnectionPool:
         options = self.options
@@ -151,7 +162,7 @@ class Monitor:
             self._probe_end.wait_for(is_complete, SURVEY_GRACE_PERIOD_S)
             self.topology.finish_survey(time.monotonic())
             for node in self.topology.nodes:
-                if self.topology.is_foreign(node):
+                if self.topology.is_obsolete(node, node.status):
                     self.get_pool(node).close_idle()
 
     def _run_search_round(self, start_time: float) -> float:
@@ -181,18 +192,16 @@ class Monitor:
         with self.lock:
             node.is_probe_pending = False
             node.probe_error = probe_error
-            if connection and self.topology.is_foreign(node):
-                connection.close()
-            elif connection:
+            if connection:
                 self.release_connection(node, connection)
             self._probe_end.notify_all()
 
     def _connect_and_record_status(self, node: Node) -> Connection:
         pool = self.get_pool(node)
-        connection = pool.take_idle() or pool.open_connection()
+        connection = self.take_idle_connection(node) or pool.open_connection()
         start_time = time.monotonic()
         try:
-            status = self._fetch_status(connection)
+            connection.status = self._fetch_status(connection)
         except WaybillError:
             connection.close()
             pool.close_idle()
@@ -200,7 +209,7 @@ class Monitor:
         with self.lock:
             now = time.monotonic()
             node.min_round_trip = min(now - start_time, node.min_round_trip or now - start_time)
-            self.topology.record_status(node, status, now)
+            self.topology.record_status(node, connection.status, now)
         return connection
 
     def _fetch_status(self, connection: Connection) -> Status:
@@ -217,15 +226,3 @@ class Monitor:
         if isinstance(reply, ServerError):
             raise reply
         return Status.parse(reply)
-
-
-_monitors: weakref.WeakSet[Monitor] = weakref.WeakSet()
-
-
-def _reset_monitors() -> None:
-    for monitor in _monitors:
-        monitor.reset_after_fork()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_reset_monitors)

@@ -17,7 +17,7 @@ from waybill.connection import PENDING
 from waybill.errors import ServerError, WaybillError
 from waybill.exchange import Exchange
 from waybill.monitor import Monitor
-from waybill.topology import SUSPENSION_S, Node
+from waybill.topology import SUSPENSION_S, Node, Status
 
 MIN_BACKOFF_S = 0.002
 MAX_BACKOFF_S = 0.25
@@ -228,9 +228,9 @@ class Router:
         exchange.queue_requests([request])
         return exchange
 
-    def _check_current_node(self, node: Node) -> None:
-        self._topology.check_eligibility(node)
-        self._topology.check_isolation(node)
+    def _check_current_node(self, node: Node, status: Status) -> None:
+        self._topology.check_eligibility(node, status)
+        self._topology.check_isolation(node, status)
 
     def _poll_read(self, attempts: dict[Node, Exchange], node: Node, timeout: float) -> Any:
         """Removes an attempt that fails transiently. Raises if no other remains."""

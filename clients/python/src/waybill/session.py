@@ -11,6 +11,7 @@ from typing import Any
 from waybill.commits import Commit, Committer
 from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
+from waybill.process_local import ProcessLocal
 from waybill.router import ReadPolicy, Router
 from waybill.schema import SchemaCache
 from waybill.table import Key, encode_integer
@@ -34,14 +35,14 @@ class Session:
         self.schemas = schemas
         self.lsn = 0
         self._last_commit_time = -math.inf
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
         max_lag = router.monitor.options.max_lag
         self._lag_arguments = []
         if max_lag is not None:
             self._lag_arguments = [b"MAXLAG", b"%d" % min(max_lag * 1000, MAX_LAG_MS)]
 
     def observe_lsn(self, lsn: int) -> int:
-        with self._lock:
+        with self._lock.get_value():
             self.lsn = max(self.lsn, lsn)
         return lsn
 
@@ -64,7 +65,7 @@ class Session:
         try:
             reply, node = self.router.execute_read(encode_command(command), policy)
         except ServerError as error:
-            with self._lock:
+            with self._lock.get_value():
                 # The session may already have seen an LSN of the new history.
                 if error.code == "DIVERGED" and self.lsn == min_lsn:
                     self.lsn = 0

@@ -5,7 +5,7 @@ import inspect
 import operator
 import types
 import typing
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -75,16 +75,6 @@ class Row(Generic[T]):
     version: int
     """Changes whenever the row is written. Pass it to `Transaction.check_version`."""
     value: T
-
-
-class VersionWithColumns(int):
-    """The version of a row that has columns which its dataclass lacks.
-
-    It carries them through `Transaction.check_version` to `Transaction.put`, so that a program
-    that predates a column does not erase it.
-    """
-
-    columns: Mapping[bytes, bytes]
 
 
 class Table(Generic[T]):
@@ -165,22 +155,17 @@ class Table(Generic[T]):
     def decode_row(self, reply: Any) -> Row[T]:
         key, version, stored = reply
         values: list[Value | None] = []
-        null_count = 0
         for name, decode, is_optional in self._decoders:
             try:
                 if (value := stored.get(name)) is not None:
                     values.append(decode(value))
                 elif is_optional:
                     values.append(None)
-                    null_count += 1
                 else:
                     raise ValueError("it is null, and the field does not allow None")
             except ValueError as error:
                 location = f"column {name.decode()} of row {key!r} in table {self.name}"
                 raise ColumnTypeError(f"cannot convert {location}: {error}") from None
-        if len(stored) > len(values) - null_count:
-            version = VersionWithColumns(version)
-            version.columns = stored
         return Row(key, version, self._create_value(*values))
 
     def _reject_value(self, name: str, value: object) -> TypeError:

@@ -32,6 +32,8 @@ class Status:
     """The fields of `INFO` that routing depends on."""
 
     database_id: str = ""
+    run_id: str = ""
+    """Identifies the node's process."""
     term: int = 0
     is_primary: bool = False
     is_serving: bool = False
@@ -46,6 +48,7 @@ class Status:
         fields = dict(line.split(":", 1) for line in lines if ":" in line)
         return cls(
             database_id=fields.get("database_id", ""),
+            run_id=fields.get("run_id", ""),
             term=int(fields.get("term", 0)),
             is_primary=fields.get("role") == "primary",
             is_serving=fields.get("state") == "serving",
@@ -89,6 +92,13 @@ class Node:
         """The seconds after which a read or a probe is late."""
         return LATENESS_MARGIN_S + 2 * (self.min_round_trip or 0)
 
+    def get_newest_status(self, status: Status) -> Status:
+        """Returns the newest answer of the process that has answered `status`.
+
+        A name or a proxy can move to another process while connections to the first stay open.
+        """
+        return self.status if self.status.run_id == status.run_id else status
+
     def reject(self, reason: str) -> IneligibleNodeError:
         return IneligibleNodeError(f"cannot use {self.address}: {reason}")
 
@@ -115,7 +125,8 @@ class Topology:
 
     def record_status(self, node: Node, status: Status, now: float) -> None:
         is_recent = now - node.status_time < 2 * PROBE_INTERVAL_S
-        node.has_progress = is_recent and status.applied_lsn > node.status.applied_lsn
+        is_comparable = is_recent and status.run_id == node.status.run_id
+        node.has_progress = is_comparable and status.applied_lsn > node.status.applied_lsn
         node.status = status
         node.status_time = now
         node.probe_error = None
@@ -141,31 +152,35 @@ class Topology:
         for node in self.nodes:
             self._adopt_status(node, now)
 
-    def is_foreign(self, node: Node) -> bool:
-        return self._is_surveyed and node.status.database_id != self._database_id
+    def is_obsolete(self, node: Node, status: Status) -> bool:
+        """Returns whether a connection that has answered `status` fails `check_eligibility`."""
+        status = node.get_newest_status(status)
+        return self._is_surveyed and (
+            status.database_id != self._database_id or status.term < self._highest_term
+        )
 
-    def check_eligibility(self, node: Node) -> None:
-        """Raises unless the node's last answer has named the client's database and term."""
-        self.check_database(node)
-        if node.status.term < self._highest_term:
+    def check_eligibility(self, node: Node, status: Status) -> None:
+        """Raises unless `status`, of a connection to `node`, has the client's database and term."""
+        self.check_database(node, status)
+        if status.term < self._highest_term:
             seen = f"this client has seen term {self._highest_term}"
-            raise node.reject(f"it is in term {node.status.term}, but {seen}")
+            raise node.reject(f"it is in term {status.term}, but {seen}")
 
-    def check_database(self, node: Node) -> None:
-        found = node.status.database_id
+    def check_database(self, node: Node, status: Status) -> None:
+        found = status.database_id
         if not found:
             raise node.reject("it has no database yet")
         if found != self._database_id:
             raise node.reject(f"it belongs to database {found}, expected {self._database_id}")
 
-    def check_primary(self, node: Node) -> None:
-        self.check_eligibility(node)
-        if not self._is_serving_primary(node):
+    def check_primary(self, node: Node, status: Status) -> None:
+        self.check_eligibility(node, status)
+        if not (status.is_primary and status.is_serving):
             raise node.reject("it is not a serving primary")
 
-    def check_isolation(self, node: Node) -> None:
-        if self._is_isolated(node):
-            lag = f"its lag of {node.status.lag_ms} ms is above the max_lag"
+    def check_isolation(self, node: Node, status: Status) -> None:
+        if self._is_isolated(node, status):
+            lag = f"its lag of {status.lag_ms} ms is above the max_lag"
             raise node.reject(f"it receives no commits, and {lag} of {self._max_lag_ms:.0f} ms")
 
     def get_confirmed_primary(self) -> Node | None:
@@ -262,12 +277,11 @@ class Topology:
     def _is_serving_primary(self, node: Node) -> bool:
         return node.status.is_primary and node.status.is_serving and self._is_eligible(node)
 
-    def _is_isolated(self, node: Node) -> bool:
+    def _is_isolated(self, node: Node, status: Status) -> bool:
         """An asynchronous primary commits without followers, so only a later term excludes it."""
-        status = node.status
         return (
             status.lag_ms > self._max_lag_ms
-            and not node.has_progress
+            and not (node.has_progress and status.run_id == node.status.run_id)
             and (status.is_synchronous or not status.is_primary)
         )
 
@@ -282,6 +296,6 @@ class Topology:
         if node.is_probe_pending and node.probe_start_time + node.lateness_threshold <= now:
             return ReadRank.UNRESPONSIVE
         is_slow = node is self._slow_node and now < self._slow_node_end
-        if is_slow or now < node.suspension_end or self._is_isolated(node):
+        if is_slow or now < node.suspension_end or self._is_isolated(node, node.status):
             return ReadRank.DEGRADED
         return ReadRank.PRIMARY if node.status.is_primary else ReadRank.FOLLOWER

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 from typing import Any, Literal
 
-from waybill.table import Key, T, Table, Value, VersionWithColumns, encode_integer, encode_key
+from waybill.table import Key, T, Table, Value, encode_integer, encode_key
 
 Comparison = Literal["EQ", "NE", "LT", "LE", "GT", "GE"]
 """A comparison by the column's type. A null column or an absent row satisfies only `NE`."""
@@ -21,21 +21,17 @@ class Transaction:
     def __init__(self) -> None:
         self.arguments: list[bytes] = []
         self.operation_count = 0
-        self._preserved_columns: dict[tuple[bytes, bytes], Mapping[bytes, bytes]] = {}
+        # The table name and key of each row whose exact version has been checked.
+        self._checked_rows: set[tuple[bytes, bytes]] = set()
+        # The table of each `PUT`, by its index in `arguments`.
+        self._put_tables: dict[int, Table[Any]] = {}
 
     def put(self, table: Table[T], key: Key, row: T) -> Transaction:
         """Creates or replaces a row.
 
         After `check_version` with a `Row.version`, it keeps the columns that the dataclass lacks.
         """
-        arguments = table.encode_row(row)
-        if self._preserved_columns:
-            preserved = self._preserved_columns.get((table.encoded_name, encode_key(key)), {})
-            for name, value in preserved.items():
-                if name not in table.column_names:
-                    arguments += (name, value)
-            arguments[0] = b"%d" % (len(arguments) // 2)
-        return self._add_operation(b"PUT", table, key, arguments)
+        return self._add_put(table, encode_key(key), table.encode_row(row))
 
     def insert(self, table: Table[T], key: Key, row: T) -> Transaction:
         """Creates a row. Conflicts if it exists."""
@@ -70,8 +66,8 @@ class Transaction:
     ) -> Transaction:
         """Conflicts unless the row has `version`. 0 means absent, and `"*"` means present."""
         encoded = b"*" if version == "*" else encode_integer(version)
-        if isinstance(version, VersionWithColumns):
-            self._preserved_columns[table.encoded_name, encode_key(key)] = version.columns
+        if encoded not in (b"0", b"*"):
+            self._checked_rows.add((table.encoded_name, encode_key(key)))
         return self._add_operation(b"CHECK", table, key, [encoded])
 
     def require(self, table: Table[Any], key: Key, condition: Condition) -> Transaction:
@@ -83,8 +79,29 @@ class Transaction:
     ) -> Transaction:
         """Applies the operations of `body` only if `condition` holds."""
         arguments = [*_encode_condition(table, condition), encode_integer(body.operation_count)]
-        self._add_operation(b"IF", table, key, arguments + body.arguments)
-        self.operation_count += body.operation_count
+        # Copies, because `body` may be this transaction.
+        body_arguments, put_tables = list(body.arguments), dict(body._put_tables)
+        self.operation_count += body.operation_count - len(put_tables)
+        self._add_operation(b"IF", table, key, arguments)
+        # Each `PUT` is added anew, because it may follow a `check_version` of this transaction.
+        end_index = 0
+        for start_index, put_table in put_tables.items():
+            self.arguments += body_arguments[end_index:start_index]
+            _, _, put_key, column_count = body_arguments[start_index : start_index + 4]
+            end_index = start_index + 4 + 2 * int(column_count)
+            self._add_put(put_table, put_key, body_arguments[start_index + 3 : end_index])
+        self.arguments += body_arguments[end_index:]
+        self._checked_rows |= body._checked_rows
+        return self
+
+    def _add_put(self, table: Table[Any], key: bytes, columns: list[bytes]) -> Transaction:
+        """Adds a `PUT`, or for a checked row a `MERGE` of all columns of the dataclass."""
+        if self._checked_rows and (table.encoded_name, key) in self._checked_rows:
+            null_names = sorted(table.column_names.difference(columns[1::2]))
+            return self._add_operation(b"MERGE", table, key, columns + _encode_nulls(null_names))
+        start_index = len(self.arguments)
+        self._add_operation(b"PUT", table, key, columns)
+        self._put_tables[start_index] = table
         return self
 
     def _add_operation(
@@ -97,10 +114,12 @@ class Transaction:
 
 def _encode_assignments(table: Table[Any], columns: Mapping[str, Value | None]) -> list[bytes]:
     pairs = [(name, value) for name, value in columns.items() if value is not None]
-    arguments = table.encode_columns(pairs)
-    if null_names := [name.encode() for name, value in columns.items() if value is None]:
-        arguments += (b"NULL", encode_integer(len(null_names)), *null_names)
-    return arguments
+    null_names = [name.encode() for name, value in columns.items() if value is None]
+    return table.encode_columns(pairs) + _encode_nulls(null_names)
+
+
+def _encode_nulls(names: list[bytes]) -> list[bytes]:
+    return [b"NULL", encode_integer(len(names)), *names] if names else []
 
 
 def _encode_condition(table: Table[Any], condition: Condition) -> list[bytes]:

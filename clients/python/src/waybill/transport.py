@@ -15,6 +15,7 @@ from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 from waybill.errors import ConnectError, ServerError, WaybillError
+from waybill.process_local import ProcessLocal
 
 T = TypeVar("T")
 
@@ -49,6 +50,13 @@ class _TlsConnection(redis.SSLConnection, _TcpConnection):
     """Wraps the socket of `_TcpConnection`, and verifies the host name as it was given."""
 
 
+class _LookupState:
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.lookup: tuple[Future[None], float] | None = None
+        """The newest lookup, and its start time."""
+
+
 class Endpoint:
     """The node at `address`, given as `HOST:PORT`.
 
@@ -81,12 +89,7 @@ class Endpoint:
         self._connection_class = _TlsConnection if uses_tls else _TcpConnection
         self._connection_options = pool.connection_kwargs
         self._hosts: list[str] = []
-        self.reset_lookup()
-
-    def reset_lookup(self) -> None:
-        """Forgets a pending lookup, whose thread does not survive a fork."""
-        self._lookup: tuple[Future[None], float] | None = None
-        self._lookup_lock = threading.Lock()
+        self._lookup_state = ProcessLocal(_LookupState)
 
     def open_socket(self) -> socket.socket:
         """Returns a socket that has authenticated and selected RESP3."""
@@ -118,10 +121,11 @@ class Endpoint:
         self._hosts = [str(entry[4][0]) for entry in entries]
 
     def _resolve_hosts(self) -> Sequence[str]:
-        with self._lookup_lock:
-            if self._lookup is None or self._lookup[0].done():
-                self._lookup = (run_in_thread(self._look_up), time.monotonic())
-            lookup, start_time = self._lookup
+        state = self._lookup_state.get_value()
+        with state.lock:
+            if state.lookup is None or state.lookup[0].done():
+                state.lookup = (run_in_thread(self._look_up), time.monotonic())
+            lookup, start_time = state.lookup
         grace_period = start_time + REFRESH_GRACE_PERIOD_S - time.monotonic()
         wait([lookup], grace_period if self._hosts else self._lookup_timeout)
         if self._hosts:

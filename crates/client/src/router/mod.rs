@@ -19,11 +19,11 @@ use tokio::time::{Instant, sleep};
 
 use self::monitor::Monitor;
 pub(crate) use self::reads::ReadPolicy;
-pub(crate) use self::topology::NodeIndex;
+pub(crate) use self::topology::{NodeConnection, NodeIndex};
 use crate::{Backoff, ClientOptions, Command, Connection, Result, Value};
 
 /// A connection that may still be opening. Concurrent requests wait for the same one.
-type SharedConnection = Shared<BoxFuture<'static, Result<Connection>>>;
+type SharedConnection = Shared<BoxFuture<'static, Result<NodeConnection>>>;
 
 #[derive(Debug)]
 pub(crate) struct Router {
@@ -73,7 +73,7 @@ impl Router {
     }
 
     /// Opens a connection to `node` that no other request uses.
-    pub async fn open_private_connection(&self, node: NodeIndex) -> Result<Connection> {
+    pub async fn open_private_connection(&self, node: NodeIndex) -> Result<NodeConnection> {
         self.monitor.open_connection(node).await
     }
 
@@ -91,8 +91,8 @@ impl Router {
 
     /// Sends `command` to `node` once, whatever its term.
     pub async fn execute_once(&self, node: NodeIndex, command: &Command) -> Result<Value> {
-        let connection = self.get_connection(node).await?;
-        self.send_request(&connection, command).await
+        let open = self.get_connection(node).await?;
+        self.send_request(&open.connection, command).await
     }
 
     fn start_retries(&self) -> Retries {
@@ -104,10 +104,21 @@ impl Router {
     }
 
     /// Returns the shared connection to `node`, unless that is in an earlier term.
-    async fn get_eligible_connection(&self, node: NodeIndex) -> Result<Connection> {
-        let connection = self.get_connection(node).await?;
-        self.monitor.lock_topology().check_term(node)?;
-        Ok(connection)
+    async fn get_eligible_connection(&self, node: NodeIndex) -> Result<NodeConnection> {
+        let open = self.get_connection(node).await?;
+        let check = (self.monitor.lock_topology()).check_connection(node, &open.status);
+        check.inspect_err(|_| self.remove_connection(node, &open))?;
+        Ok(open)
+    }
+
+    /// Makes later requests open a new connection in place of `open`, which may reach another node.
+    fn remove_connection(&self, node: NodeIndex, open: &NodeConnection) {
+        let mut connections = self.connections.lock();
+        if let Some(Ok(shared)) = connections.get(&node).and_then(Shared::peek)
+            && Arc::ptr_eq(&shared.status, &open.status)
+        {
+            connections.remove(&node);
+        }
     }
 
     async fn send_request(&self, connection: &Connection, command: &Command) -> Result<Value> {
@@ -115,11 +126,13 @@ impl Router {
         (connection.wait_with_timeout(self.get_options().request_timeout, reply)).await
     }
 
-    async fn get_connection(&self, node: NodeIndex) -> Result<Connection> {
+    async fn get_connection(&self, node: NodeIndex) -> Result<NodeConnection> {
         let opening = {
             let mut connections = self.connections.lock();
             match connections.get(&node).map(|shared| (shared, shared.peek())) {
-                Some((_, Some(Ok(open)))) if !open.is_closed() => return Ok(open.clone()),
+                Some((_, Some(Ok(open)))) if !open.connection.is_closed() => {
+                    return Ok(open.clone());
+                }
                 Some((opening, None)) => opening.clone(),
                 _ => {
                     let monitor = self.monitor.clone();

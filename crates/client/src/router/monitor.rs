@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use waybill_net::create_timeout_error;
 
-use super::topology::{NodeIndex, PROBE_INTERVAL, Probe, Status, Topology};
+use super::topology::{NodeConnection, NodeIndex, PROBE_INTERVAL, Probe, Status, Topology};
 use crate::{ClientOptions, Connection, Error, Result};
 
 /// Once a majority has answered the first probes, the other nodes get this much longer.
@@ -93,15 +93,18 @@ impl Monitor {
     }
 
     /// Opens a connection to `node`, and fails unless it leads to the client's database.
-    pub async fn open_connection(&self, node: NodeIndex) -> Result<Connection> {
+    pub async fn open_connection(&self, node: NodeIndex) -> Result<NodeConnection> {
         let address = self.topology.lock().get_address(node).clone();
-        let connection = self.connect(&address).await?;
+        let connection = self
+            .connect(&address, Some(self.options.request_timeout))
+            .await?;
         let status = self.fetch_status(&connection).await?;
         self.update_topology(|topology| {
-            topology.record_status(node, status, Instant::now());
-            topology.check_database(node)
+            topology.record_status(node, status.clone(), Instant::now());
+            topology.check_database(node, &status)
         })?;
-        Ok(connection)
+        let status = Arc::new(status);
+        Ok(NodeConnection { connection, status })
     }
 
     /// Returns a primary other than `node`, to which a write is about to be sent. A primary that
@@ -181,7 +184,7 @@ impl Monitor {
     async fn run_probe(self: Arc<Self>, probe: Probe) {
         let connection = match probe.connection.filter(|open| !open.is_closed()) {
             Some(connection) => Ok(connection),
-            None => self.connect(&probe.address).await,
+            None => self.connect(&probe.address, None).await,
         };
         let status = match &connection {
             Ok(connection) => self.fetch_status(connection).await,
@@ -193,7 +196,7 @@ impl Monitor {
         self.probe_end.notify_waiters();
     }
 
-    async fn connect(&self, address: &str) -> Result<Connection> {
+    async fn connect(&self, address: &str, reply_timeout: Option<Duration>) -> Result<Connection> {
         let options = &self.options;
         // One silent name server delays the first lookup beyond the connect timeout.
         let limit = options.request_timeout;
@@ -207,7 +210,7 @@ impl Monitor {
             }
             Err(cause) => Err(cause),
         };
-        Connection::start(address, stream)
+        Connection::start(address, stream, reply_timeout)
     }
 
     /// A failure is not ambiguous, because no request of the caller has been sent.

@@ -108,8 +108,8 @@ impl Router {
                 self.monitor.probe_node(node).await;
                 self.monitor.lock_topology().check_isolation(node)?;
             }
-            let connection = self.get_eligible_connection(node).await?;
-            self.send_request(&connection, command).await
+            let open = self.get_eligible_connection(node).await?;
+            self.send_request(&open.connection, command).await
         };
         let result = read.await;
         if result.as_ref().is_err_and(|error| error.is_transient()) {

@@ -3,6 +3,8 @@
 //! Invariants:
 //! - The database id is set once. A node with another id is never eligible and raises no term.
 //! - `highest_term` never decreases. A node with a lower term is not eligible.
+//! - The database id and the term belong to a connection. A name or a proxy can move to another
+//!   process while connections to the first stay open.
 //! - Nodes are only added, so an index remains valid.
 
 use std::sync::Arc;
@@ -30,6 +32,8 @@ pub type NodeIndex = usize;
 #[derive(Clone, Debug, Default)]
 pub struct Status {
     database_id: String,
+    /// Identifies the node's process.
+    run_id: u64,
     term: u64,
     is_primary: bool,
     is_serving: bool,
@@ -45,6 +49,7 @@ impl From<Info> for Status {
         let get_number = |name| info.get_u64(name).unwrap_or(0);
         Self {
             database_id: get_text("database_id"),
+            run_id: get_number("run_id"),
             term: get_number("term"),
             is_primary: info.is_primary(),
             is_serving: info.is_serving(),
@@ -54,6 +59,13 @@ impl From<Info> for Status {
             primary_address: get_text("primary_address"),
         }
     }
+}
+
+/// A connection, and an answer to `INFO` that it has carried.
+#[derive(Clone, Debug)]
+pub struct NodeConnection {
+    pub connection: Connection,
+    pub status: Arc<Status>,
 }
 
 /// How suitable a node is for reads, best first.
@@ -81,7 +93,7 @@ struct Node {
     probe_start_time: Option<Instant>,
     is_probe_pending: bool,
     /// A probe has its own connection, where it waits behind no request.
-    probe_connection: Option<Connection>,
+    probe_connection: Option<NodeConnection>,
     min_round_trip: Option<Duration>,
     /// Set from a failed write until the next answer.
     has_failed_write: bool,
@@ -148,17 +160,21 @@ impl Topology {
         now: Instant,
     ) -> Vec<Probe> {
         let mut probes = Vec::new();
-        for (index, node) in self.nodes.iter_mut().enumerate() {
+        for index in 0..self.nodes.len() {
+            let node = &mut self.nodes[index];
             if !node.is_probe_pending
                 && (node.probe_start_time).is_none_or(|time| time + interval <= now)
                 && nodes.is_none_or(|nodes| nodes.contains(&index))
             {
                 node.is_probe_pending = true;
                 node.probe_start_time = Some(now);
+                // A new connection may reach another node than an ineligible one does.
+                let connection = (node.probe_connection.take())
+                    .filter(|open| self.check_connection(index, &open.status).is_ok());
                 probes.push(Probe {
                     node: index,
-                    address: node.address.clone(),
-                    connection: node.probe_connection.take(),
+                    address: self.nodes[index].address.clone(),
+                    connection: connection.map(|open| open.connection),
                 });
             }
         }
@@ -174,9 +190,12 @@ impl Topology {
     ) {
         let node = &mut self.nodes[index];
         node.is_probe_pending = false;
-        node.probe_connection = connection;
         match result {
             Ok(status) => {
+                node.probe_connection = connection.map(|connection| NodeConnection {
+                    connection,
+                    status: Arc::new(status.clone()),
+                });
                 let round_trip = node.probe_start_time.map(|time| now - time);
                 node.min_round_trip = node.min_round_trip.into_iter().chain(round_trip).min();
                 self.record_status(index, status, now);
@@ -195,7 +214,8 @@ impl Topology {
 
     pub fn record_status(&mut self, index: NodeIndex, status: Status, now: Instant) {
         let node = &mut self.nodes[index];
-        node.has_progress = status.applied_lsn > node.status.applied_lsn
+        node.has_progress = status.run_id == node.status.run_id
+            && status.applied_lsn > node.status.applied_lsn
             && (node.status_time).is_some_and(|time| now - time < 2 * PROBE_INTERVAL);
         node.status = status;
         node.status_time = Some(now);
@@ -241,10 +261,10 @@ impl Topology {
         Ok(())
     }
 
-    /// Fails unless the node's last answer has named the client's database.
-    pub fn check_database(&self, index: NodeIndex) -> Result<()> {
+    /// Fails unless `status`, an answer of the node, names the client's database.
+    pub fn check_database(&self, index: NodeIndex, status: &Status) -> Result<()> {
         let node = &self.nodes[index];
-        match (&*node.status.database_id, self.database_id.as_deref()) {
+        match (&*status.database_id, self.database_id.as_deref()) {
             ("", _) | (_, None) => Err(node.reject("it has no database yet".to_owned())),
             (found, Some(expected)) if found != expected => Err(node.reject(format!(
                 "it belongs to database {found}, expected {expected}"
@@ -253,15 +273,22 @@ impl Topology {
         }
     }
 
-    /// Fails if the node's last answer has named a term below that of another answer.
-    pub fn check_term(&self, index: NodeIndex) -> Result<()> {
+    /// Fails unless the process that has answered `status` has the client's database and term.
+    pub fn check_connection(&self, index: NodeIndex, status: &Status) -> Result<()> {
         let node = &self.nodes[index];
-        if node.status.term >= self.highest_term {
+        let is_same_process = node.status.run_id == status.run_id;
+        let status = if is_same_process {
+            &node.status
+        } else {
+            status
+        };
+        self.check_database(index, status)?;
+        if status.term >= self.highest_term {
             return Ok(());
         }
         Err(node.reject(format!(
             "it is in term {}, but this client has seen term {}",
-            node.status.term, self.highest_term
+            status.term, self.highest_term
         )))
     }
 
@@ -440,8 +467,7 @@ impl Topology {
 
     fn check_probe(&self, index: NodeIndex) -> Result<()> {
         (self.nodes[index].probe_error.clone()).map_or(Ok(()), Err)?;
-        self.check_database(index)?;
-        self.check_term(index)
+        self.check_connection(index, &self.nodes[index].status)
     }
 
     /// Equals the success of [`Self::check_probe`], without the cost of a message.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 
-use super::{NodeIndex, Router};
-use crate::{Command, Connection, Error, ErrorCode, Lsn, Result, Value};
+use super::{NodeConnection, NodeIndex, Router};
+use crate::{Command, Error, ErrorCode, Lsn, Result, Value};
 
 /// The age above which the primary's last known LSN is refreshed before a commit.
 const MAX_PRIMARY_LSN_AGE: Duration = Duration::from_secs(1);
@@ -25,11 +25,11 @@ impl Router {
     /// Sends `command` until it succeeds, fails permanently, or the retry timeout expires.
     pub async fn execute_on_primary(&self, command: &Command) -> Outcome<Value> {
         self.retry_on_primary(|node| async move {
-            let connection = self
+            let open = self
                 .until_replaced(node, self.get_eligible_connection(node))
                 .await?;
-            let reply = connection.execute_command(command);
-            self.wait_for_primary_reply(node, &connection, reply).await
+            let reply = open.connection.execute_command(command);
+            self.wait_for_primary_reply(node, &open, reply).await
         })
         .await
     }
@@ -71,12 +71,12 @@ impl Router {
     pub async fn wait_for_primary_reply<T>(
         &self,
         node: NodeIndex,
-        connection: &Connection,
+        NodeConnection { connection, status }: &NodeConnection,
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let reply = connection.wait_with_timeout(self.get_options().request_timeout, reply);
         let result = self.until_replaced(node, reply).await;
-        let term_check = self.monitor.lock_topology().check_term(node);
+        let term_check = self.monitor.lock_topology().check_connection(node, status);
         match term_check.and(result) {
             Err(Error::Ineligible { reason, .. }) => {
                 Err(connection.close(io::Error::other(reason)))

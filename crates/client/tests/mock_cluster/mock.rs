@@ -27,6 +27,8 @@ struct State {
     reply_delay: Duration,
     replies: VecDeque<String>,
     requests: Vec<String>,
+    /// The node that gets the new connections to this one's address.
+    successor: Option<MockNode>,
 }
 
 impl MockNode {
@@ -46,12 +48,18 @@ impl MockNode {
                 reply_delay: Duration::ZERO,
                 replies: replies.iter().map(|&reply| reply.into()).collect(),
                 requests: Vec::new(),
+                successor: None,
             })),
         };
         let acceptor = node.clone();
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(acceptor.clone().serve_connection(stream));
+                let successor = acceptor.state.lock().successor.clone();
+                tokio::spawn(
+                    successor
+                        .unwrap_or(acceptor.clone())
+                        .serve_connection(stream),
+                );
             }
         });
         node
@@ -63,6 +71,11 @@ impl MockNode {
 
     pub fn set_reply_delay(&self, delay: Duration) {
         self.state.lock().reply_delay = delay;
+    }
+
+    /// As a change of a DNS name does, this leaves the open connections with this node.
+    pub fn move_address(&self, successor: &Self) {
+        self.state.lock().successor = Some(successor.clone());
     }
 
     pub fn freeze(&self) {

@@ -191,3 +191,73 @@ async fn later_calls_keep_the_lsn_from_before_the_first_attempt() {
     let expected = ["COMMIT a AFTER 3 INCR t k n 1", "COMMIT.RESOLVE a AFTER 3"];
     assert_eq!(primary.get_requests()[2..], expected);
 }
+
+async fn connect_without_retries(node: &MockNode) -> Client {
+    let options = ClientOptions {
+        retry_timeout: Duration::ZERO,
+        ..ClientOptions::default()
+    };
+    let client = Client::connect_with_options([&node.address], options);
+    client.await.unwrap()
+}
+
+#[tokio::test]
+async fn refusal_says_nothing_about_an_id_of_the_caller() {
+    for refusal in ["-LOADING recovering", "-NOPERM write"] {
+        let primary = MockNode::start("primary", &[refusal; 3]).await;
+        let client = connect_without_retries(&primary).await;
+        let follower = MockNode::start("follower", &[refusal]).await;
+        for client in [client, connect_without_retries(&follower).await] {
+            for commit_id in ["a", "b@lsn3"] {
+                let result = client.commit_with_id(commit_id, &build_transaction()).await;
+                assert!(
+                    matches!(result, Err(Error::OutcomeUnknown { .. })),
+                    "{result:?}"
+                );
+            }
+            let error = client.commit(&build_transaction()).await.unwrap_err();
+            assert!(!error.is_ambiguous(), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn rejection_is_resolved_only_if_another_call_may_be_in_transit() {
+    const CONFLICT: &str = "-CONFLICT operation=0";
+    for is_created in [false, true] {
+        let script = [
+            CONFLICT, CONFLICT, DISCONNECT, CONFLICT, "$-1", CONFLICT, "$-1",
+        ];
+        let primary = MockNode::start("primary", &script).await;
+        let client = connect_without_retries(&primary).await;
+        let created_id = client.create_commit_id().await.unwrap();
+        let commit_id = if is_created { &created_id } else { "a" };
+
+        for commit_id in [commit_id; 4].into_iter().chain(["foreign@lsn2"]) {
+            client
+                .commit_with_id(commit_id, &build_transaction())
+                .await
+                .unwrap_err();
+        }
+
+        let requests = primary.get_requests();
+        assert_eq!(requests[4], format!("COMMIT.RESOLVE {commit_id} AFTER 3"));
+        assert_eq!(requests[6], "COMMIT.RESOLVE foreign@lsn2 AFTER 2");
+    }
+}
+
+#[tokio::test]
+async fn import_commits_again_under_the_id_of_its_unknown_outcome() {
+    let primary = MockNode::start("primary", &[":5", DISCONNECT, ":7"]).await;
+    let client = connect_without_retries(&primary).await;
+    let mut import = client.begin_import().await.unwrap();
+    import
+        .commit_with("a", &Transaction::new())
+        .await
+        .unwrap_err();
+    assert_eq!(import.commit().await.unwrap(), 7);
+    assert_eq!(
+        primary.get_requests()[1..],
+        ["COMMIT a AFTER 3 IMPORT 5 0"; 2]
+    );
+}

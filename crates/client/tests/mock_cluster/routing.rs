@@ -193,3 +193,40 @@ async fn asynchronous_primary_without_followers_is_not_isolated() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn connection_keeps_its_term_after_its_address_moves() {
+    let deposed = MockNode::start("primary", &[":4", ":5"]).await;
+    let successor = MockNode::start("primary", &[FULL_PAGE, ":900"]).await;
+    successor.set_info("run_id", "2");
+    successor.set_info("term", "2");
+    let client = connect(&[&deposed], TEST_TIMEOUT).await;
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
+
+    deposed.move_address(&successor);
+    client.open_feed(3).read_page(Duration::ZERO).await.unwrap();
+
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 900);
+    client.find_primary().await.unwrap();
+    assert_eq!(deposed.get_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn silent_connection_is_replaced_although_every_call_is_cancelled() {
+    let primary = MockNode::start("primary", &[[HANG].as_slice(), &[":4"; 1000]].concat()).await;
+    let options = ClientOptions {
+        request_timeout: Duration::from_secs(1),
+        ..ClientOptions::default()
+    };
+    let client = Client::connect_with_options([&primary.address], options);
+    let (client, transaction) = (client.await.unwrap(), build_transaction());
+    run_with_timeout(async {
+        loop {
+            let commit = client.commit(&transaction);
+            if let Ok(result) = tokio::time::timeout(Duration::from_millis(200), commit).await {
+                return result;
+            }
+        }
+    })
+    .await;
+}
