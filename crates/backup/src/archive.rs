@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use tokio::task::JoinSet;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
-use crate::audit::audit_repository;
+use crate::audit::{VerificationTimes, audit_repository};
 use crate::objects::{LogObject, Object};
 use crate::repository::Head;
 use crate::retention::remove_old_objects;
@@ -34,12 +34,13 @@ pub struct Archive {
     pub database_id: Option<DatabaseId>,
     pub end: Option<RestorableEnd>,
     /// The last frame that was ever archived, if that is after `end`. Nodes must agree with it.
+    /// Until `end` has reached its LSN, the head stays there and nothing is removed.
     pub lost_position: Option<LogPosition>,
     stored_head: Option<Head>,
     head_written_at: Instant,
-    audited_time_us: u64,
-    /// Holds at most one task. It returns the next `audited_time_us`.
-    maintenance: JoinSet<Result<u64>>,
+    verification_times: VerificationTimes,
+    /// Holds at most one task. It returns the next `verification_times`.
+    maintenance: JoinSet<Result<VerificationTimes>>,
 }
 
 impl Archive {
@@ -61,7 +62,7 @@ impl Archive {
                 .filter(|last| end.is_none_or(|end| end.position.lsn < last.lsn)),
             stored_head,
             head_written_at: Instant::now(),
-            audited_time_us: stored_head.map_or(0, |head| head.audited_time_us),
+            verification_times: VerificationTimes::new(),
             maintenance: JoinSet::new(),
         })
     }
@@ -71,6 +72,7 @@ impl Archive {
         let loaded = Self::load(self.writer.clone()).await?;
         *self = Self {
             database_id: self.database_id,
+            verification_times: std::mem::take(&mut self.verification_times),
             ..loaded
         };
         Ok(())
@@ -86,47 +88,67 @@ impl Archive {
         Ok(())
     }
 
+    /// Keeps the present end restorable while the log is archived from a new checkpoint, which
+    /// after a lossy promotion can be older than that end.
+    pub async fn begin_gap(&mut self) -> Result<()> {
+        self.wait_for_maintenance().await?;
+        self.write_head().await?;
+        self.lost_position = (self.lost_position).or(self.end.map(|end| end.position));
+        Ok(())
+    }
+
     /// Audits the repository and then removes old objects, while the log is being archived.
-    pub fn start_maintenance(&mut self, options: &BackupOptions) {
+    /// Returns false, and starts nothing, while the end is before an earlier one.
+    pub fn start_maintenance(&mut self, options: &BackupOptions) -> bool {
         let Some(head) = self.get_current_head() else {
-            return;
+            return false;
         };
         let (writer, options) = (self.writer.clone(), options.clone());
+        let (lsn, times) = (head.position.lsn, self.verification_times.clone());
         self.maintenance.spawn(async move {
-            let audit = audit_repository(&writer, head, &options.spool_directory).await?;
-            let audit = audit.ok_or(FailedAudit(head.position.lsn))?;
-            let audited_time_us = audit.audited_time_us;
+            let audit = audit_repository(&writer, lsn, times, &options.spool_directory).await?;
+            let mut audit = audit.ok_or(FailedAudit(lsn))?;
+            let times = std::mem::take(&mut audit.verification_times);
             if let Some(count) = options.kept_checkpoint_count {
                 remove_old_objects(&writer, audit, count.get()).await?;
             }
-            Ok(audited_time_us)
+            Ok(times)
         });
+        true
     }
 
     /// Returns whether maintenance is still running, or its error.
     pub fn poll_maintenance(&mut self) -> Result<bool> {
         if let Some(result) = self.maintenance.try_join_next() {
-            self.audited_time_us = result??;
+            self.verification_times = result??;
         }
         Ok(!self.maintenance.is_empty())
     }
 
     pub async fn wait_for_maintenance(&mut self) -> Result<()> {
         if let Some(result) = self.maintenance.join_next().await {
-            self.audited_time_us = result??;
+            self.verification_times = result??;
         }
         Ok(())
     }
 
     /// Returns the end of the backup, once an audit has shown that it can be restored.
     pub async fn finish(&mut self, options: &BackupOptions) -> Result<Lsn> {
+        // The audit can take long enough for the process to be killed.
+        self.write_head().await?;
         self.wait_for_maintenance().await?;
         let Some(end) = self.end else {
             bail!("interrupted before a checkpoint was stored");
         };
         if let Some(lost) = self.lost_position {
-            return Err(FailedAudit(lost.lsn).into());
+            bail!(
+                "the new copy of the log ends at LSN {}, before the backup's earlier end at LSN {}",
+                end.position.lsn,
+                lost.lsn
+            );
         }
+        tracing::info!(lsn = end.position.lsn, "verifying the backup");
+        self.verification_times.clear();
         self.start_maintenance(options);
         self.wait_for_maintenance().await?;
         let stored_id = ignore_corruption(self.writer.repository.read_database_id().await)?;
@@ -139,11 +161,9 @@ impl Archive {
         Ok(end.position.lsn)
     }
 
-    /// Does nothing if the stored head is current, or is ahead because objects were lost.
+    /// Does nothing if the stored head is current, or is ahead of the end.
     pub async fn write_head(&mut self) -> Result<()> {
-        let head = self
-            .get_current_head()
-            .filter(|_| self.lost_position.is_none());
+        let head = self.get_current_head();
         if let Some(head) = head.filter(|&head| Some(head) != self.stored_head) {
             self.writer.write_head(&head).await?;
             self.stored_head = Some(head);
@@ -153,9 +173,9 @@ impl Archive {
     }
 
     fn get_current_head(&self) -> Option<Head> {
-        Some(Head {
+        self.lost_position.is_none().then_some(Head {
             position: self.end?.position,
-            audited_time_us: self.audited_time_us,
+            audited_time_us: 0,
         })
     }
 }

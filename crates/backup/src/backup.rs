@@ -5,14 +5,16 @@
 //! - A single backup succeeds only with every commit that was acknowledged before its start.
 //! - The repository is the only state, so a backup that is interrupted resumes on any node.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use waybill_replication::CopyError;
 use waybill_replication::protocol::CloseReason;
 use waybill_wal::Lsn;
@@ -21,7 +23,7 @@ use crate::archive::{Archive, FailedAudit};
 use crate::continuity::HistoryConflict;
 use crate::lease::LeaseLost;
 use crate::reporting::report_backup;
-use crate::session::{Backup, UnsuitableNode};
+use crate::session::{Backup, FailureKind, UnsuitableNode};
 use crate::writer::Writer;
 use crate::{Repository, Sources, is_corruption};
 
@@ -90,6 +92,9 @@ pub async fn run_backup(
             is_stopped,
             last_checkpoint_time: None,
             recent_failure_count: 0,
+            last_failures: HashMap::new(),
+            probes: JoinSet::new(),
+            is_maintenance_due: false,
             report: BackupReport::default(),
         };
         copy_with_retries(backup).await
@@ -109,22 +114,38 @@ async fn copy_with_retries(mut backup: Backup<'_>) -> Result<BackupReport> {
     let (addresses, options) = (&backup.sources.addresses, backup.options);
     let (mut node_failure_count, mut repository_failure_count) = (0, 0);
     let (mut needs_reload, mut last_warning) = (false, None);
+    let (mut node_index, mut is_probe_result) = (0, false);
     loop {
-        let address = &addresses[node_failure_count % addresses.len()];
-        let mut error = match copy_once(&mut backup, address, &mut needs_reload).await {
+        let address = &addresses[node_index];
+        // Two stale nodes must not interrupt each other's sessions without end.
+        if !std::mem::take(&mut is_probe_result) && backup.uses_probes() {
+            backup.probe_other_nodes(node_index);
+        }
+        let result = copy_once(&mut backup, address, &mut needs_reload).await;
+        backup.probes = JoinSet::new();
+        let mut error = match result {
             Ok(Some(report)) => return Ok(report),
             Ok(None) => continue,
             Err(error) => error.context(format!("cannot back up {address}")),
         };
         needs_reload |= error.is::<FailedAudit>();
+        // Another database may have taken one node's address, so the others are tried first.
+        let is_refused =
+            is_refusal(&error) && backup.has_tried_other_nodes(address, FailureKind::Refusal);
         if error.is::<CopyError>() || error.is::<UnsuitableNode>() {
             node_failure_count += 1;
             backup.recent_failure_count += 1;
+            (backup.last_failures).insert(address.clone(), classify_failure(&error));
+            match error.downcast_ref() {
+                Some(&UnsuitableNode::Superseded(index)) => {
+                    (node_index, is_probe_result) = (index, true);
+                }
+                Some(UnsuitableNode::Stale) if backup.uses_probes() => {}
+                _ => node_index = (node_index + 1) % addresses.len(),
+            }
         } else {
             repository_failure_count += 1;
         }
-        // Another database may have taken one node's address, so the others are tried first.
-        let is_refused = backup.recent_failure_count >= addresses.len() && is_refusal(&error);
         let has_attempts = options.is_continuous
             || (node_failure_count < ATTEMPTS_PER_NODE * addresses.len()
                 && repository_failure_count < REPOSITORY_ATTEMPT_COUNT);
@@ -165,10 +186,25 @@ async fn copy_once(
     if backup.options.is_continuous && !*backup.is_stopped.borrow() {
         return Ok(None);
     }
-    backup.report.last_lsn = backup.archive.finish(backup.options).await?;
+    let is_single = !backup.options.is_continuous;
+    backup.report.last_lsn = tokio::select! {
+        result = backup.archive.finish(backup.options) => result?,
+        Ok(_) = backup.is_stopped.wait_for(|&is_set| is_set), if is_single => {
+            bail!("interrupted before the backup was verified")
+        }
+    };
     let connector = backup.sources.connector.clone();
     report_backup(connector, address.to_owned(), backup.report.last_lsn).await;
     Ok(Some(backup.report))
+}
+
+fn classify_failure(error: &anyhow::Error) -> FailureKind {
+    match error.downcast_ref() {
+        Some(UnsuitableNode::LacksLog(_)) => FailureKind::LacksLog,
+        Some(UnsuitableNode::Stale) => FailureKind::Stale,
+        _ if is_refusal(error) => FailureKind::Refusal,
+        _ => FailureKind::Other,
+    }
 }
 
 /// Returns whether the node refuses the password or holds another database.

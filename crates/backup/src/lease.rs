@@ -3,6 +3,9 @@
 //! It needs only listings that reflect all finished writes, because not every S3 service has
 //! conditional writes. The timeout keeps a new backup from displacing a running one. No stored data
 //! depends on it: [`crate::writer`] makes the late requests of a displaced backup harmless.
+//!
+//! A lease is written once, and renewed through a separate object. Some S3 services list an object
+//! as empty or absent while it is being replaced, which would look like a released lease.
 
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Repository, convert_to_unix_us};
 
 const LEASES: &str = "leases";
+const RENEWAL: &str = "leases/renewal";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// A lease that is not renewed for this long belongs to a killed or paused backup.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -32,12 +36,12 @@ pub struct Lease {
 impl Lease {
     /// Fails if another backup is running. Waits up to [`LEASE_TIMEOUT`] to find that out.
     pub async fn acquire(repository: &Repository) -> Result<Self> {
-        let observed = list_leases(repository).await?.pop();
+        let observed = list_entries(repository).await?;
         let deadline = Instant::now() + LEASE_TIMEOUT;
-        let mut newest = observed.clone();
-        while newest.as_ref().is_some_and(|(_, entry)| entry.size > 0) {
+        let mut entries = observed.clone();
+        while (parse_leases(&entries).last()).is_some_and(|(_, entry)| entry.size > 0) {
             ensure!(
-                newest == observed,
+                entries == observed,
                 "another backup is writing {}; a repository has one writer at a time",
                 repository.location.get_name()
             );
@@ -46,8 +50,9 @@ impl Lease {
                 break;
             }
             sleep(POLL_INTERVAL).await;
-            newest = list_leases(repository).await?.pop();
+            entries = list_entries(repository).await?;
         }
+        let newest = parse_leases(&entries).pop();
         // The clock orders the generations if all leases were deleted. The random part separates
         // simultaneous starts, and skips the generation with which the predecessor releases.
         let previous_generation = newest.map_or(0, |(generation, _)| generation);
@@ -57,21 +62,24 @@ impl Lease {
             repository: repository.clone(),
             generation,
         };
-        lease.write_renewal().await?;
+        repository
+            .write_record(&get_path(generation), &generation)
+            .await?;
         repository.remove_paths(lease.check_held().await?).await?;
         Ok(lease)
     }
 
     /// Fails with [`LeaseLost`] unless this is the newest lease. Returns the paths of older ones.
     pub async fn check_held(&self) -> Result<Vec<ObjectPath>> {
-        let mut leases = list_leases(&self.repository).await?;
+        let entries = list_entries(&self.repository).await?;
+        let mut leases = parse_leases(&entries);
         ensure!(
             (leases.pop()).is_some_and(|(generation, _)| generation == self.generation),
             LeaseLost(self.repository.location.get_name().to_owned())
         );
         Ok(leases
             .into_iter()
-            .map(|(_, entry)| entry.location)
+            .map(|(_, entry)| entry.location.clone())
             .collect())
     }
 
@@ -100,7 +108,7 @@ impl Lease {
 
     /// Random contents change the object's ETag.
     async fn write_renewal(&self) -> Result<()> {
-        let path = get_path(self.generation);
+        let path = RENEWAL.into();
         (self.repository.write_record(&path, &rand::random::<u64>())).await
     }
 }
@@ -109,12 +117,18 @@ fn get_path(generation: u64) -> ObjectPath {
     ObjectPath::from_iter([LEASES, &generation.to_string()])
 }
 
+/// Returns the leases and the renewal, sorted by path.
+async fn list_entries(repository: &Repository) -> Result<Vec<ObjectMeta>> {
+    let mut entries = repository.list_prefix(LEASES).await?;
+    entries.sort_by(|left, right| left.location.cmp(&right.location));
+    Ok(entries)
+}
+
 /// Returns each lease with its generation, oldest first.
-async fn list_leases(repository: &Repository) -> Result<Vec<(u64, ObjectMeta)>> {
-    let entries = repository.list_prefix(LEASES).await?.into_iter();
-    let mut leases: Vec<(u64, ObjectMeta)> = entries
+fn parse_leases(entries: &[ObjectMeta]) -> Vec<(u64, &ObjectMeta)> {
+    let mut leases: Vec<(u64, &ObjectMeta)> = (entries.iter())
         .filter_map(|entry| Some((entry.location.filename()?.parse().ok()?, entry)))
         .collect();
     leases.sort_by_key(|lease| lease.0);
-    Ok(leases)
+    leases
 }

@@ -24,6 +24,7 @@ mod log_copy;
 mod log_upload;
 mod objects;
 mod planner;
+mod probe;
 mod repair;
 mod reporting;
 mod repository;

@@ -72,7 +72,7 @@ fn parse_numbers<const N: usize, const M: usize>(
     }
 }
 
-/// Consecutive frames, exactly as a log stores them.
+/// Consecutive plain frames, as a node streams them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogObject {
     pub first_lsn: Lsn,

@@ -1,10 +1,11 @@
 //! Finds the objects from which a state can be restored. Any object may be missing or damaged.
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
 use anyhow::Result;
 use object_store::path::Path as ObjectPath;
-use waybill_engine::CheckpointPin;
+use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME};
 use waybill_store::CheckpointFile;
 use waybill_wal::{LogPosition, Lsn};
 
@@ -89,10 +90,22 @@ impl Planner {
     /// Plans the last commit at or below `lsn`.
     pub async fn plan_lsn(&mut self, lsn: Lsn) -> Result<Option<RestorePlan>> {
         // A checkpoint also covers the frames of open imports after its commit, which change no row.
-        let paths: Vec<_> = (self.inventory.checkpoints.iter())
-            .filter(|checkpoint| checkpoint.commit_lsn == lsn)
-            .map(|checkpoint| checkpoint.position_lsn)
-            .chain([lsn])
+        let mut candidates = self.inventory.checkpoints.clone();
+        candidates.retain(|object| (object.commit_lsn..object.position_lsn).contains(&lsn));
+        let mut end_lsns = Vec::new();
+        for object in candidates {
+            let Some(checkpoint) = self.load_checkpoint(object).await? else {
+                continue;
+            };
+            // An LSN that the checkpoint's history has jumped over may be a discarded commit.
+            let epochs = checkpoint
+                .pin
+                .list_epochs(Path::new(STORE_DIRECTORY_NAME))?;
+            if !(epochs.iter()).any(|epoch| epoch.previous_lsn < lsn && lsn < epoch.first_lsn) {
+                end_lsns.push(object.position_lsn);
+            }
+        }
+        let paths: Vec<_> = (end_lsns.into_iter().chain([lsn]))
             .map(|end_lsn| self.inventory.trace_path(end_lsn))
             .collect();
         self.plan_first(paths).await

@@ -9,13 +9,13 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
-use waybill_replication::protocol::CopyRequest;
-use waybill_replication::{CopyEvent, CopyStream, Role, StoppedNode};
+use anyhow::{Context, Result, bail, ensure};
+use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, get_epoch_term};
+use waybill_replication::protocol::{CloseReason, CopyRequest};
+use waybill_replication::{CopyError, CopyEvent, CopyStream, Role, StoppedNode};
 use waybill_store::{install_checkpoint, read_checkpoint, verify_checkpoint_file};
 use waybill_vfs::{SharedFileSystem, StorageError};
-use waybill_wal::{FrameKind, LogPosition, LogSalvager, LogScanner, Lsn};
+use waybill_wal::{LogPosition, LogSalvager, LogScanner, Lsn};
 
 use crate::file_receiver::{CheckpointDirectory, FileReceiver};
 use crate::log_copy::LogCopy;
@@ -176,6 +176,30 @@ fn verify_log(
     Ok(())
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("its log has no such frame")]
+struct EndOfLog;
+
+/// The error of each source, with its address.
+#[derive(Debug, thiserror::Error)]
+struct SourceErrors(Vec<(String, anyhow::Error)>);
+
+impl fmt::Display for SourceErrors {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let messages = (self.0.iter()).map(|(address, error)| format!("{address}: {error:#}"));
+        formatter.write_str(&messages.collect::<Vec<_>>().join("; "))
+    }
+}
+
+/// Returns whether `error` shows that a source has no later frame of the requested history.
+fn is_end_of_log(error: &anyhow::Error) -> bool {
+    match error.downcast_ref::<CopyError>() {
+        Some(CopyError::Closed(CloseReason::Transient(reason))) => reason.contains("log ends at"),
+        Some(error) => error.is_conflict(),
+        None => error.is::<EndOfLog>(),
+    }
+}
+
 struct Repair<'a> {
     file_system: &'a SharedFileSystem,
     sources: &'a Sources,
@@ -245,13 +269,23 @@ impl Repair<'_> {
             let fetch = async |repair: &mut Self, address: &str| {
                 repair.fetch_frames(address, &mut log, end_lsn).await
             };
-            match self.try_sources(fetch).await {
-                Ok(()) => {}
-                Err(_) if end_lsn.is_none() => return Ok(log.finish()?),
-                Err(error) => {
-                    return Err(error.context(format!("no node has the frame after LSN {lsn}")));
-                }
+            let Err(mut errors) = self.try_sources(fetch).await else {
+                continue;
+            };
+            if end_lsn.is_some() {
+                return Err(errors).context(format!("no node has the frame after LSN {lsn}"));
             }
+            (errors.0).retain(|(address, error)| {
+                !is_end_of_log(error) && self.node.may_have_follower_at(address)
+            });
+            // A follower fetches the rest at its next start.
+            if errors.0.is_empty() || self.node.get_role() != Role::Primary {
+                return Ok(log.finish()?);
+            }
+            return Err(errors).context(format!(
+                "a node may have frames after LSN {lsn}; to give them up, pass --no-discovery and \
+                 list only other nodes, or this node itself, in --address"
+            ));
         }
     }
 
@@ -259,19 +293,20 @@ impl Repair<'_> {
     async fn try_sources<T>(
         &mut self,
         mut operation: impl AsyncFnMut(&mut Self, &str) -> Result<T>,
-    ) -> Result<T> {
-        let mut messages = Vec::new();
+    ) -> Result<T, SourceErrors> {
+        let mut errors = Vec::new();
         for address in &self.sources.addresses {
             match operation(self, address).await {
                 Ok(value) => return Ok(value),
-                Err(error) => messages.push(format!("{address}: {error:#}")),
+                Err(error) => errors.push((address.clone(), error)),
             }
         }
-        Err(anyhow!(messages.join("; ")))
+        Err(SourceErrors(errors))
     }
 
-    /// Appends at least one frame, and none above `end_lsn`. If that is unknown, none of a later epoch,
-    /// which may be the work of another primary.
+    /// Appends at least one frame, and none above `end_lsn`. If that is unknown, none of a later term,
+    /// which is the work of another primary. Stops before each further epoch frame, where the node's
+    /// own log may continue with other frames.
     async fn fetch_frames(
         &mut self,
         address: &str,
@@ -297,8 +332,17 @@ impl Repair<'_> {
                 Err(error) => return Err(error.into()),
             };
             heartbeat_count = 0;
-            let find_epoch = || batch.iter().find(|frame| frame.kind == FrameKind::Epoch);
-            let last_lsn = end_lsn.or_else(|| Some(find_epoch()?.lsn - 1));
+            let epoch = batch.iter().find(|frame| {
+                get_epoch_term(frame).is_some_and(|term| {
+                    let is_first = batch.split_after(frame.lsn - 1).0.get_last() == start;
+                    !is_first || (end_lsn.is_none() && term > self.node.get_term())
+                })
+            });
+            let last_lsn = epoch
+                .map(|frame| frame.lsn - 1)
+                .into_iter()
+                .chain(end_lsn)
+                .min();
             let (batch, rest) = batch.split_after(last_lsn.unwrap_or(Lsn::MAX));
             self.fetched_frame_count += batch.iter().count();
             log.append_batch(batch)?;
@@ -306,7 +350,7 @@ impl Repair<'_> {
                 break;
             }
         }
-        ensure!(log.get_position() != start, "its log has no such frame");
+        ensure!(log.get_position() != start, EndOfLog);
         Ok(())
     }
 

@@ -55,7 +55,7 @@ const RECORD_FORMAT_1: SealedFormat = SealedFormat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub position: LogPosition,
-    /// The newest modification time that the last audit has seen.
+    /// Part of format version 2. It is written as 0 and ignored.
     pub audited_time_us: u64,
 }
 

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use waybill_engine::{
     Database, DatabaseOptions, EpochStart, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, SystemClock,
@@ -21,13 +21,18 @@ use waybill_vfs::SharedFileSystem;
 use waybill_wal::{DatabaseId, LogPosition, Lsn};
 
 use crate::file_receiver::CheckpointDirectory;
+use crate::inventory::Inventory;
 use crate::log_copy::LogCopy;
 use crate::objects::{LogObject, Object};
 use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
 use crate::time_target::{find_last_commit, find_lsn_at_time};
 use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption};
 
+/// Clients may hold an LSN in a double.
+const MAX_LSN: Lsn = 1 << f64::MANTISSA_DIGITS;
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 4;
+/// Bounds how far a restore jumps beyond both the clock and the archived LSNs: about 200 days.
+const MAX_EXCESS_JUMP_COUNT: u64 = 16;
 
 /// The state to restore.
 #[derive(Clone, Copy, Debug)]
@@ -81,12 +86,11 @@ pub async fn restore_database(
     options: DatabaseOptions,
 ) -> Result<RestoreReport> {
     let head = repository.require_head().await?;
-    let plan = plan_restore(repository, target, head.position.lsn).await?;
+    let mut planner = Planner::load(repository, &HashSet::new()).await?;
+    let now_us = convert_to_unix_us(SystemTime::now());
+    let jump_lsn = choose_jump_lsn(&planner.inventory, head.position.lsn, now_us)?;
+    let plan = plan_restore(&mut planner, target, head.position.lsn).await?;
     let path = &plan.path;
-    // The backup cannot know how far the old history went, or whether it was restored before. The
-    // clock has passed both, because it advances faster than any log.
-    let jump_lsn = convert_to_unix_us(SystemTime::now())
-        .max(head.position.lsn.max(path.end_lsn) + JUMP_LENGTH);
     let primary = NewPrimary::begin(file_system, directory, NodeId(rand::random()))?;
     let restore = Restore {
         repository,
@@ -119,17 +123,51 @@ pub async fn restore_database(
     }
 }
 
+/// Returns the first LSN of the new history, whatever the target.
+///
+/// The backup cannot know how far the old history went, or whether it was restored before. The
+/// clock has passed both, because it advances faster than any log. If archived LSNs were ahead of
+/// the clock, as after a lossy promotion of a restored database, their largest offset is added.
+fn choose_jump_lsn(inventory: &Inventory, head_lsn: Lsn, now_us: u64) -> Result<Lsn> {
+    let log = (inventory.log_objects.iter()).map(|object| (object.last_lsn, object.max_time_us));
+    let checkpoints = inventory.checkpoints.iter();
+    let checkpoints = checkpoints.map(|object| (object.position_lsn, object.upload_time_us));
+    let (mut last_lsn, mut last_time_us, mut offset) = (head_lsn, 0, 0);
+    for (lsn, time_us) in log.chain(checkpoints) {
+        (last_lsn, last_time_us) = (last_lsn.max(lsn), last_time_us.max(time_us));
+        if time_us > 0 {
+            offset = offset.max(lsn.saturating_sub(time_us));
+        }
+    }
+    // A time far in the past must not use up the LSNs.
+    let max_jump_count = last_lsn.saturating_sub(now_us) / JUMP_LENGTH + MAX_EXCESS_JUMP_COUNT;
+    offset = offset.min(max_jump_count.saturating_mul(JUMP_LENGTH));
+    let mut jump_lsn = now_us.saturating_add(offset);
+    if now_us < last_time_us || jump_lsn <= last_lsn {
+        // A clock is wrong. With whole jumps, the time still tells two restores apart.
+        let distance = last_lsn
+            .saturating_add(JUMP_LENGTH)
+            .saturating_sub(jump_lsn);
+        jump_lsn = jump_lsn.saturating_add(distance.min(MAX_LSN).next_multiple_of(JUMP_LENGTH));
+    }
+    ensure!(
+        jump_lsn <= MAX_LSN - JUMP_LENGTH,
+        "the restored database would continue at LSN {jump_lsn}, too close to the limit of \
+         {MAX_LSN}; check this machine's clock"
+    );
+    Ok(jump_lsn)
+}
+
 async fn plan_restore(
-    repository: &Repository,
+    planner: &mut Planner,
     target: RestoreTarget,
     head_lsn: Lsn,
 ) -> Result<RestorePlan> {
-    let mut planner = Planner::load(repository, &HashSet::new()).await?;
     let lsn = match target {
         RestoreTarget::Latest => None,
         RestoreTarget::Lsn(lsn) => Some(lsn),
         RestoreTarget::Time(time) => {
-            Some(find_lsn_at_time(&mut planner, convert_to_unix_us(time)).await?)
+            Some(find_lsn_at_time(planner, convert_to_unix_us(time)).await?)
         }
     };
     let plan = match lsn {
@@ -146,7 +184,9 @@ async fn plan_restore(
     let reason = format!(
         "the backup reached LSN {head_lsn}, but an object before it is missing or damaged; {contents}"
     );
-    Err(repository.create_corruption_error(&LogObject::PREFIX.into(), reason))
+    Err(planner
+        .repository
+        .create_corruption_error(&LogObject::PREFIX.into(), reason))
 }
 
 struct Restore<'a> {
@@ -242,5 +282,31 @@ impl Restore<'_> {
         };
         workers.stop();
         Ok((result?, term))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIME_US: u64 = 1_800_000_000_000_000;
+
+    fn choose_after_commit(lsn: Lsn, time_us: u64, now_us: u64) -> Result<Lsn> {
+        let object = LogObject::parse_name(&format!("{lsn}-{lsn}-0-0-{time_us}"), 0).unwrap();
+        choose_jump_lsn(&Inventory::new(vec![object], Vec::new()), lsn, now_us)
+    }
+
+    #[test]
+    fn jump_passes_archived_lsns_and_advances_with_any_clock() {
+        for lsn in [7, TIME_US - 5, TIME_US + 3 * JUMP_LENGTH] {
+            for (time_us, now_us) in [(TIME_US, TIME_US + 9), (TIME_US, 9), (9, TIME_US + 9)] {
+                let [first, second] = [now_us, now_us + 1000]
+                    .map(|now_us| choose_after_commit(lsn, time_us, now_us).unwrap());
+                assert!((lsn + 1..TIME_US + 20 * JUMP_LENGTH).contains(&first));
+                assert_eq!(second, first + 1000);
+            }
+        }
+        assert!(choose_after_commit(Lsn::MAX, 1, TIME_US).is_err());
+        assert!(choose_after_commit(7, TIME_US, MAX_LSN).is_err());
     }
 }

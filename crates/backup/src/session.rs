@@ -1,9 +1,11 @@
 //! Archives what one connection to one node delivers.
 
-use std::time::Instant;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::{LogPosition, Lsn};
@@ -13,8 +15,12 @@ use crate::checkpoint_upload::CheckpointUpload;
 use crate::continuity::check_continuity;
 use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::log_upload::LogUpload;
+use crate::probe::start_probes;
 use crate::reporting::{REPORT_INTERVAL, report_backup};
 use crate::{BackupOptions, BackupReport, Sources};
+
+/// The time that a node has to answer before a continuous backup also asks the others.
+const PROBE_DELAY: Duration = Duration::from_secs(2);
 
 /// Why another node should be tried.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +34,19 @@ pub enum UnsuitableNode {
          primary, cut off from it, or a primary without contact to its followers"
     )]
     Stale,
+    /// Holds the index of the node that a probe has found.
+    #[error("the node is silent or stale, and another one is current or ahead")]
+    Superseded(usize),
+}
+
+/// The failures of a node that affect the next attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailureKind {
+    LacksLog,
+    Stale,
+    /// It refuses the password or holds another database.
+    Refusal,
+    Other,
 }
 
 /// The state of a backup that outlasts its connections.
@@ -39,6 +58,12 @@ pub struct Backup<'a> {
     pub last_checkpoint_time: Option<Instant>,
     /// The nodes that have failed since one was last current.
     pub recent_failure_count: usize,
+    /// The last of those failures, by address.
+    pub last_failures: HashMap<String, FailureKind>,
+    /// See [`start_probes`].
+    pub probes: JoinSet<usize>,
+    /// Whether a stored checkpoint still lacks its audit.
+    pub is_maintenance_due: bool,
     pub report: BackupReport,
 }
 
@@ -68,9 +93,46 @@ impl Backup<'_> {
         result.and(flushed)
     }
 
+    /// Returns whether probes choose the next node. Before a gap, every node is tried in turn.
+    pub fn uses_probes(&self) -> bool {
+        self.options.is_continuous && !self.is_gap_pending()
+    }
+
+    /// Starts probes of all nodes but that at `node_index`, which is about to be copied.
+    pub fn probe_other_nodes(&mut self, node_index: usize) {
+        let is_stale = self.has_failed(&self.sources.addresses[node_index], FailureKind::Stale);
+        let delay = if is_stale {
+            Duration::ZERO
+        } else {
+            PROBE_DELAY
+        };
+        let request = CopyRequest {
+            database_id: self.archive.database_id,
+            after: self.archive.end.map(|end| end.position),
+            includes_checkpoint: false,
+        };
+        self.probes = start_probes(self.sources, node_index, request, delay);
+    }
+
+    fn is_gap_pending(&self) -> bool {
+        (self.last_failures.values()).any(|&kind| kind == FailureKind::LacksLog)
+    }
+
+    fn has_failed(&self, address: &str, kind: FailureKind) -> bool {
+        self.last_failures.get(address) == Some(&kind)
+    }
+
+    /// Returns whether the other nodes were tried since the node at `address` failed with `kind`.
+    pub fn has_tried_other_nodes(&self, address: &str, kind: FailureKind) -> bool {
+        self.sources.addresses.len() == 1 || self.has_failed(address, kind)
+    }
+
     async fn open_session(&mut self, address: &str) -> Result<Session> {
         let node_count = self.sources.addresses.len();
-        let is_last_choice = node_count == 1 || self.recent_failure_count >= node_count;
+        let is_last_choice = node_count == 1
+            || self.recent_failure_count >= node_count
+            || self.has_failed(address, FailureKind::Stale)
+            || self.is_gap_pending();
         if let Some(lost) = self.archive.lost_position {
             let (stream, offered) = self.open_stream(address, Some(lost), false).await?;
             self.check_history(lost, &stream, offered.as_ref()).await?;
@@ -83,9 +145,12 @@ impl Backup<'_> {
             .await?;
         let start = stream.get_position();
         if let Some(after) = after.filter(|&after| after != start) {
-            ensure!(is_last_choice, UnsuitableNode::LacksLog(after.lsn));
+            ensure!(
+                self.has_tried_other_nodes(address, FailureKind::LacksLog),
+                UnsuitableNode::LacksLog(after.lsn)
+            );
             self.check_history(after, &stream, offered.as_ref()).await?;
-            self.archive.wait_for_maintenance().await?;
+            self.archive.begin_gap().await?;
             tracing::warn!(
                 "no node's log continues after LSN {}; the backup has a gap up to a new checkpoint",
                 after.lsn
@@ -120,7 +185,7 @@ impl Backup<'_> {
     }
 
     async fn open_stream(
-        &self,
+        &mut self,
         address: &str,
         after: Option<LogPosition>,
         includes_checkpoint: bool,
@@ -130,7 +195,10 @@ impl Backup<'_> {
             after,
             includes_checkpoint,
         };
-        Ok(CopyStream::open(&self.sources.connector, address, request).await?)
+        tokio::select! {
+            result = CopyStream::open(&self.sources.connector, address, request) => Ok(result?),
+            Some(index) = self.probes.join_next() => bail!(UnsuitableNode::Superseded(index?)),
+        }
     }
 
     /// Checks the history of a node that was asked for the frames after `position`.
@@ -166,6 +234,12 @@ impl Backup<'_> {
                     first_quorum_lsn.get_or_insert(quorum_lsn);
                     if freshness.record_heartbeat(&heartbeat) {
                         self.recent_failure_count = 0;
+                        self.last_failures.clear();
+                        self.probes = JoinSet::new();
+                    } else if self.has_failed(address, FailureKind::Stale)
+                        && let Some(index) = self.probes.try_join_next()
+                    {
+                        bail!(UnsuitableNode::Superseded(index?));
                     }
                 }
                 CopyEvent::Frames(batch) => session.log.push_frames(batch),
@@ -186,6 +260,9 @@ impl Backup<'_> {
                 && checkpoint.offer.checkpoint_position.lsn <= committed_lsn
             {
                 self.finish_checkpoint(session).await?;
+            }
+            if self.is_maintenance_due && session.checkpoint.is_none() {
+                self.is_maintenance_due = !self.archive.start_maintenance(self.options);
             }
             if *self.is_stopped.borrow() {
                 ensure!(is_continuous, "interrupted");
@@ -229,9 +306,7 @@ impl Backup<'_> {
         self.last_checkpoint_time = Some(Instant::now());
         self.report.table_bytes += new_bytes;
         tracing::info!(lsn, new_bytes, "stored a checkpoint");
-        if self.options.is_continuous {
-            self.archive.start_maintenance(self.options);
-        }
+        self.is_maintenance_due = self.options.is_continuous;
         Ok(())
     }
 

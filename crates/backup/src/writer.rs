@@ -52,8 +52,6 @@ pub struct Writer {
     pub lease: Lease,
     next_sequence: AtomicU64,
     removals: Mutex<Removals>,
-    /// The uploads that no audit has seen yet. Their contents were verified before they were sent.
-    new_paths: Mutex<HashSet<ObjectPath>>,
 }
 
 impl Writer {
@@ -77,7 +75,6 @@ impl Writer {
             lease,
             next_sequence: AtomicU64::new(0),
             removals: Mutex::new(removals),
-            new_paths: Mutex::default(),
         })
     }
 
@@ -100,11 +97,6 @@ impl Writer {
         Planner::load(&self.repository, &excluded_paths).await
     }
 
-    /// Returns the uploads that have finished since the last call.
-    pub fn take_new_paths(&self) -> HashSet<ObjectPath> {
-        std::mem::take(&mut self.new_paths.lock())
-    }
-
     /// Must precede all other objects, so that those of an unfinished first backup never mix with
     /// the objects of another database.
     pub async fn write_database_id(&self, database_id: DatabaseId) -> Result<()> {
@@ -121,7 +113,6 @@ impl Writer {
     pub async fn write_object(&self, object: &impl Object, bytes: Vec<u8>) -> Result<()> {
         let (store, path) = (&self.repository.location.upload_store, object.get_path());
         store.put(&path, bytes.into()).await?;
-        self.new_paths.lock().insert(path);
         Ok(())
     }
 
@@ -156,9 +147,9 @@ impl Writer {
             result = send_parts => result,
             _ = cancellation => Err(anyhow!("the upload of {path} was cancelled")),
         };
-        if result.is_ok() {
-            self.new_paths.lock().insert(path);
-        } else if let Err(error) = upload.abort().await {
+        if result.is_err()
+            && let Err(error) = upload.abort().await
+        {
             tracing::warn!("cannot abort the upload of {path}: {error}");
         }
         result

@@ -46,7 +46,7 @@ pub use database::{CheckpointPin, Database};
 pub use digest::compute_digest;
 pub use disk_space::{DiskLevel, release_reserve_file};
 pub use feed::{Change, FeedSink};
-pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id};
+pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term};
 pub use format::patch::decode_patch;
 pub use format::row::{Value, decode_row};
 pub use leadership::EpochStart;

@@ -292,6 +292,12 @@ impl NodeState {
             }
             resume_after = database.get_log().find_position(lsn)?;
             if resume_after.is_some() && resume_after != request.after {
+                // A successor may have replaced this frame.
+                if lsn > database.get_quorum_lsn() {
+                    return Ok(Admission::Postponed(format!(
+                        "the node has another frame at LSN {lsn}, which lacks its quorum"
+                    )));
+                }
                 return Ok(Admission::Rejected(CloseReason::Forked { lsn }));
             }
         }

@@ -110,6 +110,17 @@ impl StoppedNode {
         self.record.role
     }
 
+    /// Returns the highest term that the node has seen.
+    pub fn get_term(&self) -> u64 {
+        self.record.term
+    }
+
+    /// Returns whether a follower of this node may run at `address`.
+    pub fn may_have_follower_at(&self, address: &str) -> bool {
+        !self.record.followers.peers.is_empty()
+            && self.record.original_address.as_deref() != Some(address)
+    }
+
     /// Returns the directory in which a replacement of the log is built.
     pub fn get_replacement_log_directory(&self) -> PathBuf {
         self.directory.join(SEED_LOG_DIRECTORY)

@@ -22,6 +22,14 @@ pub fn get_epoch_id(frame: &Frame<'_>) -> Option<u64> {
     }
 }
 
+/// Returns the term of the epoch that an epoch frame starts.
+pub fn get_epoch_term(frame: &Frame<'_>) -> Option<u64> {
+    match Payload::decode(frame) {
+        Ok(Payload::Epoch { header, .. }) => Some(header.term),
+        _ => None,
+    }
+}
+
 fn decode_commit_header<'a>(frame: &Frame<'a>) -> Option<CommitHeader<'a>> {
     match Payload::decode(frame) {
         Ok(Payload::Commit { header, .. }) => Some(header),

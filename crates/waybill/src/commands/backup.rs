@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use rustix::fs::Mode;
 use rustix::process::umask;
@@ -54,11 +54,15 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     };
     let (stop_sender, is_stopped) = watch::channel(false);
     let mut signals = StopSignals::install()?;
-    tokio::spawn(async move {
+    let handle_signals = async {
         signals.wait_for_signal().await;
         stop_sender.send_replace(true);
-    });
-    let report = run_backup(&repository, &sources, &settings, is_stopped).await?;
+        signals.wait_for_signal().await;
+    };
+    let report = tokio::select! {
+        result = run_backup(&repository, &sources, &settings, is_stopped) => result?,
+        () = handle_signals => bail!("interrupted before the backup was verified"),
+    };
     writeln!(io::stdout(), "{report}")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -3,6 +3,7 @@
 mod clock_steps;
 mod outside_changes;
 mod overlaps;
+mod promotions;
 mod sources;
 
 use std::fs;
@@ -373,4 +374,34 @@ fn single_and_continuous_backups_report_their_lsn_to_the_node() {
     let backup = repository.start_archiving(&primary);
     wait_until("the backup reports its LSN", || has_reported(lsn));
     backup.stop();
+}
+
+#[test]
+fn restores_of_restored_database_share_no_lsns() {
+    let (first_repository, second_repository) = (Repository::create(), Repository::create());
+    first_repository.back_up(&Node::create_primary(""), "");
+    second_repository.back_up(&first_repository.restore(""), "");
+    let lsn = second_repository.restore("").connect().put_rows("a/", 1);
+    for repository in [second_repository, first_repository] {
+        let restored = repository.restore("");
+        assert!(restored.connect().put_rows("b/", 1) > lsn);
+        let reply = restored
+            .connect()
+            .execute(&format!("READ MINLSN {lsn} GET t k"));
+        assert_contains(&reply, "DIVERGED");
+    }
+}
+
+#[test]
+fn lsn_between_commit_and_position_of_oldest_checkpoint_restores() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let (lsn, digest) = record_state(&primary);
+    for _ in 0..2 {
+        primary.kill();
+        primary.start();
+    }
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "");
+    assert_eq!(repository.list_ranges()[0].0, lsn);
+    repository.assert_restores(&(lsn + 1, digest));
 }

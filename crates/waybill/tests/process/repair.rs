@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Node, Output, assert_contains, flip_bit, run_in_directory};
+use crate::harness::{Node, Output, assert_contains, flip_bit, run_in_directory, wait_until};
 
 fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
     let arguments = format!(
@@ -254,4 +254,94 @@ fn unreadable_blocks_are_repaired() {
         primary.start();
         assert_eq!(primary.connect().get_digest(), digest);
     }
+}
+
+#[test]
+fn lost_log_of_primary_is_fetched_across_its_restarts_or_refused() {
+    let (mut primary, mut follower) = create_pair();
+    primary.kill();
+    primary.start();
+    let lsn = primary.connect().put_rows("after-restart/", 1);
+    follower.assert_same_data(&primary);
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    follower.kill();
+    fs::remove_dir_all(primary.disk.get_data_directory().join("wal")).unwrap();
+    let output = run_repair(&primary, &follower, "--accept-data-loss").expect_status(1);
+    assert_contains(&output.stderr, "a node may have frames after LSN");
+    let copy = Node::new(primary.disk.copy_to_plain_disk(), "");
+    run_repair(&copy, &primary, "--accept-data-loss").expect_status(0);
+
+    follower.spawn();
+    follower.wait_for_info("state", "catching_up");
+    let output = run_repair(&primary, &follower, "--accept-data-loss").expect_status(0);
+    let last_lsn = follower.connect().get_info_number("durable_lsn");
+    assert!(last_lsn >= lsn);
+    assert_contains(&output.stdout, &format!("through LSN {last_lsn}:"));
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
+}
+
+#[test]
+fn lost_witness_is_repaired_beside_follower_that_is_behind() {
+    let (mut primary, mut follower) = create_pair();
+    follower.kill();
+    primary.connect().put_rows("only-on-primary/", 1);
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    fs::remove_file(&primary.disk.list_files("wal", "witness")[0]).unwrap();
+    follower.spawn();
+    follower.wait_for_info("state", "catching_up");
+    run_repair(&primary, &follower, "--accept-data-loss").expect_status(0);
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
+}
+
+/// Returns a stopped primary whose last frames lack their quorum, and its successor and the
+/// other follower, which have other frames at those LSNs.
+pub fn depose_with_uncommitted_frames() -> (Node, [Node; 2]) {
+    let mut primary = Node::create_primary("");
+    let mut followers = [(); 2].map(|()| Node::create_follower(&primary.address));
+    let mut connection = primary.connect();
+    wait_until("replication is synchronous", || {
+        !connection.execute("CLUSTER.SYNC 1").starts_with(['E', 'T'])
+    });
+    let lsn = connection.put_rows("acknowledged/", 1);
+    followers
+        .iter()
+        .for_each(|node| node.assert_same_data(&primary));
+    followers.iter_mut().for_each(Node::kill);
+    connection.send(&["COMMIT - INCR t unacknowledged n 1"; 30]);
+    wait_until("the commits are durable", || {
+        primary.connect().get_info_number("durable_lsn") >= lsn + 30
+    });
+    primary.kill();
+    for node in &mut followers {
+        // Two restarted voters elect no primary without the third.
+        node.arguments += " --trust-copied-directory";
+        node.spawn();
+    }
+    wait_until("a follower is elected", || {
+        followers.swap(0, 1);
+        followers[0]
+            .connect()
+            .execute("COMMIT - PUT t new 0")
+            .parse::<u64>()
+            .is_ok()
+    });
+    (primary, followers)
+}
+
+#[test]
+fn former_primary_with_uncommitted_frames_is_repaired() {
+    let (mut former, [successor, _follower]) = depose_with_uncommitted_frames();
+    let frames = former.dump_frames();
+    frames
+        .iter()
+        .find(|frame| frame.kind == "commit")
+        .unwrap()
+        .flip_bit();
+    run_repair(&former, &successor, "").expect_status(0);
+    former.start();
+    former.assert_same_data(&successor);
 }

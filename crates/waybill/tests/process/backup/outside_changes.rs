@@ -160,3 +160,43 @@ fn s3_prefix_is_stored_as_typed_and_missing_bucket_is_named() {
     let output = run_command(&mut repository.build_command("restore --list")).expect_status(1);
     assert_contains(&output.stderr, "NoSuchBucket");
 }
+
+#[test]
+fn continuous_backup_fails_if_its_own_upload_was_modified() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
+    for prefix in ["a/", "b/"] {
+        repository.wait_for_lsn(primary.connect().put_rows(prefix, 1));
+    }
+    flip_bit(repository.list_objects("log").last().unwrap(), 50);
+    archiver.send_signal(Signal::TERM);
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+    repository.back_up(&primary, "");
+    repository.assert_restores_end_of(&primary);
+}
+
+#[test]
+fn backup_replaces_all_damaged_objects_that_keep_length_and_time() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    for index in 0..12 {
+        connection.put_rows(&format!("{index}/"), 10_000);
+    }
+    repository.back_up(&primary, "");
+    let paths = repository.list_objects("log");
+    let (_, damaged_paths) = paths.split_last().unwrap();
+    assert!(damaged_paths.len() >= 5);
+    for path in damaged_paths {
+        flip_bit(path, 50);
+        fs::File::open(path)
+            .unwrap()
+            .set_modified(std::time::UNIX_EPOCH)
+            .unwrap();
+    }
+    repository.back_up(&primary, "");
+    assert_eq!(
+        repository.list_objects("damaged/log").len(),
+        damaged_paths.len()
+    );
+    repository.assert_restores_end_of(&primary);
+}

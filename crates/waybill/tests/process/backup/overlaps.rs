@@ -107,3 +107,19 @@ fn late_removal_of_announced_objects_does_not_affect_later_backup() {
     repository.back_up(&primary, "--keep-checkpoints 1");
     assert!(repository.list_objects("removals").is_empty());
 }
+
+/// Some S3 services list an object as empty while it is replaced, and an empty lease is released.
+#[test]
+fn renewal_does_not_replace_lease() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let _archiver = repository.start_archiving(&primary);
+    repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    let read_objects = || -> Vec<_> {
+        let paths = repository.list_objects("leases").into_iter();
+        let paths = paths.filter(|path| !path.to_string_lossy().contains('#'));
+        paths.map(|path| fs::read(path).unwrap()).collect()
+    };
+    let objects = read_objects();
+    wait_until("the lease is renewed", || read_objects() != objects);
+    assert_eq!(read_objects()[0], objects[0]);
+}

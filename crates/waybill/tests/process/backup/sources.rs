@@ -2,7 +2,9 @@
 
 use rustix::process::Signal;
 
-use crate::harness::{Node, Proxy, Repository, Secrets, assert_contains, run_command};
+use crate::harness::{
+    Disk, Node, Proxy, Repository, Secrets, assert_contains, run_command, wait_until,
+};
 
 #[test]
 fn single_backup_from_cut_off_follower_stores_its_data_and_fails() {
@@ -53,4 +55,54 @@ fn continuous_backup_ends_without_admin_password() {
         let output = repository.run_backup(&primary, &arguments);
         assert_contains(&output.expect_status(1).stderr, code);
     }
+}
+
+#[test]
+fn gap_is_not_accepted_after_outage_while_another_node_has_log() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let follower =
+        Node::create_follower_on(Disk::create_plain(), &primary.address, "--log-retention 0");
+    repository.back_up(&primary, "");
+    let lsn = primary.connect().put_rows("a/", 1);
+    wait_until("the follower truncates its log", || {
+        primary.connect().put_rows("filler/", 1000);
+        follower.connect().execute_for_number("DB.CHECKPOINT");
+        follower.connect().get_info_number("first_retained_lsn") > lsn + 1
+    });
+    let proxies = [&follower, &primary].map(|node| Proxy::start(&node.address));
+    // The first connection is that of the discovery, and the second the first attempt.
+    proxies
+        .iter()
+        .for_each(|proxy| proxy.cut_connections(&[1, 1]));
+    let archiver = repository.start_backup(&format!(
+        "--continuous --no-discovery --address {},{}",
+        proxies[0].address, proxies[1].address
+    ));
+    repository.wait_for_lsn(primary.connect().put_rows("b/", 1));
+    archiver.stop();
+    assert_eq!(repository.list_ranges().len(), 1);
+}
+
+#[test]
+fn stale_node_is_copied_while_silent_nodes_are_probed_concurrently() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let follower = Node::create_follower(&primary.address);
+    let lsn = primary.connect().put_rows("a/", 1);
+    follower.assert_same_data(&primary);
+    primary.send_signal(Signal::STOP);
+    // At 10 s each, trying them in turn exceeds the timeout of `wait_until`.
+    let listeners = [(); 20].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = listeners
+        .each_ref()
+        .map(|listener| listener.local_addr().unwrap().to_string());
+    let _archiver = repository.start_backup(&format!(
+        "--continuous --no-discovery --address {},{}",
+        addresses.join(","),
+        follower.address
+    ));
+    repository.wait_for_lsn(lsn);
+    // Longer than the time after which a node is stale.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    primary.send_signal(Signal::CONT);
+    repository.wait_for_lsn(primary.connect().put_rows("b/", 1));
 }

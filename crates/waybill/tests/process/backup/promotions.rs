@@ -1,0 +1,88 @@
+//! Backups across a change of the primary.
+
+use rustix::process::Signal;
+
+use crate::harness::{Node, Proxy, Repository, assert_contains, wait_until};
+
+/// Calls `archive` with a primary whose checkpoint has a commit that a promotion then discards, and
+/// with its stopped follower. Returns the promoted node,
+/// whose own checkpoint is older than all rows, and the last commit that it has kept.
+fn discard_archived_commit(archive: impl FnOnce(&Node, &Node)) -> (Node, u64) {
+    let mut primary = Node::create_primary("");
+    let mut follower = Node::create_follower(&primary.address);
+    let mut connection = primary.connect();
+    let lsns = (0..40).map(|index| connection.put_rows(&format!("kept/{index}/"), 100));
+    let kept_lsn = lsns.max().unwrap();
+    follower.assert_same_data(&primary);
+    follower.kill();
+    connection.put_rows("discarded/", 1);
+    connection.execute_for_number("DB.CHECKPOINT");
+    archive(&primary, &follower);
+    primary.kill();
+    follower.spawn();
+    follower.wait_for_info("state", "catching_up");
+    follower
+        .connect()
+        .execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+    follower.wait_for_info("state", "serving");
+    (follower, kept_lsn)
+}
+
+#[test]
+fn retention_keeps_only_checkpoint_of_new_history() {
+    let repository = Repository::create();
+    let (mut archiver, mut old_paths) = (None, Vec::new());
+    let (node, _) = discard_archived_commit(|primary, follower| {
+        archiver = Some(repository.start_backup(&format!(
+            "--continuous --keep-checkpoints 1 --address {},{}",
+            primary.address, follower.address
+        )));
+        repository.wait_for_lsn(1);
+        old_paths = repository.list_objects("checkpoints");
+    });
+    let lsn = node.connect().put_rows("new/", 1);
+    wait_until("the discarded checkpoint is removed", || {
+        !old_paths[0].exists()
+    });
+    repository.wait_for_lsn(lsn);
+    repository.assert_restores_end_of(&node);
+}
+
+#[test]
+fn interrupted_backup_of_new_history_keeps_earlier_end() {
+    let repository = Repository::create();
+    let (node, kept_lsn) =
+        discard_archived_commit(|primary, _| drop(repository.run_backup(primary, "")));
+    let digest = repository.restore("").connect().get_digest();
+    let proxy = Proxy::start(&node.address);
+    proxy.pause();
+    proxy.allow_bytes(1_500_000);
+    let archiver = repository.start_backup(&format!(
+        "--continuous --keep-checkpoints 1 --log-interval 0s --no-discovery --address {}",
+        proxy.address
+    ));
+    wait_until("a part of the kept log is archived again", || {
+        (repository.list_ranges().iter()).any(|range| (10..kept_lsn).contains(&range.1))
+    });
+    archiver.send_signal(Signal::TERM);
+    proxy.allow_bytes(1_200_000);
+    assert_eq!(archiver.wait_for_exit(), Some(1));
+    assert_eq!(repository.restore("").connect().get_digest(), digest);
+}
+
+#[test]
+fn uncommitted_frames_of_former_primary_are_no_fork() {
+    let repository = Repository::create();
+    let (mut former, [mut successor, mut follower]) =
+        crate::repair::depose_with_uncommitted_frames();
+    repository.back_up(&successor, "");
+    successor.kill();
+    follower.kill();
+    former.spawn();
+    wait_until("the log is open", || {
+        former.connect().get_info("state") != "recovering"
+    });
+    let output = repository.run_backup(&former, "").expect_status(1);
+    assert!(!output.stderr.contains("forked"), "{}", output.stderr);
+    assert_contains(&output.stderr, "retrying");
+}

@@ -1,0 +1,28 @@
+# Two restores of a restored database continued at the same LSN
+
+An independent tester (a model) found it. A row version of the first restore passed a `CHECK` on the second, and so did its
+`MINLSN` and feed cursors.
+
+## Cause
+
+The new history began at `max(now, head + 2^40)`. The head of a restored database is about the Unix time in microseconds, so
+for 12.7 days the second term won, and the clock had no effect.
+
+## Fix
+
+It begins at the clock plus the largest distance by which an archived LSN was ahead of its own time. Without lossy promotions
+that distance is 0, so all restores, of all generations and repositories, are ordered by the clock. If the clock is behind
+the archive, whole multiples of 2^40 are added, so the clock still counts.
+
+Adding 2^40 for each earlier jump was suggested. It puts the second generation ahead of later restores of the first
+repository, in plain use.
+
+One limit remains, and no choice of the LSN can close it. Take two histories with the same repository and the same clock. In
+one, an earlier restore was never promoted; in the other, it had n lossy promotions, each of which adds 2^40 within
+milliseconds. `restore` sees the same input in both, and for any LSN that it picks there is an n that has passed it.
+Recording restores in the repository would not record the promotions.
+
+## Test
+
+`backup::restores_of_restored_database_share_no_lsns`, and `jump_passes_archived_lsns_and_advances_with_any_clock` in
+`restore.rs`.
