@@ -84,6 +84,17 @@ impl MemoryPlan {
         (self.limit_bytes / 32).min(32 * MIB)
     }
 
+    /// Returns the memtable memory at which a replay step ends.
+    pub(crate) fn get_replay_step_bytes(self) -> u64 {
+        self.get_unpublished_bytes() / 4
+    }
+
+    /// Returns the limit on the memtable memory of the replay steps that are not yet published. The
+    /// store's pressure does not reflect it.
+    pub(crate) fn get_unpublished_bytes(self) -> u64 {
+        (self.limit_bytes / 32).min(64 * MIB)
+    }
+
     /// Returns the limit on the rows that prefetched commits hold.
     pub(crate) fn get_read_set_bytes(self) -> usize {
         (self.limit_bytes / 32) as usize

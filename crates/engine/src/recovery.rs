@@ -142,23 +142,25 @@ fn replay_log(
     let file_removal = LazyLock::new(|| store.remove_unreferenced_files());
     let mut replayed_lsn = replay_after.lsn;
     let mut is_disk_full = false;
+    let step_bytes = options.get_memory_plan().get_unpublished_bytes();
     let mut replay_batch = |batch: Result<FrameBatch, StorageError>| {
         let batch = batch?;
         replayed_lsn = batch.get_last().lsn;
         gate.record_frames(&batch.split_after(checkpoint_lsn).1);
         gate.hold([batch]);
-        while let Some(batch) = gate.release() {
-            replayer.apply_batches(&[batch])?;
-        }
-        if replayer.is_checkpoint_due(options.checkpoint_interval_bytes) {
-            replayer.prepare_checkpoint().publish();
-        } else {
-            replayer.prepare_publication().publish();
-        }
-        // Flushing is left to the background threads unless memory runs out first.
-        if store.get_pressure() >= 1.0 && !is_disk_full {
-            file_removal.clone()?;
-            is_disk_full = !relieve_pressure(store)?;
+        let mut batches = Vec::from_iter(iter::from_fn(|| gate.release()));
+        while !batches.is_empty() {
+            batches = replayer.apply_batches(batches, step_bytes)?.remaining;
+            if replayer.is_checkpoint_due(options.checkpoint_interval_bytes) {
+                replayer.prepare_checkpoint().publish();
+            } else {
+                replayer.prepare_publication().publish();
+            }
+            // Flushing is left to the background threads unless memory runs out first.
+            if store.get_pressure() >= 1.0 && !is_disk_full {
+                file_removal.clone()?;
+                is_disk_full = !relieve_pressure(store)?;
+            }
         }
         Ok(())
     };

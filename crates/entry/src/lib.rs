@@ -66,6 +66,14 @@ impl<B> EntryValue<B> {
     }
 }
 
+impl EntryValue<&[u8]> {
+    /// Returns the length of the row or the operand, or 0.
+    #[inline]
+    pub fn get_length(self) -> usize {
+        self.into_bytes().map_or(0, <[u8]>::len)
+    }
+}
+
 impl<B> From<Option<B>> for EntryValue<B> {
     #[inline]
     fn from(row: Option<B>) -> Self {
@@ -165,7 +173,7 @@ impl FoldedEntry {
         }
         let (operand, output) = (&self.bytes, &mut self.scratch);
         output.clear();
-        output.reserve(operand.len() * 2 + value.into_bytes().map_or(0, <[u8]>::len));
+        output.reserve(operand.len() * 2 + value.get_length());
         let (outcome, kind) = match value {
             // The version of the row is not known yet, because an operand may leave it unchanged.
             EntryValue::Merge(_) if self.expiry_lsn > 0 => {

@@ -54,6 +54,10 @@ pub(crate) struct Inserter<'a> {
     operator: &'a dyn MergeOperator,
     is_deleted: &'a dyn Fn(&Entry<'_>) -> bool,
     folded: FoldedEntry,
+    /// See [`crate::Memtable::get_folded_bytes`].
+    pub(crate) folded_bytes: usize,
+    /// The length of the longest value that this inserter has received or stored.
+    pub(crate) max_value_bytes: usize,
 }
 
 impl<'a> Inserter<'a> {
@@ -70,6 +74,8 @@ impl<'a> Inserter<'a> {
             operator: writer.operator,
             is_deleted,
             folded: FoldedEntry::default(),
+            folded_bytes: 0,
+            max_value_bytes: 0,
         }
     }
 
@@ -80,6 +86,7 @@ impl<'a> Inserter<'a> {
     /// Inserts `entry` and returns true if its key is new. `leaf_hint` is a leaf, possibly retired,
     /// whose range contains the key.
     pub(crate) fn insert(&mut self, entry: &Entry, leaf_hint: Option<Node<'a>>) -> bool {
+        self.max_value_bytes = self.max_value_bytes.max(entry.value.get_length());
         let current_hint = leaf_hint.filter(|leaf| !leaf.is_retired());
         let Some(leaf) = current_hint.or_else(|| self.tree.find_leaf(entry.key)) else {
             let record = Record::create(&mut self.allocator, entry, None);
@@ -112,9 +119,11 @@ impl<'a> Inserter<'a> {
         }
         self.folded.reset(entry.version, entry.value);
         match (previous.find_entry(SequenceNumber::MAX)).filter(|older| !(self.is_deleted)(older)) {
-            Some(older) => self
-                .folded
-                .add_older(self.operator, older.version, older.value),
+            Some(older) => {
+                self.folded_bytes += older.value.get_length();
+                self.folded
+                    .add_older(self.operator, older.version, older.value);
+            }
             None => self.folded.finish(self.operator),
         }
         let folded = Entry {
@@ -122,6 +131,7 @@ impl<'a> Inserter<'a> {
             value: self.folded.get_value(),
             ..*entry
         };
+        self.max_value_bytes = self.max_value_bytes.max(folded.value.get_length());
         Record::create(&mut self.allocator, &folded, Some(previous))
     }
 

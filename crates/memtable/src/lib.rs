@@ -99,6 +99,8 @@ struct Statistics {
     arena_bytes: AtomicUsize,
     filter_bytes: AtomicUsize,
     distinct_bytes: AtomicUsize,
+    folded_bytes: AtomicUsize,
+    max_value_bytes: AtomicUsize,
     min_version: AtomicU64,
 }
 
@@ -168,6 +170,18 @@ impl Memtable {
     /// what a scan yields.
     pub fn get_distinct_bytes(&self) -> u64 {
         self.statistics.distinct_bytes.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns the length of the values that operands were folded into. Each stays in memory beside
+    /// its changed copy.
+    pub fn get_folded_bytes(&self) -> u64 {
+        self.statistics.folded_bytes.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns the length of the longest value, which bounds what the insert of an operand copies.
+    #[inline]
+    pub fn get_max_value_bytes(&self) -> u64 {
+        self.statistics.max_value_bytes.load(Ordering::Relaxed) as u64
     }
 
     /// Returns the lowest version that was ever inserted, or `u64::MAX`.

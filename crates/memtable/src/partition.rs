@@ -80,8 +80,7 @@ impl<'a> Partition<'a> {
                 };
                 if inserter.insert(entry, leaf_hint) {
                     new_hashes.push(hashes[index]);
-                    distinct_bytes +=
-                        entry.key.len() + entry.value.into_bytes().map_or(0, <[u8]>::len);
+                    distinct_bytes += entry.key.len() + entry.value.get_length();
                 }
             }
             let must_wait = new_hashes.remaining_capacity() < GROUP_SIZE;
@@ -98,6 +97,8 @@ impl<'a> Partition<'a> {
         let arena_bytes = inserter.get_allocated_bytes() - initial_bytes;
         statistics.arena_bytes.fetch_add(arena_bytes, Relaxed);
         statistics.distinct_bytes.fetch_add(distinct_bytes, Relaxed);
+        (statistics.folded_bytes).fetch_add(inserter.folded_bytes, Relaxed);
+        (statistics.max_value_bytes).fetch_max(inserter.max_value_bytes, Relaxed);
     }
 
     fn add_keys(&self, filter_writer: &mut FilterWriter, hashes: impl Iterator<Item = KeyHash>) {

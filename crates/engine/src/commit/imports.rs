@@ -11,7 +11,6 @@ use waybill_wal::{BatchBuilder, Lsn};
 use super::columns::{encode_patch, encode_row};
 use super::completion::OutcomeSender;
 use super::{Completion, Outcome, SequencerInput};
-use crate::DatabaseOptions;
 use crate::catalog::{Catalog, Table};
 use crate::format::operand::Operand;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
@@ -135,6 +134,8 @@ struct OpenImport {
     part_fingerprints: Vec<u64>,
     tables: BTreeSet<TableId>,
     last_part_time: Duration,
+    /// The reply to the last request for the import waits until this LSN is applied.
+    reply_lsn: Lsn,
     /// The sequencer's count of logged bytes when the import began.
     start_offset: u64,
 }
@@ -153,6 +154,8 @@ pub struct OpenImports {
     queue: VecDeque<QueuedPart>,
     /// The LSN and length of each import frame that is not yet applied.
     window: VecDeque<(Lsn, usize)>,
+    /// The time since which the sequencer has taken no request.
+    suspension_time: Option<Duration>,
 }
 
 fn reject_unknown_import(import_id: u64) -> Error {
@@ -196,6 +199,7 @@ impl OpenImports {
             part_fingerprints: Vec::new(),
             tables: BTreeSet::new(),
             last_part_time: now,
+            reply_lsn: import_id,
             start_offset,
         };
         self.imports.insert(import_id, import);
@@ -253,6 +257,7 @@ impl OpenImports {
                 import.tables.extend(&part.tables);
             }
         }
+        import.reply_lsn = Lsn::MAX;
         Ok(())
     }
 
@@ -305,6 +310,7 @@ impl OpenImports {
                     self.window.push_back((lsn, chunk.len()));
                     budget = budget.saturating_sub(chunk.len());
                 }
+                import.reply_lsn = builder.get_last().lsn;
                 outcome = Ok(Outcome::Logged);
             }
             let outcomes = vec![outcome.map_err(|()| reject_unknown_import(part.import_id))];
@@ -374,14 +380,26 @@ impl OpenImports {
         });
     }
 
+    /// Excludes the time from `now` until the next [`Self::abort_expired`] from the import timeout.
+    pub fn suspend_timeouts(&mut self, now: Duration) {
+        self.suspension_time.get_or_insert(now);
+    }
+
     /// Aborts the imports that are idle for too long or pin too much log.
     pub fn abort_expired(
         &mut self,
         builder: &mut BatchBuilder,
-        options: &DatabaseOptions,
-        now: Duration,
+        input: &SequencerInput<'_>,
         log_offset: u64,
     ) {
+        let SequencerInput { now, options, .. } = *input;
+        let suspension = now - self.suspension_time.take().unwrap_or(now);
+        for import in self.imports.values_mut() {
+            import.last_part_time = match import.reply_lsn > input.applied_lsn {
+                true => now,
+                false => import.last_part_time + suspension,
+            };
+        }
         self.abort_matching(
             builder,
             "no part arrived within the import timeout",

@@ -302,6 +302,11 @@ impl RecentWrites {
         *lsn = expiry_lsn.max(*lsn);
     }
 
+    /// Returns whether the budget is used up by writes that cannot be dropped at `applied_lsn`.
+    pub fn is_full(&self, applied_lsn: Lsn) -> bool {
+        applied_lsn < self.previous.last_lsn && self.current.get_size_bytes() >= self.budget_bytes
+    }
+
     /// Drops the older generation if it is applied and either unpinned or over the budget. In the
     /// second case, a prefetch that still needs it fails [`Self::can_reconcile`].
     pub fn drop_unneeded_writes(&mut self, applied_lsn: Lsn, pins: &PrefetchPins) {

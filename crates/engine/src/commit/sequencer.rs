@@ -75,8 +75,6 @@ impl Sequencer {
         options: &DatabaseOptions,
         now: Duration,
     ) -> Self {
-        let mut commit_times = state.commit_times.clone();
-        commit_times.begin_epoch();
         Self {
             builder: BatchBuilder::new(position),
             log_offset: 0,
@@ -90,7 +88,7 @@ impl Sequencer {
             deferred: Vec::new(),
             backlog: Backlog::default(),
             uptime_ms: state.commit_ids.uptime_ms,
-            commit_times,
+            commit_times: state.commit_times.clone(),
             uptime_clock: UptimeClock::new(
                 Duration::from_millis(state.commit_ids.uptime_ms),
                 options.commit_id_retention,
@@ -102,6 +100,18 @@ impl Sequencer {
     /// Returns whether work is waiting for earlier frames to be applied.
     pub fn is_waiting_for_apply(&self) -> bool {
         self.imports.has_queued_parts() || !self.deferred.is_empty() || !self.backlog.is_empty()
+    }
+
+    /// Returns whether the next step must wait until `applied_lsn` advances.
+    pub fn is_blocked(&self, now: Duration, applied_lsn: Lsn) -> bool {
+        let next_lsn = self.builder.get_last().lsn + 1;
+        self.uptime_clock.is_stalled(now, applied_lsn, next_lsn)
+            || self.recent_writes.is_full(applied_lsn)
+    }
+
+    /// Must follow each decision to run no step, because a client whose request waits is not idle.
+    pub fn suspend_import_timeouts(&mut self, now: Duration) {
+        self.imports.suspend_timeouts(now);
     }
 
     /// Returns the batch that the load stage must prepare for the next turn, if one can begin.
@@ -139,7 +149,7 @@ impl Sequencer {
     pub fn abort_expired_imports(&mut self, input: &SequencerInput<'_>) -> bool {
         let initial_position = self.builder.get_last();
         self.imports
-            .abort_expired(&mut self.builder, input.options, input.now, self.log_offset);
+            .abort_expired(&mut self.builder, input, self.log_offset);
         self.builder.get_last() != initial_position
     }
 
@@ -400,7 +410,7 @@ impl Sequencer {
         };
         let next_lsn = self.builder.get_last().lsn + 1;
         let before_lsn = self.imports.find_oldest_import().unwrap_or(next_lsn);
-        self.commit_times.record_commit(&header, before_lsn);
+        self.commit_times.record_commit(self.uptime_ms, before_lsn);
         if let Some(CommitId {
             row, fingerprint, ..
         }) = &commit.id
@@ -471,7 +481,7 @@ impl Sequencer {
     ) -> Result<Lsn, Error> {
         let table = self.catalog.find_table(table)?.id;
         let expiry_lsn = match bound {
-            ExpiryBound::Age(age) => self.commit_times.find_expiry_lsn(&header, age),
+            ExpiryBound::Age(age) => self.commit_times.find_expiry_lsn(self.uptime_ms, age),
             ExpiryBound::BeforeLsn(lsn) => lsn,
         };
         let next_lsn = self.builder.get_last().lsn + 1;

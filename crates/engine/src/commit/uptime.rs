@@ -1,8 +1,8 @@
-//! The uptime that commits carry, and by which their ids expire.
+//! The uptime that commits carry, and by which rows age and ids expire.
 //!
-//! An id must outlast every period in which its client cannot learn the outcome. This clock stops
-//! while commits are stalled, as by a lost quorum or a hung disk. Replay discounts the long gaps
-//! between commits, which cover a paused process or a partition from the clients.
+//! An id must outlast every period in which its client cannot learn the outcome, so replay discounts
+//! the long gaps between commits. Those cover a paused process or a partition from the clients. A stall,
+//! as by a lost quorum or a hung disk, becomes such a gap because the sequencer waits for its end.
 
 use std::time::Duration;
 
@@ -11,9 +11,9 @@ use waybill_wal::Lsn;
 use crate::replay::CommitIdExpiry;
 
 pub(super) struct UptimeClock {
-    uptime: Duration,
-    last_step_time: Duration,
-    /// The clock stops once `probe_lsn` has been unapplied for this long.
+    initial_uptime: Duration,
+    start_time: Duration,
+    /// Commits are stalled once `probe_lsn` has been unapplied for this long.
     stall_timeout: Duration,
     /// A recent commit, and the time at which it was sequenced.
     probe_lsn: Lsn,
@@ -24,24 +24,30 @@ impl UptimeClock {
     /// Continues from `uptime`, the value in the last commit.
     pub fn new(uptime: Duration, retention: Duration, now: Duration) -> Self {
         Self {
-            uptime,
-            last_step_time: now,
+            initial_uptime: uptime,
+            start_time: now,
             stall_timeout: retention / CommitIdExpiry::SAMPLE_COUNT as u32,
             probe_lsn: 0,
             probe_time: now,
         }
     }
 
+    /// Returns whether no commit may be sequenced at `next_lsn` until `applied_lsn` advances.
+    pub fn is_stalled(&self, now: Duration, applied_lsn: Lsn, next_lsn: Lsn) -> bool {
+        self.is_probe_pending(applied_lsn, next_lsn) && now - self.probe_time > self.stall_timeout
+    }
+
     /// Returns the uptime in milliseconds for the commits of a step whose first frame is `next_lsn`.
     pub fn advance_uptime(&mut self, now: Duration, applied_lsn: Lsn, next_lsn: Lsn) -> u64 {
-        // The probe equals `next_lsn` if no step has logged a frame since it was set.
-        if applied_lsn >= self.probe_lsn || self.probe_lsn == next_lsn {
+        if !self.is_probe_pending(applied_lsn, next_lsn) {
             self.probe_lsn = next_lsn;
             self.probe_time = now;
         }
-        let end_time = now.min(self.probe_time + self.stall_timeout);
-        self.uptime += end_time.saturating_sub(self.last_step_time);
-        self.last_step_time = now;
-        self.uptime.as_millis() as u64
+        (self.initial_uptime + (now - self.start_time)).as_millis() as u64
+    }
+
+    fn is_probe_pending(&self, applied_lsn: Lsn, next_lsn: Lsn) -> bool {
+        // The probe equals `next_lsn` if no step has logged a frame since it was set.
+        applied_lsn < self.probe_lsn && self.probe_lsn != next_lsn
     }
 }

@@ -13,13 +13,13 @@ use waybill_vfs::StorageError;
 use waybill_wal::{FRAME_HEADER_BYTES, FrameBatch, Lsn, MAX_PAYLOAD_BYTES};
 
 use super::publish::ReplayedStep;
-use crate::replay::Replayer;
+use crate::replay::{ReplayProgress, Replayer};
 use crate::{Database, DiskLevel, Stage, StepResult, View};
 
 /// The frames of one step. A backlog is published, and its replies are released, in parts of this size.
 const APPLY_STEP_BYTES: usize = 256 << 10;
 const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
-/// Bounds the memtable memory that the store's pressure does not reflect yet.
+/// Bounds how far replay runs ahead of the witness.
 const MAX_UNPUBLISHED_STEP_COUNT: usize = 16;
 
 /// The state of the apply stage.
@@ -37,18 +37,19 @@ impl Applier {
         }
     }
 
-    /// Ends the step that has replayed `batches`.
-    fn finish_step(&mut self, batches: &[FrameBatch], begins_checkpoint: bool) -> ReplayedStep {
+    /// Ends the step that has made `progress`.
+    fn finish_step(&mut self, progress: &ReplayProgress, begins_checkpoint: bool) -> ReplayedStep {
         let state = self.replayer.get_state();
         let (last_lsn, commit_id_expiry_lsn) = (state.position.lsn, state.commit_ids.expiry_lsn);
         let requests = &mut self.view_requests;
-        let skips_request = batches.last().is_some_and(FrameBatch::is_empty);
+        let skips_request = progress.applied.last().is_some_and(FrameBatch::is_empty);
         let reached_count = requests.partition_point(|request| request.0 <= last_lsn);
         let reached_requests = requests.drain(..reached_count.max(skips_request.into()));
         ReplayedStep {
             last_lsn,
             commit_id_expiry_lsn,
-            frame_bytes: batches.iter().map(|batch| batch.get_length() as u64).sum(),
+            frame_bytes: progress.get_frame_bytes(),
+            memory_bytes: progress.memory_bytes,
             view_senders: reached_requests.map(|request| request.1).collect(),
             publication: if begins_checkpoint {
                 self.replayer.prepare_checkpoint()
@@ -92,8 +93,12 @@ impl Database {
         let batches =
             self.take_committed_frames(applier.replayer.get_state().position.lsn, stop_lsn);
         let replayer = &mut applier.replayer;
-        replayer.apply_batches(&batches)?;
-        let mut result = StepResult::from_input(!batches.is_empty());
+        let budget_bytes = self.options.get_memory_plan().get_replay_step_bytes();
+        let mut progress = replayer.apply_batches(batches, budget_bytes)?;
+        for batch in (progress.remaining.drain(..).rev()).filter(|batch| !batch.is_empty()) {
+            pipeline.committed.lock().push_front(batch);
+        }
+        let mut result = StepResult::from_input(!progress.applied.is_empty());
         result.has_worked |= replayer.coalesce_tombstones();
         let begins_checkpoint = pipeline.is_checkpoint_requested.swap(false, SeqCst)
             || (result.has_worked
@@ -106,7 +111,7 @@ impl Database {
             result = result.with_wake_up(Stage::Import);
         }
         result = self.add_staging_wake_ups(result);
-        let step = applier.finish_step(&batches, begins_checkpoint);
+        let step = applier.finish_step(&progress, begins_checkpoint);
         pipeline.replayed.lock().push_back(step);
         Ok(result.with_wake_up(Stage::Publish))
     }
@@ -117,6 +122,14 @@ impl Database {
         // primary then logs little else.
         let is_applying_remedy = || self.is_primary() && self.get_disk_level() > DiskLevel::Normal;
         self.store.get_pressure() >= 1.0 && !is_applying_remedy()
+    }
+
+    /// Returns whether the unpublished steps leave room for another one.
+    fn has_unpublished_capacity(&self) -> bool {
+        let steps = self.pipeline.replayed.lock();
+        let memory_bytes: u64 = steps.iter().map(|step| step.memory_bytes).sum();
+        steps.len() < MAX_UNPUBLISHED_STEP_COUNT
+            && memory_bytes <= self.options.get_memory_plan().get_unpublished_bytes()
     }
 
     /// Must follow each change of the store's pressure, the disk level or the role.
@@ -137,7 +150,7 @@ impl Database {
             return batches;
         }
         pipeline.is_apply_stalled.store(false, SeqCst);
-        if pipeline.replayed.lock().len() >= MAX_UNPUBLISHED_STEP_COUNT {
+        if !self.has_unpublished_capacity() {
             return batches;
         }
         let mut queue = pipeline.committed.lock();

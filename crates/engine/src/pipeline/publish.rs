@@ -17,6 +17,8 @@ pub(super) struct ReplayedStep {
     pub last_lsn: Lsn,
     /// The length of the step's frames.
     pub frame_bytes: u64,
+    /// The memory that the store has gained in the step.
+    pub memory_bytes: u64,
     pub commit_id_expiry_lsn: Lsn,
     /// Callers that wait for the view of this step.
     pub view_senders: Vec<oneshot::Sender<Arc<View>>>,

@@ -58,16 +58,21 @@ impl Database {
         };
         // Set before the progress of the apply stage is read, so that no wake-up is lost.
         pipeline.is_sequencer_waiting.store(true, SeqCst);
-        if !self.has_pipeline_capacity() || pipeline.is_paused.load(SeqCst) {
+        let (now, applied_lsn) = (self.clock.get_monotonic_time(), self.get_applied_lsn());
+        if !self.has_pipeline_capacity()
+            || pipeline.is_paused.load(SeqCst)
+            || sequencer.is_blocked(now, applied_lsn)
+        {
+            sequencer.suspend_import_timeouts(now);
             return StepResult::default();
         }
         let (mut submissions, mut has_backlog) = pipeline.take_submissions();
         let mut result = StepResult::from_input(!submissions.is_empty());
         let was_empty = pipeline.get_unapplied_bytes() == 0;
         let input = SequencerInput {
-            now: self.clock.get_monotonic_time(),
+            now,
             unix_time: self.clock.get_unix_time(),
-            applied_lsn: self.get_applied_lsn(),
+            applied_lsn,
             commit_id_expiry_lsn: self.commit_ids.get_expiry_lsn(),
             disk_refusal: self.get_disk_refusal(),
             import_stager: &pipeline.import_stager,

@@ -1,14 +1,12 @@
 //! Translates an age into an LSN, for `TABLE.EXPIRE`. Rows store a version, but no time.
 //!
-//! Time is the uptime of the primaries, which no step of a wall clock changes, plus the wall time
-//! that has passed between one primary's last commit and the start of the next primary.
+//! Time is the uptime in the commit frames, which primaries measure on a monotonic clock. No wall
+//! clock has a part in it, because one that is wrong would delete young rows.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_wal::Lsn;
-
-use crate::format::payload::CommitHeader;
 
 /// The commits of one interval share a sample.
 const SAMPLE_INTERVAL_MS: u64 = 100;
@@ -24,29 +22,48 @@ struct Sample {
 
 /// The times of a sample of all commits, which is denser for the recent ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredCommitTimes", into = "StoredCommitTimes")]
 pub struct CommitTimes {
     /// Oldest first. The last one is that of the last commit.
     samples: Vec<Sample>,
-    /// The time that the uptime does not include.
+}
+
+/// The form of [`CommitTimes`] in a checkpoint.
+#[derive(Default, Serialize, Deserialize)]
+struct StoredCommitTimes {
+    samples: Vec<Sample>,
+    /// The wall time between primaries that the last sample includes. Always written as 0.
     downtime_ms: u64,
-    /// The wall time minus the uptime, at the last commit.
-    wall_clock_offset_ms: Option<i64>,
-    /// Whether an epoch has begun since the last commit.
-    is_new_epoch: bool,
+    reserved: (Option<i64>, bool),
+}
+
+impl From<StoredCommitTimes> for CommitTimes {
+    /// Removes the downtime. The part of it in an older sample is unknown, and only makes rows younger.
+    fn from(stored: StoredCommitTimes) -> Self {
+        let mut samples = stored.samples;
+        let last_time_ms = samples.last().map_or(0, |last| last.time_ms);
+        let uptime_ms = last_time_ms.saturating_sub(stored.downtime_ms);
+        for sample in &mut samples {
+            sample.time_ms = sample.time_ms.min(uptime_ms);
+        }
+        Self { samples }
+    }
+}
+
+impl From<CommitTimes> for StoredCommitTimes {
+    fn from(times: CommitTimes) -> Self {
+        Self {
+            samples: times.samples,
+            ..Self::default()
+        }
+    }
 }
 
 impl CommitTimes {
-    pub(crate) fn begin_epoch(&mut self) {
-        self.is_new_epoch = true;
-    }
-
-    /// Records a commit, after which no uncommitted row has a version below `before_lsn`.
+    /// Records a commit with the uptime `time_ms`, after which no uncommitted row has a version below
+    /// `before_lsn`.
     #[inline]
-    pub(crate) fn record_commit(&mut self, header: &CommitHeader<'_>, before_lsn: Lsn) {
-        self.downtime_ms = self.get_downtime_ms(header);
-        self.wall_clock_offset_ms = Some(get_wall_clock_offset_ms(header));
-        self.is_new_epoch = false;
-        let time_ms = header.uptime_ms.saturating_add(self.downtime_ms);
+    pub(crate) fn record_commit(&mut self, time_ms: u64, before_lsn: Lsn) {
         let sample = Sample {
             time_ms,
             before_lsn,
@@ -59,23 +76,13 @@ impl CommitTimes {
         }
     }
 
-    /// Returns an LSN below which all versions are at least `age` old at the commit with `header`.
-    pub(crate) fn find_expiry_lsn(&self, header: &CommitHeader<'_>, age: Duration) -> Lsn {
-        let now_ms = header.uptime_ms + self.get_downtime_ms(header);
+    /// Returns an LSN below which all versions are at least `age` old at the uptime `now_ms`.
+    pub(crate) fn find_expiry_lsn(&self, now_ms: u64, age: Duration) -> Lsn {
         let old_count = self.samples.partition_point(|sample| {
             Duration::from_millis(now_ms.saturating_sub(sample.time_ms)) >= age
         });
         let last_old_sample = self.samples[..old_count].last();
         last_old_sample.map_or(0, |sample| sample.before_lsn)
-    }
-
-    #[inline]
-    fn get_downtime_ms(&self, header: &CommitHeader<'_>) -> u64 {
-        let previous_offset_ms = self.wall_clock_offset_ms.filter(|_| self.is_new_epoch);
-        let gap_ms = previous_offset_ms.map_or(0, |previous_ms| {
-            get_wall_clock_offset_ms(header).saturating_sub(previous_ms)
-        });
-        self.downtime_ms.saturating_add_signed(gap_ms.max(0))
     }
 
     #[cold]
@@ -94,22 +101,9 @@ impl CommitTimes {
     }
 }
 
-#[inline]
-fn get_wall_clock_offset_ms(header: &CommitHeader<'_>) -> i64 {
-    ((header.unix_time_us / 1000) as i64).saturating_sub_unsigned(header.uptime_ms)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn create_header(uptime_ms: u64, unix_time_ms: u64) -> CommitHeader<'static> {
-        CommitHeader {
-            uptime_ms,
-            unix_time_us: unix_time_ms * 1000,
-            ..CommitHeader::default()
-        }
-    }
 
     #[test]
     fn expiry_is_never_early_and_late_by_at_most_the_precision() {
@@ -117,12 +111,11 @@ mod tests {
         let is_commit = |time_ms: &u64| time_ms.is_multiple_of(7) && time_ms / 60_000 % 3 != 1;
         let (mut times, now_ms) = (CommitTimes::default(), 2_000_000);
         for time_ms in (0..now_ms).filter(is_commit) {
-            times.record_commit(&create_header(time_ms, time_ms), time_ms + 1);
+            times.record_commit(time_ms, time_ms + 1);
         }
         assert!(times.samples.len() < 400, "{}", times.samples.len());
         for age_ms in (0..now_ms + 10_000).step_by(997) {
-            let header = create_header(now_ms, now_ms);
-            let expiry_lsn = times.find_expiry_lsn(&header, Duration::from_millis(age_ms));
+            let expiry_lsn = times.find_expiry_lsn(now_ms, Duration::from_millis(age_ms));
             assert!(expiry_lsn == 0 || now_ms - (expiry_lsn - 1) >= age_ms);
             let oldest_kept_ms = (expiry_lsn..now_ms).find(is_commit).unwrap_or(now_ms);
             let max_age_ms = age_ms + age_ms / AGE_PRECISION_DIVISOR + SAMPLE_INTERVAL_MS;
@@ -131,20 +124,13 @@ mod tests {
     }
 
     #[test]
-    fn wall_time_counts_only_between_epochs_and_only_forwards() {
-        let mut times = CommitTimes::default();
-        let find_lsn = |times: &CommitTimes, uptime_ms: u64, unix_time_ms: u64| {
-            let header = create_header(uptime_ms, unix_time_ms);
-            times.find_expiry_lsn(&header, Duration::from_secs(10))
-        };
-        times.record_commit(&create_header(1000, 500_000), 5);
-        assert_eq!(find_lsn(&times, 2000, 900_000), 0);
-        times.begin_epoch();
-        assert_eq!(find_lsn(&times, 2000, 509_999), 0);
-        assert_eq!(find_lsn(&times, 2000, 510_000), 5);
-        assert_eq!(find_lsn(&times, 11_000, 0), 5);
-        times.record_commit(&create_header(2000, 509_000), 8);
-        assert_eq!(find_lsn(&times, 2999, 900_000), 0);
-        assert_eq!(find_lsn(&times, 3000, 0), 5);
+    fn downtime_in_a_checkpoint_makes_no_row_older() {
+        // Commits at the uptimes 1 s, 2 s and 5 s, with 100 s of downtime after the first.
+        let samples: Vec<(u64, Lsn)> = vec![(1000, 5), (102_000, 8), (105_000, 9)];
+        let bytes = postcard::to_stdvec(&(samples, 100_000u64, Some(7i64), true, 42u8)).unwrap();
+        let (times, rest): (CommitTimes, _) = postcard::take_from_bytes(&bytes).unwrap();
+        assert_eq!(rest, [42]);
+        let find_lsn = |now_ms| times.find_expiry_lsn(now_ms, Duration::from_secs(10));
+        assert_eq!([10_999, 11_000, 11_999, 15_000].map(find_lsn), [0, 5, 5, 9]);
     }
 }

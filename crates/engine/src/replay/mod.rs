@@ -4,7 +4,8 @@
 //! - Frames are accepted only at the next position: never after a gap and never twice.
 //! - A transaction takes effect once, at the LSN of its commit frame.
 //! - An open import never delays another transaction.
-//! - Readers see the effects of a batch only after all of it is applied and published.
+//! - Readers see the effects of a step only after all of it is applied and published.
+//! - A step ends by the memory that it allocates, because a short patch can copy a long row.
 
 mod chain;
 mod commit_times;
@@ -40,14 +41,47 @@ const TYPICAL_RECORD_BYTES: usize = 48;
 #[derive(Default)]
 struct PendingRows<'a> {
     rows: Vec<RowWrite<'a>>,
+    max_value_bytes: u64,
+    /// An upper bound of the rows that the store copies to fold the operands among `rows`.
+    max_copy_bytes: u64,
 }
 
-impl PendingRows<'_> {
+impl<'a> PendingRows<'a> {
+    #[inline]
+    fn add_row(&mut self, row: RowWrite<'a>, writer: &StoreWriter<Catalog>) {
+        self.max_value_bytes = self.max_value_bytes.max(row.value.get_length() as u64);
+        if row.value.is_operand() {
+            self.max_copy_bytes +=
+                (writer.get_max_value_bytes(row.table)).max(self.max_value_bytes);
+        }
+        self.rows.push(row);
+    }
+
     fn write_to(&mut self, writer: &mut StoreWriter<Catalog>) {
         if !self.rows.is_empty() {
             writer.write_rows(&self.rows);
             self.rows.clear();
+            (self.max_value_bytes, self.max_copy_bytes) = (0, 0);
         }
+    }
+}
+
+/// The result of [`Replayer::apply_batches`].
+pub struct ReplayProgress {
+    pub applied: Vec<FrameBatch>,
+    /// The frames that the next step must begin with.
+    pub remaining: Vec<FrameBatch>,
+    /// The memory that the store has gained.
+    pub memory_bytes: u64,
+}
+
+impl ReplayProgress {
+    /// Returns the length of the applied frames.
+    pub fn get_frame_bytes(&self) -> u64 {
+        self.applied
+            .iter()
+            .map(|batch| batch.get_length() as u64)
+            .sum()
     }
 }
 
@@ -99,19 +133,46 @@ impl Replayer {
         &self.stager
     }
 
-    /// Applies `batches` invisibly. After an error, the replayer must not be used.
-    pub fn apply_batches(&mut self, batches: &[FrameBatch]) -> Result<(), StorageError> {
+    /// Applies frames of `batches` invisibly, until they have taken `budget_bytes` of memory. After an
+    /// error, the replayer must not be used.
+    pub fn apply_batches(
+        &mut self,
+        batches: Vec<FrameBatch>,
+        budget_bytes: u64,
+    ) -> Result<ReplayProgress, StorageError> {
         let length: usize = batches.iter().map(FrameBatch::get_length).sum();
         let mut pending = PendingRows {
             rows: Vec::with_capacity(length / TYPICAL_RECORD_BYTES),
+            ..PendingRows::default()
         };
-        batches
-            .iter()
-            .try_for_each(|batch| self.apply_batch(batch, &mut pending))?;
+        let initial_bytes = self.writer.get_unsealed_bytes();
+        let limit_bytes = initial_bytes + budget_bytes;
+        let mut complete_count = 0;
+        while let Some(batch) = batches.get(complete_count)
+            && self.apply_batch(batch, &mut pending, limit_bytes)?
+        {
+            complete_count += 1;
+        }
         pending.write_to(&mut self.writer);
         self.id_writer
             .write_to(&mut self.writer, self.state.commit_lsn);
-        Ok(())
+        let mut applied = batches;
+        let mut remaining = applied.split_off(complete_count);
+        if let Some(batch) = remaining.first_mut() {
+            let prefix;
+            (prefix, *batch) = batch.split_after(self.position.lsn);
+            applied.extend(Some(prefix).filter(|prefix| !prefix.is_empty()));
+        }
+        let progress = ReplayProgress {
+            applied,
+            remaining,
+            memory_bytes: self
+                .writer
+                .get_unsealed_bytes()
+                .saturating_sub(initial_bytes),
+        };
+        self.bytes_since_checkpoint += progress.get_frame_bytes();
+        Ok(progress)
     }
 
     /// Returns the state at the last applied commit.
@@ -120,17 +181,25 @@ impl Replayer {
             .prepare_publication(self.state.commit_lsn, &self.state.catalog)
     }
 
+    /// Returns `false` if it has stopped before a frame, because the unsealed writes exceed `limit_bytes`.
     fn apply_batch<'a>(
         &mut self,
         batch: &'a FrameBatch,
         pending: &mut PendingRows<'a>,
-    ) -> Result<(), StorageError> {
+        limit_bytes: u64,
+    ) -> Result<bool, StorageError> {
         assert_eq!(
             batch.get_previous(),
             self.position,
             "the batch must continue the replayed log"
         );
         for frame in batch.iter() {
+            if self.writer.get_unsealed_bytes() + pending.max_copy_bytes > limit_bytes {
+                pending.write_to(&mut self.writer);
+                if self.writer.get_unsealed_bytes() > limit_bytes {
+                    return Ok(false);
+                }
+            }
             if frame.lsn > self.state.position.lsn {
                 self.apply_frame(&frame, pending)
                     .map(|()| self.state.position = frame.get_position())
@@ -143,8 +212,7 @@ impl Replayer {
             })?;
             self.position = frame.get_position();
         }
-        self.bytes_since_checkpoint += batch.as_bytes().len() as u64;
-        Ok(())
+        Ok(true)
     }
 
     /// Returns whether memory use or the log since the last checkpoint calls for another one.
@@ -242,7 +310,6 @@ impl Replayer {
     fn apply_epoch(&mut self, lsn: Lsn, header: &EpochHeader) {
         let epoch = Epoch::new(header, lsn, self.position.lsn);
         self.state.epochs.push(epoch);
-        self.state.commit_times.begin_epoch();
         self.state.commit_ids.retention_ms = header.commit_id_retention_ms;
         self.large_commit = None;
         for import_id in std::mem::take(&mut self.imports).into_keys() {
@@ -308,7 +375,7 @@ impl Replayer {
         }
         self.state.commit_ids.record_commit(header.uptime_ms, lsn);
         let oldest_import = self.imports.keys().next().copied();
-        (self.state.commit_times).record_commit(header, oldest_import.unwrap_or(lsn + 1));
+        (self.state.commit_times).record_commit(header.uptime_ms, oldest_import.unwrap_or(lsn + 1));
         self.state.commit_lsn = lsn;
         Ok(())
     }
@@ -343,13 +410,16 @@ impl Replayer {
                     "table {table} does not exist"
                 )));
             }
-            Record::Row { table, key, value } => pending.rows.push(RowWrite {
-                table,
-                key,
-                value,
-                version,
-                commit_lsn,
-            }),
+            Record::Row { table, key, value } => {
+                let row = RowWrite {
+                    table,
+                    key,
+                    value,
+                    version,
+                    commit_lsn,
+                };
+                pending.add_row(row, &self.writer);
+            }
             Record::DeleteRange {
                 table,
                 from,

@@ -16,6 +16,7 @@ fn age_is_that_of_the_last_write_also_after_a_restart() {
             primary.take_checkpoint();
         }
         primary.clock.advance(50);
+        primary.commit("COMMIT - DELETE t c");
         let primary = primary.restart_after_power_loss();
         primary.commit("TABLE.EXPIRE - t AGE 151s");
         assert_eq!(primary.list_rows().len(), 2);
@@ -28,6 +29,37 @@ fn age_is_that_of_the_last_write_also_after_a_restart() {
         primary.commit("TABLE.EXPIRE second t AGE 150s");
         assert!(primary.list_rows().is_empty());
     }
+}
+
+#[test]
+fn wall_time_between_primaries_makes_no_row_older() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    // To the next process, this is a step of the wall clock.
+    primary.clock.advance(7200);
+    let primary = primary.restart_after_power_loss();
+    primary.commit("TABLE.EXPIRE - t AGE 1h");
+    assert_eq!(primary.list_rows(), ["a=1"]);
+    primary.clock.advance(3600);
+    primary.commit("TABLE.EXPIRE - t AGE 1h");
+    assert!(primary.list_rows().is_empty());
+}
+
+#[test]
+fn stall_ages_rows_but_not_commit_ids() {
+    let primary = Primary::create();
+    let lsn = primary.commit("COMMIT first PUT t old 1 n 1");
+    for _ in 0..720 {
+        primary.clock.advance(5);
+        drop(primary.submit("COMMIT - INCR t young n 1"));
+        primary.run_stages(&[Stage::Sequence]);
+    }
+    primary.run_until_idle();
+    primary.commit("TABLE.EXPIRE - t AGE 1h");
+    assert_eq!(primary.list_rows(), ["young=720"]);
+    primary.commit("TABLE.EXPIRE - t AGE 1s");
+    assert_eq!(primary.commit("COMMIT first PUT t old 1 n 1"), lsn);
+    assert_eq!(primary.list_rows(), ["young=720"]);
 }
 
 #[test]

@@ -154,3 +154,30 @@ fn import_is_aborted_for_each_documented_cause() {
         assert!(primary.commit("IMPORT.BEGIN") > import_id);
     }
 }
+
+#[test]
+fn stall_does_not_abort_an_import_whose_client_waits_for_a_reply() {
+    for (request, delay_s) in [("PART", 0), ("PART", 20), ("COMMIT", 20)] {
+        let primary = Primary::create();
+        let import_id = primary.stage_import("PUT t a 1 n 1");
+        let stall_commits = |duration_s: u64| {
+            for _ in 0..duration_s {
+                primary.run_stages(&[Stage::Sequence]);
+                primary.clock.advance(1);
+            }
+        };
+        drop(primary.submit("COMMIT - DELETE t z"));
+        stall_commits(delay_s);
+        let mut pending = primary.submit(&match request {
+            "PART" => format!("IMPORT.PART {import_id} 1 DELETE t b"),
+            _ => format!("COMMIT - IMPORT {import_id} 1"),
+        });
+        stall_commits(200);
+        primary.run_until_idle();
+        if request == "PART" {
+            assert_eq!(pending.poll_reply().unwrap(), "OK");
+            primary.commit(&format!("COMMIT - IMPORT {import_id} 2"));
+        }
+        assert_eq!(primary.list_rows(), ["a=1"]);
+    }
+}

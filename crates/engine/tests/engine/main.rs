@@ -9,6 +9,7 @@ mod harness;
 mod imports;
 mod large_rows;
 mod log_retention;
+mod memory;
 mod operations;
 mod patches;
 mod reconciliation;

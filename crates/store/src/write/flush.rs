@@ -1,12 +1,13 @@
 //! Turns sealed memtables into runs, and makes checkpoints durable.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use waybill_entry::MergeOperator;
-use waybill_memtable::{Memtable, MemtableWriter};
+use waybill_memtable::{Entry, Memtable, MemtableWriter};
 use waybill_sstable::KeyPrefix;
 
 use crate::key::KeyRange;
@@ -16,7 +17,7 @@ use crate::range_tombstones::RangeTombstones;
 use crate::read::iterator_options::IteratorOptions;
 use crate::read::merging_iterator::MergingIterator;
 use crate::run::builder::RunBuilder;
-use crate::{ReadError, Result, Store, TableId};
+use crate::{ReadError, Result, SequenceNumber, Store, TableId};
 
 /// A memtable that still accepts writes, with the slot through which it is read.
 pub(crate) struct OpenMemtable {
@@ -27,6 +28,16 @@ pub(crate) struct OpenMemtable {
 impl OpenMemtable {
     pub fn get_memory_bytes(&self) -> u64 {
         self.writer.get_memtable().get_memory_bytes()
+    }
+
+    #[inline]
+    pub fn get_max_value_bytes(&self) -> u64 {
+        self.writer.get_memtable().get_max_value_bytes()
+    }
+
+    /// Returns the newest entry of each key.
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        (self.writer.get_memtable()).scan(Bound::Unbounded, false, SequenceNumber::MAX)
     }
 }
 
@@ -49,7 +60,7 @@ pub(crate) struct QueuedBytes {
 /// Tracks each memtable from its creation until its memory is freed.
 #[derive(Default)]
 pub(crate) struct FlushQueue {
-    /// One reference to every memtable, so that a background step always drops the last one.
+    /// One reference to every memtable, so that no reader drops the last one.
     memtables: Mutex<Vec<Arc<Memtable>>>,
     /// Oldest first. A slot that is being flushed is not here.
     sealed_slots: Mutex<VecDeque<SealedSlot>>,
@@ -76,6 +87,21 @@ impl FlushQueue {
             layer: Mutex::new(Layer::Memory(memtable.clone(), RangeTombstones::default())),
         });
         OpenMemtable { writer, slot }
+    }
+
+    /// Frees all but the newest entry of each key. No view may have the slot of `memtable`.
+    pub fn rebuild_memtable(
+        &self,
+        memtable: &mut OpenMemtable,
+        operator: &'static dyn MergeOperator,
+    ) {
+        let mut writer = MemtableWriter::new(operator);
+        writer.insert_batch(&Vec::from_iter(memtable.iter_entries()));
+        let copy = writer.get_memtable();
+        self.memtables.lock().push(copy.clone());
+        *memtable.slot.layer.lock() = Layer::Memory(copy.clone(), RangeTombstones::default());
+        memtable.writer = writer;
+        self.free_unused_memtables();
     }
 
     /// Queues `memtable` for a flush, which keeps only the newest entry of each key. So either the

@@ -177,6 +177,22 @@ impl<S> StoreWriter<S> {
             .is_checkpoint_due(self.store.get_checkpoint_bytes())
     }
 
+    /// Returns the memory of the writes since the last checkpoint began, unpublished ones included.
+    #[inline]
+    pub fn get_unsealed_bytes(&self) -> u64 {
+        self.backlog.memory_bytes
+    }
+
+    /// Returns the length of the longest written row of table `id` that the write of an operand can copy.
+    #[inline]
+    pub fn get_max_value_bytes(&self, id: TableId) -> u64 {
+        let layer = self
+            .tables
+            .get(&id)
+            .and_then(|table| table.active_layer.as_ref());
+        layer.map_or(0, |layer| layer.memtable.get_max_value_bytes())
+    }
+
     fn assign_sequence_number(&mut self, commit_lsn: u64) -> SequenceNumber {
         if self.sequence_lsn.replace(commit_lsn) != Some(commit_lsn) {
             self.sequence = self.sequence.next();

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::ops::Bound;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -22,6 +21,9 @@ use crate::{KeyPrefix, SequenceNumber, Store, TableId};
 
 /// Such a memtable is always copied, which costs less than the file that it would become.
 const SMALL_MEMTABLE_BYTES: u64 = 4096;
+/// The insert of an operand copies its row. A batch that may copy more than this is staged key by
+/// key, with one copy and one check of the budget for each.
+const MAX_BATCH_COPY_BYTES: u64 = 4 << 20;
 
 /// The memtable of each table that a staging currently fills. [`StagingBudget`] also refers to these.
 type StagedMemtables = Mutex<BTreeMap<TableId, OpenMemtable>>;
@@ -41,6 +43,14 @@ impl Staging {
     /// Returns a reader of the rows that are staged now or later. It stays valid after the commit.
     pub fn get_view(&self) -> StagedView {
         self.view.clone()
+    }
+
+    /// Returns the length of the longest value in `entries` and in the open memtable of table `id`.
+    fn get_max_value_bytes(&self, id: TableId, entries: &[Entry<'_>]) -> u64 {
+        let staged_bytes =
+            (self.memtables.lock().get(&id)).map_or(0, OpenMemtable::get_max_value_bytes);
+        let lengths = entries.iter().map(|entry| entry.value.get_length() as u64);
+        lengths.fold(staged_bytes, u64::max)
     }
 }
 
@@ -162,28 +172,63 @@ impl<S> Store<S> {
     /// Adds `rows` to `staging`. The last write of a key wins. Ignores `commit_lsn`, and the rows of
     /// tables that do not exist. Returns whether [`Store::run_flush`] has got new work.
     pub fn stage_rows(&self, staging: &mut Staging, rows: &[RowWrite<'_>]) -> bool {
-        let mut added_bytes = 0;
-        for (id, entries) in group_by_table(rows, |_| SequenceNumber::ZERO) {
+        let mut has_sealed = false;
+        for (id, mut entries) in group_by_table(rows, |_| SequenceNumber::ZERO) {
             let Some(key_prefix) = self.stagings.key_prefixes.lock().get(&id).copied() else {
                 continue;
             };
-            if entries.iter().any(|entry| entry.value.is_operand()) {
-                staging.tables_with_operands.insert(id);
-            }
             let filter = staging.key_filters.entry(id).or_default();
             (self.row_cache).record_staged_entries(filter, id, key_prefix, &entries);
-            let mut memtables = staging.memtables.lock();
-            let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
-            let memtable = memtables.entry(id).or_insert_with(|| {
-                let queue = &self.flush_queue;
-                let memtable =
-                    queue.create_memtable(id, key_prefix, Some(staging.origin), self.operator);
-                staging.view.add_slot(memtable.slot.clone());
-                memtable
-            });
-            memtable.writer.insert_batch(&entries);
-            added_bytes += memtable.get_memory_bytes().saturating_sub(initial_bytes);
+            let operands = entries.iter().filter(|entry| entry.value.is_operand());
+            let operand_count = operands.count() as u64;
+            if operand_count > 0 {
+                staging.tables_with_operands.insert(id);
+            }
+            if operand_count * staging.get_max_value_bytes(id, &entries) <= MAX_BATCH_COPY_BYTES {
+                has_sealed |= self.stage_entries(staging, id, key_prefix, &entries);
+                continue;
+            }
+            entries.sort_by_key(|entry| entry.key);
+            for key_entries in entries.chunk_by(|older, newer| older.key == newer.key) {
+                let (newest, older_entries) = key_entries.split_last().expect("a key has an entry");
+                let mut folded = FoldedEntry::new(newest.version, newest.value);
+                for older in older_entries.iter().rev() {
+                    folded.add_older(self.operator, older.version, older.value);
+                }
+                let entry = Entry {
+                    version: folded.get_version(),
+                    value: folded.get_value(),
+                    ..*newest
+                };
+                has_sealed |= self.stage_entries(staging, id, key_prefix, &[entry]);
+            }
         }
+        has_sealed
+    }
+
+    /// Inserts `entries` of table `id` and enforces the budget. Returns whether a memtable was sealed.
+    fn stage_entries(
+        &self,
+        staging: &Staging,
+        id: TableId,
+        key_prefix: KeyPrefix,
+        entries: &[Entry<'_>],
+    ) -> bool {
+        let (mut memtables, queue) = (staging.memtables.lock(), &self.flush_queue);
+        let initial_bytes = memtables.get(&id).map_or(0, OpenMemtable::get_memory_bytes);
+        let memtable = memtables.entry(id).or_insert_with(|| {
+            let memtable =
+                queue.create_memtable(id, key_prefix, Some(staging.origin), self.operator);
+            staging.view.add_slot(memtable.slot.clone());
+            memtable
+        });
+        memtable.writer.insert_batch(entries);
+        // Staging never waits for a flush, so its memory must stay proportional to its input.
+        if memtable.writer.get_memtable().get_folded_bytes() > memtable.get_memory_bytes() / 4 * 3 {
+            queue.rebuild_memtable(memtable, self.operator);
+        }
+        let added_bytes = memtable.get_memory_bytes().saturating_sub(initial_bytes);
+        drop(memtables);
         let mut budget = self.stagings.budget.lock();
         budget.max_staged_bytes += added_bytes;
         let memtables = budget.take_excess_memtables(self.options.staging_bytes);
@@ -240,9 +285,7 @@ impl<S> StoreWriter<S> {
     }
 
     fn copy_memtable(&mut self, source: &OpenMemtable, sequence: SequenceNumber) {
-        let memtable = source.writer.get_memtable();
-        let entries = memtable.scan(Bound::Unbounded, false, SequenceNumber::MAX);
-        let entries = entries.map(|entry| Entry {
+        let entries = source.iter_entries().map(|entry| Entry {
             sequence_number: sequence,
             ..entry
         });
