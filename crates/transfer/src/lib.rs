@@ -1,10 +1,11 @@
 //! Imports and exports tables as CSV or JSON Lines.
 //!
 //! Invariants:
-//! - An import is one transaction, and the same files are applied at most once for each run id.
+//! - An import is one transaction, and each file is applied at most once for each run id.
 //! - An export is one snapshot, and importing it reproduces every key and value.
 //! - Input with more than one plausible meaning is refused with its line and column.
 
+mod ambiguity;
 mod export;
 mod import;
 mod job;
@@ -18,6 +19,9 @@ pub use notation::{write_json_string, write_json_text};
 
 /// The file name that stands for standard input or standard output.
 const STANDARD_STREAM: &str = "-";
+
+/// The field in which an export writes the version of each row. An import ignores it.
+const VERSION_FIELD: &str = "waybill_version";
 
 /// The format of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

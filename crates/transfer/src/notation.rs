@@ -11,6 +11,10 @@ const HEX_PREFIX: &str = "\\x";
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// A spreadsheet prints a number of 12 or more digits with an exponent, and drops its last digits.
 const MIN_ROUNDED_EXPONENT: u16 = 11;
+const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
+/// A spreadsheet that does not split at the export's delimiter starts a cell after each of these,
+/// also inside the export's quotes.
+const CELL_SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
 
 pub fn is_total_label(text: &str) -> bool {
     let label = text.strip_suffix(':').unwrap_or(text);
@@ -36,6 +40,23 @@ pub fn is_rounded_number(text: &str) -> bool {
 pub fn is_invisible(character: char) -> bool {
     character.is_whitespace()
         || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
+}
+
+/// Makes `Scan Count`, `scanCount` and `scan_count` equal.
+pub fn normalize_name(name: &str) -> String {
+    get_significant_characters(name).collect()
+}
+
+/// Compares as [`normalize_name`] does, but stops at the first difference.
+pub fn is_same_name(first: &str, second: &str) -> bool {
+    get_significant_characters(first).eq(get_significant_characters(second))
+}
+
+fn get_significant_characters(name: &str) -> impl Iterator<Item = char> {
+    let is_significant = |character: &char| !is_invisible(*character) && !"_-".contains(*character);
+    name.chars()
+        .filter(is_significant)
+        .flat_map(char::to_lowercase)
 }
 
 /// Quotes the start of `text` for an error message.
@@ -158,7 +179,7 @@ pub fn parse_integer(text: &str) -> Result<i64> {
 
 /// Returns whether a spreadsheet, which may trim a cell first, would evaluate `text`.
 fn is_formula(text: &str) -> bool {
-    text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@'])
+    text.starts_with(['\t', '\r']) || text.trim_start().starts_with(FORMULA_PREFIXES)
 }
 
 fn needs_apostrophe(text: &str) -> bool {
@@ -166,13 +187,34 @@ fn needs_apostrophe(text: &str) -> bool {
     text.is_empty() || is_formula(text) || is_rounded_number(text)
 }
 
-/// Prepends an apostrophe to text that a spreadsheet would evaluate as a formula, to empty text,
-/// because an empty CSV cell is null, and to text that an import would refuse as rounded.
+/// Adds or removes the apostrophe of each formula that follows one of the [`CELL_SEPARATORS`].
+fn convert_inner_formulas(text: &str, is_escaping: bool) -> Cow<'_, str> {
+    if !has_byte(text.as_bytes(), |byte| (byte < b' ') | (byte == b';')) {
+        return text.into();
+    }
+    let mut parts = text.split_inclusive(CELL_SEPARATORS);
+    let mut output = parts.next().unwrap_or_default().to_owned();
+    for mut part in parts {
+        let is_padding = |character: char| character.is_whitespace() || character == '"';
+        let start = part.trim_start_matches('\'').trim_start_matches(is_padding);
+        match start.starts_with(FORMULA_PREFIXES) {
+            true if is_escaping => output.push('\''),
+            true => part = part.strip_prefix('\'').unwrap_or(part),
+            false => {}
+        }
+        output.push_str(part);
+    }
+    output.into()
+}
+
+/// Puts an apostrophe before text that a spreadsheet would evaluate as a formula, before empty text,
+/// because an empty CSV cell is null, and before text that an import would refuse as rounded.
 pub fn escape_cell(text: &str) -> Cow<'_, str> {
-    if needs_apostrophe(text) {
+    let text = convert_inner_formulas(text, true);
+    if needs_apostrophe(&text) {
         return format!("'{text}").into();
     }
-    text.into()
+    text
 }
 
 /// Returns whether an export quotes `cell`. A spreadsheet may split a line at commas, semicolons
@@ -192,9 +234,11 @@ pub fn needs_quotes(cell: &str, delimiter: u8) -> bool {
 }
 
 /// Reverses [`escape_cell`]. Other leading apostrophes are data, as in `'s-Hertogenbosch`.
-pub fn unescape_cell(cell: &str) -> &str {
-    let text = cell.strip_prefix('\'');
-    text.filter(|text| needs_apostrophe(text)).unwrap_or(cell)
+pub fn unescape_cell(cell: &str) -> Cow<'_, str> {
+    let text = cell
+        .strip_prefix('\'')
+        .filter(|text| needs_apostrophe(text));
+    convert_inner_formulas(text.unwrap_or(cell), false)
 }
 
 #[cfg(test)]
@@ -205,10 +249,13 @@ mod tests {
 
     proptest! {
         #[test]
-        fn cell_round_trips_and_is_never_empty_or_a_formula(text in "['=+@\t\r a-]{0,4}") {
+        fn cell_round_trips_and_is_never_empty_or_a_formula(text in "['=+@\t\r\n;\" a-]{0,6}") {
             let cell = escape_cell(&text);
             prop_assert!(!cell.is_empty() && !is_formula(&cell));
-            prop_assert_eq!(unescape_cell(&cell), &text);
+            for part in cell.split([';', '\t', '\r', '\n']).skip(1) {
+                prop_assert!(!is_formula(part.trim_start_matches('"')));
+            }
+            prop_assert_eq!(&*unescape_cell(&cell), &text);
         }
 
         #[test]

@@ -1,7 +1,8 @@
 //! The output of an export as chunks of lines, which are compressed independently and joined in order.
 //!
 //! The terminator of a chunk's last line is written only with the next chunk, or by
-//! [`ChunkWriter::finish`]. An import therefore refuses what a failed export leaves in a pipe.
+//! [`ChunkWriter::finish`]. Each earlier write to a pipe is atomic and ends inside a line. An import
+//! therefore refuses what a failed or killed export leaves there.
 
 use std::io::{self, Write};
 
@@ -13,12 +14,16 @@ const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const FINAL_BLOCK: [u8; 2] = [3, 0];
 /// Exceeds the marker that a flush writes.
 const MIN_OUTPUT_BYTES: usize = 64;
+/// `PIPE_BUF`: a pipe takes a write of this length whole or not at all.
+const ATOMIC_WRITE_BYTES: usize = 4096;
 
 /// How lines become the bytes of a file.
 #[derive(Clone, Copy)]
 pub struct ChunkEncoder {
     pub terminator: &'static [u8],
     pub is_gzip: bool,
+    /// Whether a reader gets the output before it is complete.
+    pub is_stream: bool,
 }
 
 pub struct Chunk {
@@ -84,6 +89,15 @@ impl<W: Write> ChunkWriter<W> {
     }
 
     pub fn write_chunk(&mut self, chunk: &Chunk) -> io::Result<()> {
+        if self.encoder.is_stream && !self.encoder.is_gzip {
+            let has_lines = std::mem::replace(&mut self.has_lines, true);
+            let terminator = if has_lines {
+                self.encoder.terminator
+            } else {
+                &[]
+            };
+            return self.write_unterminated_parts(&[terminator, &chunk.bytes].concat());
+        }
         self.terminate_line()?;
         self.has_lines = true;
         self.checksum.combine(&chunk.checksum);
@@ -105,6 +119,19 @@ impl<W: Write> ChunkWriter<W> {
         Ok(self.output)
     }
 
+    fn write_unterminated_parts(&mut self, mut text: &[u8]) -> io::Result<()> {
+        while !text.is_empty() {
+            let limit = text.len().min(ATOMIC_WRITE_BYTES);
+            let index =
+                (text[..limit].iter()).rposition(|byte| !self.encoder.terminator.contains(byte));
+            // Only a quoted value can consist of so many bytes of the terminator.
+            let (part, remainder) = text.split_at(index.map_or(limit, |index| index + 1));
+            self.output.write_all(part)?;
+            text = remainder;
+        }
+        Ok(())
+    }
+
     fn terminate_line(&mut self) -> io::Result<()> {
         if self.has_lines {
             self.checksum.combine(&self.terminator.checksum);
@@ -123,6 +150,7 @@ mod tests {
     const ENCODER: ChunkEncoder = ChunkEncoder {
         terminator: b"\n",
         is_gzip: true,
+        is_stream: false,
     };
 
     #[test]
@@ -144,6 +172,46 @@ mod tests {
             assert!(
                 text == texts[..chunk_count].concat(),
                 "chunk_count={chunk_count}"
+            );
+        }
+    }
+
+    #[derive(Default)]
+    struct WriteRecorder(Vec<Vec<u8>>);
+
+    impl Write for WriteRecorder {
+        /// A signal can end a longer write to a pipe after any multiple of this length.
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            let length = bytes.len().min(4096);
+            self.0.push(bytes[..length].to_vec());
+            Ok(length)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn only_the_last_write_to_a_stream_completes_a_line() {
+        for (terminator, width) in ["\n", "}\n"].into_iter().cycle().zip(1..60) {
+            let encoder = ChunkEncoder {
+                terminator: terminator.as_bytes(),
+                is_gzip: false,
+                is_stream: true,
+            };
+            let text = ("x".repeat(width) + terminator).repeat(5000).into_bytes();
+            let chunk = encoder.encode_lines(text.clone()).unwrap();
+            let mut writer = ChunkWriter::start(WriteRecorder::default(), encoder).unwrap();
+            (0..2).for_each(|_| writer.write_chunk(&chunk).unwrap());
+            let writes = writer.finish().unwrap().0;
+            assert!(writes.concat() == text.repeat(2));
+            assert!(
+                writes
+                    .iter()
+                    .rev()
+                    .skip(1)
+                    .all(|bytes| bytes.ends_with(b"x"))
             );
         }
     }

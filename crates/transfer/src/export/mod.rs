@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use waybill_client::{Client, Lsn, PagedScan, RowPage, Scan, Snapshot, TableDefinition};
 
 use self::chunks::{Chunk, ChunkEncoder, ChunkWriter};
-use self::destination::Destination;
+use self::destination::{Destination, publish_files};
 use self::rows::{CsvOptions, RowFormatter};
 use crate::job::{Job, KeyOptions, plan_jobs};
 use crate::{Format, STANDARD_STREAM, get_content_extension, has_gzip_extension};
@@ -48,6 +48,9 @@ pub struct ExportOptions {
     /// The format. [default: from the file's extension, or csv]
     #[arg(long)]
     format: Option<Format>,
+    /// Add the field waybill_version, which a copy needs to apply `expire` from the change feed.
+    #[arg(long)]
+    row_versions: bool,
     #[command(flatten)]
     csv: CsvOptions,
 }
@@ -89,7 +92,8 @@ impl fmt::Display for ExportReport {
 }
 
 /// Exports tables in a state that reflects the session of `client`. `report_progress` receives the
-/// number of rows of each page. No file is replaced before all are complete.
+/// number of rows of each page. No file is replaced before all are complete, or if the future is
+/// dropped.
 pub async fn export_tables(
     client: &Client,
     options: &ExportOptions,
@@ -99,7 +103,9 @@ pub async fn export_tables(
     let result = write_files(&snapshot, &tables, options, &report_progress).await;
     // If this fails, the node releases the snapshot after its timeout.
     let _ = snapshot.close().await;
-    result
+    let (report, destinations) = result?;
+    publish_files(destinations)?;
+    Ok(report)
 }
 
 /// A snapshot does not list its tables, so the list must be equal before and after it is opened.
@@ -112,7 +118,8 @@ async fn open_snapshot_with_tables(client: &Client) -> Result<(Snapshot, Vec<Tab
             return Ok((snapshot, tables));
         }
         previous_tables = Some(tables);
-        snapshot.close().await?;
+        // If this fails, the node releases the snapshot after its timeout.
+        let _ = snapshot.close().await;
     }
 }
 
@@ -121,40 +128,40 @@ async fn write_files(
     tables: &[TableDefinition],
     options: &ExportOptions,
     report_progress: impl Fn(u64),
-) -> Result<ExportReport> {
+) -> Result<(ExportReport, Vec<Destination>)> {
     let first = (&*options.table, &*options.file);
     let jobs = plan_jobs(tables, first, &options.other_pairs, &options.keys)?;
     let describe_file = |job: &Job| format!("cannot write {}", job.file.display());
     let mut row_count = 0;
-    let mut complete_files = Vec::new();
+    let mut destinations = Vec::new();
     for job in &jobs {
         let format = choose_format(&job.file, options.format)?;
         let (destination, file) =
             Destination::open(&job.file).with_context(|| describe_file(job))?;
-        let formatter = Arc::new(RowFormatter::new(format, options.csv, job));
+        let formatter = Arc::new(RowFormatter::new(
+            format,
+            options.csv,
+            job,
+            options.row_versions,
+        )?);
         let encoder = ChunkEncoder {
             terminator: formatter.get_terminator(),
             is_gzip: has_gzip_extension(&job.file),
+            is_stream: matches!(destination, Destination::Stream),
         };
         let header = formatter.format_header();
         let (part_sender, parts) = mpsc::channel(QUEUE_CAPACITY);
-        let writer =
-            spawn_blocking(move || write_file(&file, encoder, header, parts).map(|()| file));
+        let writer = spawn_blocking(move || write_file(&file, encoder, header, parts));
         let prefix = options.prefix.as_deref().unwrap_or_default();
         let pages = snapshot.scan_pages(Scan::new(&job.table.name, 1).with_prefix(prefix));
         let encode_page = move |page| Ok(encoder.encode_lines(formatter.format_page(&page)?)?);
         let fetched = fetch_pages(pages, encode_page, part_sender, &report_progress).await;
-        let file = writer.await?.with_context(|| describe_file(job))?;
+        writer.await?.with_context(|| describe_file(job))?;
         row_count += fetched?;
-        complete_files.push((destination, file));
+        destinations.push(destination);
     }
-    for (job, (destination, file)) in jobs.iter().zip(complete_files) {
-        (destination.publish(file)).with_context(|| describe_file(job))?;
-    }
-    Ok(ExportReport {
-        lsn: snapshot.get_lsn(),
-        row_count,
-    })
+    let lsn = snapshot.get_lsn();
+    Ok((ExportReport { lsn, row_count }, destinations))
 }
 
 enum OutputPart {
@@ -177,7 +184,8 @@ fn write_file(
     loop {
         match parts.blocking_recv() {
             Some(OutputPart::Chunk(chunk)) => writer.write_chunk(&chunk.blocking_recv()??)?,
-            Some(OutputPart::End) => return Ok(writer.finish().map(drop)?),
+            Some(OutputPart::End) if encoder.is_stream => return Ok(writer.finish().map(drop)?),
+            Some(OutputPart::End) => return Ok(writer.finish()?.sync_all()?),
             None => return Ok(()),
         }
     }

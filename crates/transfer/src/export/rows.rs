@@ -7,12 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use memchr::memmem;
 use waybill_client::{ColumnType, RowPage, RowRef};
 
-use crate::Format;
+use crate::ambiguity::{is_header, may_enclose_rows};
 use crate::job::Job;
 use crate::notation::{
-    escape_cell, format_bytes, format_key, format_text, needs_quotes, parse_integer, quote_excerpt,
-    write_json_string, write_quoted,
+    escape_cell, format_bytes, format_key, format_text, is_same_name, needs_quotes, parse_integer,
+    parse_key, quote_excerpt, write_json_string, write_quoted,
 };
+use crate::{Format, VERSION_FIELD};
 
 /// A JSON parser that uses doubles, as JavaScript's does, rounds integers above this magnitude.
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
@@ -32,8 +33,18 @@ pub struct CsvOptions {
 
 enum Value<'a> {
     Null,
-    Digits(&'a [u8]),
+    Digits(Cow<'a, [u8]>),
     Text(Cow<'a, str>),
+}
+
+impl Value<'_> {
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Null => &[],
+            Self::Digits(digits) => digits,
+            Self::Text(text) => text.as_bytes(),
+        }
+    }
 }
 
 pub struct RowFormatter {
@@ -43,31 +54,41 @@ pub struct RowFormatter {
     /// For each column, the part of the key whose field has its name and so stands for both.
     key_part_indexes: Vec<Option<usize>>,
     field_names: Vec<String>,
+    has_versions: bool,
     /// The bytes that precede the value of each field in a JSON object.
     json_prefixes: Vec<Vec<u8>>,
 }
 
 impl RowFormatter {
-    pub fn new(format: Format, options: CsvOptions, job: &Job) -> Self {
+    pub fn new(format: Format, options: CsvOptions, job: &Job, has_versions: bool) -> Result<Self> {
         let columns = job.table.columns.iter().map(|(name, _)| name);
         let find_key_part =
             |name: &String| job.key_names.iter().position(|key_name| key_name == name);
         let other_columns = columns.clone().filter(|name| find_key_part(name).is_none());
-        let field_names: Vec<_> = job.key_names.iter().chain(other_columns).cloned().collect();
+        let mut field_names: Vec<_> = job.key_names.iter().chain(other_columns).cloned().collect();
+        if has_versions {
+            ensure!(
+                !(field_names.iter()).any(|name| is_same_name(name, VERSION_FIELD)),
+                "--row-versions adds the field {VERSION_FIELD}, which table {} already has",
+                job.table.name
+            );
+            field_names.push(VERSION_FIELD.to_owned());
+        }
         let json_prefixes = field_names.iter().enumerate().map(|(index, name)| {
             let mut prefix = vec![if index == 0 { b'{' } else { b',' }];
             write_json_string(&mut prefix, name);
             prefix.push(b':');
             prefix
         });
-        Self {
+        Ok(Self {
             format,
             options,
             job: job.clone(),
             key_part_indexes: columns.map(find_key_part).collect(),
             json_prefixes: json_prefixes.collect(),
             field_names,
-        }
+            has_versions,
+        })
     }
 
     /// Returns the last bytes of every line, without which an import refuses the line.
@@ -115,6 +136,14 @@ impl RowFormatter {
     }
 
     fn write_cells(&self, output: &mut Vec<u8>, values: &[Value], delimiter: u8) {
+        // Without the file's name, an import assumes commas if the header has no delimiter.
+        let delimiter = if values.len() == 1 { b',' } else { delimiter };
+        // A quoted first cell tells an import that the quotes of such a row are no data.
+        let has_whole_rows = || {
+            values.iter().enumerate().any(|(index, value)| {
+                matches!(value, Value::Text(text) if may_enclose_rows(text, delimiter, index, values.len()))
+            })
+        };
         for (index, value) in values.iter().enumerate() {
             if index > 0 {
                 output.push(delimiter);
@@ -128,7 +157,7 @@ impl RowFormatter {
                 Value::Text(text) if self.options.verbatim => Cow::Borrowed(&**text),
                 Value::Text(text) => escape_cell(text),
             };
-            if needs_quotes(&cell, delimiter) {
+            if needs_quotes(&cell, delimiter) || (index == 0 && has_whole_rows()) {
                 write_quoted(output, cell.replace('"', "\"\"").as_bytes());
             } else {
                 output.extend_from_slice(cell.as_bytes());
@@ -156,19 +185,18 @@ impl RowFormatter {
         let mut stored = row.columns.iter().peekable();
         let columns = self.job.table.columns.iter().zip(&self.key_part_indexes);
         for ((column, column_type), key_part_index) in columns {
-            let value = match (
-                stored.next_if(|(name, _)| *name == column.as_bytes()),
-                column_type,
-            ) {
+            let entry = stored.next_if(|(name, _)| *name == column.as_bytes());
+            let bytes = entry.map(|&(_, bytes)| bytes);
+            let value = match (bytes, column_type) {
                 (None, _) => Value::Null,
-                (Some((_, bytes)), ColumnType::Int) => Value::Digits(bytes),
-                (Some((_, bytes)), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
-                (Some((_, bytes)), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
+                (Some(bytes), ColumnType::Int) => Value::Digits(bytes.into()),
+                (Some(bytes), ColumnType::Text) => Value::Text(str::from_utf8(bytes)?.into()),
+                (Some(bytes), ColumnType::Bytes) => Value::Text(format_bytes(bytes).into()),
             };
             match key_part_index {
                 None => values.push(value),
                 Some(index) => ensure!(
-                    is_same_value(&values[*index], &value),
+                    is_same_value(&values[*index], *column_type, bytes),
                     "column {column} differs from the part of the key that has its name; give \
                      the part another name in --key"
                 ),
@@ -177,6 +205,18 @@ impl RowFormatter {
         if let Some((name, _)) = stored.next() {
             let name = String::from_utf8_lossy(name);
             bail!("column {name} is not in the table's definition");
+        }
+        if self.has_versions {
+            values.push(Value::Digits(row.version.to_string().into_bytes().into()));
+        }
+        if self.format != Format::Jsonl
+            && is_header(
+                values.iter().map(Value::as_bytes),
+                self.field_names.iter().map(String::as_str),
+            )
+            && let Value::Text(part) = &values[0]
+        {
+            values[0] = Value::Text(format_bytes(&parse_key(part)?).into());
         }
         Ok(())
     }
@@ -206,13 +246,15 @@ fn is_safe_integer(digits: &[u8]) -> bool {
         || parse_digits(digits).is_some_and(|integer| integer.unsigned_abs() <= MAX_SAFE_INTEGER)
 }
 
-/// Returns whether an import of the field `key_part` would give a column the value `column`.
-fn is_same_value(key_part: &Value, column: &Value) -> bool {
-    match (key_part, column) {
-        (Value::Text(part), Value::Text(text)) => part == text,
-        (Value::Text(part), Value::Digits(digits)) => {
-            parse_integer(part).is_ok_and(|integer| parse_digits(digits) == Some(integer))
+/// Returns whether an import of the field `key_part` would give a column the value `bytes`.
+fn is_same_value(key_part: &Value, column_type: ColumnType, bytes: Option<&[u8]>) -> bool {
+    let (Value::Text(part), Some(bytes)) = (key_part, bytes) else {
+        return false;
+    };
+    match column_type {
+        ColumnType::Int => {
+            parse_integer(part).is_ok_and(|integer| parse_digits(bytes) == Some(integer))
         }
-        _ => false,
+        ColumnType::Text | ColumnType::Bytes => parse_key(part).is_ok_and(|part| *part == *bytes),
     }
 }

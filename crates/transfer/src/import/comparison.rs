@@ -1,18 +1,21 @@
 //! Compares the rows of a file with those of its table.
 
-use std::fmt;
+use std::collections::HashMap;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use waybill_client::{Client, ColumnValue, Columns, ErrorCode, Lsn, Query, Row};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use super::options::{IfExists, ImportOptions};
 use crate::notation::{format_text, quote_excerpt};
 
 const MAX_READ_ROW_COUNT: usize = 1024;
 const CONNECTION_COUNT: usize = 4;
 /// Fewer rows take less time than a further request.
 const MIN_SHARE_ROW_COUNT: usize = 32;
+/// Further differences of a file are known only by their line.
+const MAX_NAMED_DIFFERENCE_COUNT: usize = 1024;
 
 /// A row of a file, reduced to what a comparison needs.
 pub struct RowDigest {
@@ -25,17 +28,10 @@ pub struct RowDigest {
 
 impl RowDigest {
     pub fn new(line: u64, key: &[u8], columns: &Columns) -> Self {
-        let hashes = columns.iter().map(|&(name, value)| match value {
-            ColumnValue::Int(integer) => hash_column(
-                name.as_bytes(),
-                itoa::Buffer::new().format(integer).as_bytes(),
-            ),
-            ColumnValue::Bytes(bytes) => hash_column(name.as_bytes(), bytes),
-        });
         Self {
             line,
             key: key.to_vec(),
-            column_hash: hashes.fold(0, u64::wrapping_add),
+            column_hash: hash_columns(columns),
             name_hashes: None,
         }
     }
@@ -55,44 +51,111 @@ impl RowDigest {
     }
 }
 
+pub fn hash_columns(columns: &Columns) -> u64 {
+    let hashes = columns.iter().map(|&(name, value)| match value {
+        ColumnValue::Int(integer) => hash_column(
+            name.as_bytes(),
+            itoa::Buffer::new().format(integer).as_bytes(),
+        ),
+        ColumnValue::Bytes(bytes) => hash_column(name.as_bytes(), bytes),
+    });
+    hashes.fold(0, u64::wrapping_add)
+}
+
 fn hash_column(name: &[u8], value: &[u8]) -> u64 {
     xxh3_64_with_seed(value, xxh3_64(name))
 }
 
 /// A row of a file that its table does not hold.
-pub struct Difference {
+struct Difference {
     /// The state in which it was found.
-    pub lsn: Lsn,
-    description: String,
+    lsn: Lsn,
+    line: u64,
+    key: Option<Box<[u8]>>,
+    is_present: bool,
 }
 
-impl fmt::Display for Difference {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(&self.description)
+/// The differences between one file and its table that decide whether a repetition succeeds.
+pub struct Differences<'a> {
+    options: &'a ImportOptions,
+    /// The first one that no later row can supersede.
+    first: Option<Difference>,
+    /// Those that a later row of the file can supersede, by the hash of their key.
+    pending: HashMap<u128, Difference>,
+}
+
+impl<'a> Differences<'a> {
+    pub fn new(options: &'a ImportOptions) -> Self {
+        Self {
+            options,
+            first: None,
+            pending: HashMap::new(),
+        }
+    }
+
+    /// Returns whether further rows cannot change the result.
+    pub fn is_final(&self) -> bool {
+        self.first.is_some()
+    }
+
+    /// Describes a row that contradicts the import of the file into `table` at `import_lsn`.
+    pub fn describe_conflict(&self, table: &str, import_lsn: Lsn) -> Option<String> {
+        let difference = (self.first.iter().chain(self.pending.values()))
+            // A difference from before that import was found while a concurrent run applied the file.
+            .filter(|difference| difference.lsn >= import_lsn)
+            .min_by_key(|difference| difference.line)?;
+        let state = if difference.is_present {
+            "now has other values in"
+        } else {
+            "is now absent from"
+        };
+        let key = (difference.key.as_ref()).map(|key| quote_excerpt(&format_text(key)) + " ");
+        let (key, line) = (key.unwrap_or_default(), difference.line);
+        Some(format!("the row {key}of line {line} {state} table {table}"))
+    }
+
+    fn add_row(&mut self, digest: &RowDigest, difference: Option<Difference>) {
+        if !self.pending.is_empty() {
+            self.pending.remove(&xxh3_128(&digest.key));
+        }
+        let Some(mut difference) = difference else {
+            return;
+        };
+        // A run id asks for exactly one application, whatever is written to the rows afterwards.
+        let is_update_allowed =
+            self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip;
+        if difference.is_present && is_update_allowed {
+            return;
+        }
+        difference.key =
+            (self.pending.len() < MAX_NAMED_DIFFERENCE_COUNT).then(|| digest.key[..].into());
+        if difference.is_present && self.options.allow_duplicate_keys {
+            self.pending.insert(xxh3_128(&digest.key), difference);
+        } else {
+            self.first.get_or_insert(difference);
+        }
     }
 }
 
 pub struct Comparer {
     /// A node executes the reads of one connection in order, so each of these has its own.
     clients: [Client; CONNECTION_COUNT],
-    /// Whether a row with other values counts as present.
-    is_update_allowed: bool,
 }
 
 impl Comparer {
-    pub fn new(client: &Client, is_update_allowed: bool) -> Self {
+    pub fn new(client: &Client) -> Self {
         Self {
             clients: std::array::from_fn(|_| client.clone_without_connections()),
-            is_update_allowed,
         }
     }
 
-    /// Returns the first row of `digests` that `table` does not hold.
-    pub async fn find_difference(
+    /// Updates `differences` with the rows of `digests`, which are the next ones of the file.
+    pub async fn compare_rows(
         &self,
         table: &str,
         digests: &[RowDigest],
-    ) -> Result<Option<Difference>> {
+        differences: &mut Differences<'_>,
+    ) -> Result<()> {
         let shares = digests.chunks(
             digests
                 .len()
@@ -101,43 +164,43 @@ impl Comparer {
         );
         let searches = shares
             .zip(&self.clients)
-            .map(|(share, client)| self.search_share(client, table, share));
-        Ok(try_join_all(searches).await?.into_iter().flatten().next())
-    }
-
-    async fn search_share(
-        &self,
-        client: &Client,
-        table: &str,
-        mut digests: &[RowDigest],
-    ) -> Result<Option<Difference>> {
-        let mut limit = MAX_READ_ROW_COUNT;
-        while !digests.is_empty() {
-            let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
-            let queries = chunk.iter().map(|digest| Query::get(table, &digest.key));
-            let reply = match client.read(&queries.collect::<Vec<_>>()).await {
-                // Large rows can exceed the limit of a reply. One row never does.
-                Err(error) if error.get_code() == Some(ErrorCode::Invalid) && limit > 1 => {
-                    limit /= 4;
-                    continue;
-                }
-                reply => reply?,
-            };
-            for (digest, rows) in chunk.iter().zip(&reply.results) {
-                let state = match rows.first() {
-                    None => "is now absent from",
-                    Some(row) if self.is_update_allowed || digest.has_columns_of(row) => continue,
-                    Some(_) => "now has other values in",
-                };
-                let key = quote_excerpt(&format_text(&digest.key));
-                let line = digest.line;
-                return Ok(Some(Difference {
-                    lsn: reply.lsn,
-                    description: format!("the row {key} of line {line} {state} table {table}"),
-                }));
-            }
-            digests = remainder;
+            .map(|(share, client)| search_share(client, table, share));
+        let results = try_join_all(searches).await?.into_iter().flatten();
+        for (digest, difference) in digests.iter().zip(results) {
+            differences.add_row(digest, difference);
         }
-        Ok(None)
+        Ok(())
     }
+}
+
+/// Returns how `table` differs from each of `digests`.
+async fn search_share(
+    client: &Client,
+    table: &str,
+    mut digests: &[RowDigest],
+) -> Result<Vec<Option<Difference>>> {
+    let (mut limit, mut differences) = (MAX_READ_ROW_COUNT, Vec::new());
+    while !digests.is_empty() {
+        let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
+        let queries = chunk.iter().map(|digest| Query::get(table, &digest.key));
+        let reply = match client.read(&queries.collect::<Vec<_>>()).await {
+            // Large rows can exceed the limit of a reply. One row never does.
+            Err(error) if error.get_code() == Some(ErrorCode::Invalid) && limit > 1 => {
+                limit /= 4;
+                continue;
+            }
+            reply => reply?,
+        };
+        for (digest, rows) in chunk.iter().zip(&reply.results) {
+            let is_equal = rows.first().is_some_and(|row| digest.has_columns_of(row));
+            differences.push((!is_equal).then_some(Difference {
+                lsn: reply.lsn,
+                line: digest.line,
+                key: None,
+                is_present: !rows.is_empty(),
+            }));
+        }
+        digests = remainder;
+    }
+    Ok(differences)
 }

@@ -80,6 +80,8 @@ pub struct RecordReader<R> {
     reader: Reader<Recorder<R>>,
     lines: LineCounter,
     is_quoting_enabled: bool,
+    /// Whether any record has started with a space.
+    has_indentation: bool,
 }
 
 impl<R: Read> RecordReader<R> {
@@ -100,10 +102,12 @@ impl<R: Read> RecordReader<R> {
             reader,
             lines: LineCounter::default(),
             is_quoting_enabled,
+            has_indentation: false,
         }
     }
 
-    /// Reads the next record that is not blank. Returns `false` at the end of the input.
+    /// Reads the next record that is not blank, or is unterminated or misquoted. Returns `false` at
+    /// the end of the input.
     pub fn read_record(&mut self, record: &mut Record) -> Result<bool> {
         loop {
             let start = self.reader.position().byte();
@@ -118,11 +122,14 @@ impl<R: Read> RecordReader<R> {
             self.lines.add_bytes(blank_lines);
             record.line = self.lines.break_count + 1;
             self.lines.add_bytes(bytes);
-            if !record.cells.as_slice().trim_ascii().is_empty() {
-                record.is_terminated = matches!(bytes, [.., b'\r' | b'\n']);
-                if self.is_quoting_enabled {
-                    record.locate_quotes(bytes);
-                }
+            record.is_terminated = matches!(bytes, [.., b'\r' | b'\n']);
+            if self.is_quoting_enabled {
+                record.locate_quotes(bytes);
+            }
+            let is_padding = record.cells.len() == 1 && bytes.trim_ascii().is_empty();
+            let may_be_cut = !record.is_terminated && (!is_padding || self.has_indentation);
+            if !record.is_blank() || may_be_cut || record.misquoted_index.is_some() {
+                self.has_indentation |= bytes.starts_with(b" ");
                 return Ok(true);
             }
         }
@@ -148,6 +155,10 @@ impl Record {
             }
             bytes = bytes.get(length + 1..).unwrap_or_default();
         }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.cells.as_slice().trim_ascii().is_empty()
     }
 
     pub fn is_quoted(&self, index: usize) -> bool {

@@ -1,15 +1,22 @@
 //! Reads a CSV file's header and rows.
 
+use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::io::Read;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
+use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
+use smallvec::smallvec;
 
 use super::blocks::{BLOCK_BYTES, Block, encode_blocks};
 use super::csv_records::{Record, RecordReader};
 use super::decode_text;
-use super::encoder::{EncodedRows, RowEncoder, describe_location};
-use super::fields::{Field, FieldMatcher, is_same_name};
+use super::encoder::{EncodedRows, RowEncoder, RowVec, describe_location};
+use super::fields::{Field, FieldMatcher};
 use super::options::{ImportOptions, Quoting};
+use crate::Format;
+use crate::ambiguity::{is_header, may_enclose_rows};
 use crate::notation::{
     format_bytes, is_rounded_number, is_total_label, needs_quotes, quote_excerpt, unescape_cell,
 };
@@ -27,15 +34,18 @@ const MAX_REUSED_RECORD_BYTES: usize = 4 << 10;
 pub fn read_rows(
     input: impl Read + Send,
     sample: &[u8],
+    encoding: &Encoding,
+    format: Option<Format>,
     encoder: &RowEncoder,
     consume_rows: impl FnMut(EncodedRows) -> Result<()>,
 ) -> Result<()> {
     let options = encoder.options;
     let is_quoting_enabled = options.quoting != Some(Quoting::None);
-    let delimiter = choose_delimiter(sample, &encoder.matcher, is_quoting_enabled);
+    let delimiter = choose_delimiter(sample, &encoder.matcher, format, is_quoting_enabled);
     let mut reader = RecordReader::new(input, delimiter, is_quoting_enabled);
     let header = read_header(&mut reader)?;
     let names = get_names(&header)?;
+    let names: Vec<&str> = names.iter().map(Cow::as_ref).collect();
     let fields = encoder.matcher.match_fields(&names);
     let fields = fields.with_context(|| format!("line {}", header.line))?;
     check_termination(&header, options)?;
@@ -46,9 +56,12 @@ pub fn read_rows(
         delimiter,
         is_trimmed: is_padded || options.trim,
         // A quoted header shows that the file's writer quotes cells without need.
-        is_quoting_uncertain: options.quoting.is_none()
-            && PLAIN_DELIMITERS.contains(&delimiter)
-            && header.quoted_indexes.is_empty(),
+        is_quoting_uncertain: options.quoting.is_none() && header.quoted_indexes.is_empty(),
+        unwritten_sector: match [UTF_16LE, UTF_16BE].contains(&encoding) {
+            true => &UNWRITTEN_SECTOR[..UNWRITTEN_SECTOR.len() / 2],
+            false => &UNWRITTEN_SECTOR,
+        },
+        first_row: OnceLock::new(),
     };
     let create_block = || RecordBlock {
         layout: &layout,
@@ -64,6 +77,10 @@ struct Layout {
     delimiter: u8,
     is_trimmed: bool,
     is_quoting_uncertain: bool,
+    /// [`UNWRITTEN_SECTOR`] after its conversion to UTF-8.
+    unwritten_sector: &'static [u8],
+    /// The number of cells and the line of the row after the header.
+    first_row: OnceLock<(usize, u64)>,
 }
 
 struct RecordBlock<'a> {
@@ -87,6 +104,7 @@ impl<R: Read> Block<RecordReader<R>> for RecordBlock<'_> {
             if !reader.read_record(record)? {
                 return Ok(false);
             }
+            (self.layout.first_row).get_or_init(|| (record.cells.len(), record.line));
             length += record.cells.as_slice().len() + record.cells.len() * size_of::<usize>();
             self.record_count += 1;
         }
@@ -107,13 +125,18 @@ impl Layout {
         output: &mut EncodedRows,
     ) -> Result<()> {
         let (fields, options) = (&self.fields, encoder.options);
-        check_nul_runs(record, options)?;
+        check_nul_runs(record, self.unwritten_sector, options)?;
         check_quotes(record, fields)?;
         check_termination(record, options)?;
+        if record.is_blank() {
+            return Ok(());
+        }
         check_cells(record, fields)?;
+        self.check_surplus_cells(record)?;
         if self.is_quoting_uncertain {
             check_quotes_are_syntax(record, fields, self.delimiter, options)?;
         }
+        let unescaped_cells: RowVec<_> = smallvec![OnceCell::new(); fields.len()];
         encoder.add_row(output, record.line, fields, |index| {
             let mut cell = decode_text(record.cells.get(index).unwrap_or_default())?;
             if self.is_trimmed {
@@ -136,19 +159,37 @@ impl Layout {
                 "{cell:?} is a number that a spreadsheet has rounded; format the column as text \
                  and fill it from the original, or pass --verbatim if it is the intended text"
             );
-            Ok((!cell.is_empty()).then(|| unescape_cell(cell)))
+            Ok((!cell.is_empty())
+                .then(|| &**unescaped_cells[index].get_or_init(|| unescape_cell(cell))))
         })
+    }
+
+    /// An unquoted delimiter in a value also adds an empty cell, if the row's last value is empty.
+    fn check_surplus_cells(&self, record: &Record) -> Result<()> {
+        let current = (record.cells.len(), record.line);
+        let first = *self.first_row.get().expect("a row was read");
+        let ((cell_count, line), (other_count, other_line)) =
+            (current.max(first), current.min(first));
+        ensure!(
+            cell_count == other_count || cell_count <= self.fields.len(),
+            "line {line}: the row has {cell_count} cells, but the header has {} and line \
+             {other_line} has {other_count}; quote any value that contains {:?}, or remove the \
+             empty cells at the end",
+            self.fields.len(),
+            char::from(self.delimiter)
+        );
+        Ok(())
     }
 }
 
 /// The cells before and after an unwritten range of the file can form a valid row.
-fn check_nul_runs(record: &Record, options: &ImportOptions) -> Result<()> {
+fn check_nul_runs(record: &Record, sector: &[u8], options: &ImportOptions) -> Result<()> {
     let bytes = record.cells.as_slice();
     ensure!(
-        bytes.len() < UNWRITTEN_SECTOR.len()
+        bytes.len() < sector.len()
             || options.allow_nul_runs
             || memchr::memchr(0, bytes).is_none()
-            || memchr::memmem::find(bytes, &UNWRITTEN_SECTOR).is_none(),
+            || memchr::memmem::find(bytes, sector).is_none(),
         "line {}: the row has {} consecutive NUL bytes, so the file may be an incomplete copy; \
          if they are data, pass --allow-nul-runs",
         record.line,
@@ -175,15 +216,39 @@ fn check_quotes_are_syntax(
     delimiter: u8,
     options: &ImportOptions,
 ) -> Result<()> {
+    let is_plain = PLAIN_DELIMITERS.contains(&delimiter) && fields.len() > 1;
+    let get_cell = |index: usize| String::from_utf8_lossy(&record.cells[index]);
+    // A quote in each of two rows, such as a ditto mark, encloses whole rows.
+    let has_whole_rows = |&index: &usize| {
+        let unnamed_fields = fields
+            .iter()
+            .rev()
+            .take_while(|field| field.name.is_empty());
+        may_enclose_rows(
+            &get_cell(index),
+            delimiter,
+            index,
+            fields.len() - unnamed_fields.count(),
+        )
+    };
+    // An export quotes the first cell of such a row, which shows that the file's writer quotes.
+    if let [0, other_indexes @ ..] = &record.quoted_indexes[..]
+        && !has_whole_rows(&0)
+        && other_indexes.iter().any(has_whole_rows)
+    {
+        return Ok(());
+    }
     for &index in &record.quoted_indexes {
-        let cell = String::from_utf8_lossy(&record.cells[index]);
-        let is_needed = needs_quotes(&cell, delimiter) && (options.verbatim || !cell.is_empty());
-        // A quote in each of two rows, such as a ditto mark, encloses whole rows.
-        let break_count = cell.matches('\n').count();
-        let delimiter_count = cell.matches(char::from(delimiter)).count();
-        let has_whole_rows = break_count > 0 && delimiter_count == break_count * (fields.len() - 1);
+        let cell = get_cell(index);
+        let is_ambiguous = if is_plain {
+            let is_needed =
+                needs_quotes(&cell, delimiter) && (options.verbatim || !cell.is_empty());
+            !is_needed || has_whole_rows(&index)
+        } else {
+            has_whole_rows(&index) && has_literal_quotes(&cell, &get_cell(0), delimiter, index)
+        };
         ensure!(
-            is_needed && !has_whole_rows,
+            !is_ambiguous,
             "{}: the quotes around {} may be part of the data; --quoting none keeps them, and \
              --quoting csv removes them",
             describe_location(record.line, fields, index),
@@ -193,8 +258,33 @@ fn check_quotes_are_syntax(
     Ok(())
 }
 
+/// Tells the rows that a quoted `cell` at `index` encloses from text such as a postal address. Either
+/// each quote would be a cell of its own, or the second follows a digit in a row like the first.
+fn has_literal_quotes(cell: &str, first_cell: &str, delimiter: u8, index: usize) -> bool {
+    let boundaries = [char::from(delimiter), '\r', '\n'];
+    let list_character_classes = |text: &str| {
+        let characters = text
+            .chars()
+            .take_while(|character| !boundaries.contains(character));
+        let classes =
+            characters.map(|character| (character.is_alphabetic(), character.is_numeric()));
+        classes.collect::<Vec<_>>()
+    };
+    let last_line = cell.rsplit(['\r', '\n']).next().unwrap_or_default();
+    (cell.starts_with(boundaries) && cell.ends_with(boundaries))
+        || (index >= 2
+            && cell.ends_with(char::is_numeric)
+            && list_character_classes(last_line) == list_character_classes(first_cell))
+}
+
 /// Returns the delimiter with which the header has the most known names, and then the most cells.
-fn choose_delimiter(sample: &[u8], matcher: &FieldMatcher, is_quoting_enabled: bool) -> u8 {
+/// The `format` decides for a header with one cell.
+fn choose_delimiter(
+    sample: &[u8],
+    matcher: &FieldMatcher,
+    format: Option<Format>,
+    is_quoting_enabled: bool,
+) -> u8 {
     let get_score = |&delimiter: &u8| {
         let header = read_header(&mut RecordReader::new(
             sample,
@@ -204,7 +294,11 @@ fn choose_delimiter(sample: &[u8], matcher: &FieldMatcher, is_quoting_enabled: b
         .ok()?;
         let names = get_names(&header).ok()?;
         let known_count = names.iter().filter(|name| matcher.is_known(name)).count();
-        Some((known_count, names.len()))
+        Some((
+            known_count,
+            names.len(),
+            delimiter == b'\t' && format == Some(Format::Tsv),
+        ))
     };
     let best = DELIMITERS.into_iter().max_by_key(get_score);
     best.expect("DELIMITERS is not empty")
@@ -214,17 +308,19 @@ fn choose_delimiter(sample: &[u8], matcher: &FieldMatcher, is_quoting_enabled: b
 fn read_header(reader: &mut RecordReader<impl Read>) -> Result<Record> {
     let mut header = Record::default();
     while reader.read_record(&mut header)? {
-        if !matches!(
-            header.cells.as_slice().strip_prefix(b"sep="),
-            Some([] | [_])
-        ) {
+        if !header.is_blank()
+            && !matches!(
+                header.cells.as_slice().strip_prefix(b"sep="),
+                Some([] | [_])
+            )
+        {
             return Ok(header);
         }
     }
     bail!("the file is empty; expected a header")
 }
 
-fn get_names(header: &Record) -> Result<Vec<&str>> {
+fn get_names(header: &Record) -> Result<Vec<Cow<'_, str>>> {
     check_quotes(header, &[])?;
     let get_name = |(index, cell)| {
         let name = decode_text(cell).with_context(|| describe_location(header.line, &[], index))?;
@@ -261,17 +357,11 @@ fn check_cells(record: &Record, fields: &[Field]) -> Result<()> {
         let location = describe_location(record.line, fields, index);
         bail!("{location}: the row has {cell_count} cells, but the header has {field_count}");
     }
+    // Concatenated files repeat their header, perhaps with a byte order mark.
     ensure!(
-        !is_header(record, fields),
-        "line {}: the row repeats the header; remove it",
+        !is_header(record.cells.iter(), fields.iter().map(|field| &*field.name)),
+        "line {}: the row repeats the header; import the rows after it as a separate file",
         record.line
     );
     Ok(())
-}
-
-/// Concatenated files repeat their header, perhaps with a byte order mark or in another spelling.
-fn is_header(record: &Record, fields: &[Field]) -> bool {
-    let mut pairs = record.cells.iter().zip(fields);
-    pairs
-        .all(|(cell, field)| str::from_utf8(cell).is_ok_and(|cell| is_same_name(cell, &field.name)))
 }

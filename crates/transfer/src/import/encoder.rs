@@ -12,7 +12,7 @@ use waybill_protocol::limits::{MAX_KEY_BYTES, MAX_MERGED_VALUE_BYTES, MAX_ROW_BY
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ImportOptions;
-use super::comparison::RowDigest;
+use super::comparison::{RowDigest, hash_columns};
 use super::fields::{Field, FieldMatcher};
 use super::options::IfExists;
 use crate::job::Job;
@@ -41,6 +41,8 @@ pub struct EncodedRows {
     /// An 88-bit hash of each key above its line number, unless duplicates are allowed. Among a
     /// billion keys a collision, which refuses the file, has a probability of 2e-9.
     pub key_hashes: Vec<u128>,
+    /// Such entries with the hash of the row's columns, if only equal duplicates are allowed.
+    pub row_hashes: Vec<(u128, u64)>,
 }
 
 impl EncodedRows {
@@ -98,8 +100,7 @@ impl<'a> RowEncoder<'a> {
             size_bytes: 0,
         };
         for (index, field) in fields.iter().enumerate() {
-            if field.is_key() || field.column_index.is_some() || !self.options.ignore_unknown_fields
-            {
+            if !field.is_ignored(self.options) {
                 let result = get_text(index).and_then(|text| self.add_value(&mut row, field, text));
                 result.with_context(|| describe_location(line, fields, index))?;
             }
@@ -142,8 +143,11 @@ impl<'a> RowEncoder<'a> {
             }
             batch.digests.push(digest);
         }
+        let hash_key = || xxh3_128(&key) & !LINE_MASK | u128::from(line);
         if !self.options.allow_duplicate_keys {
-            (output.key_hashes).push(xxh3_128(&key) & !LINE_MASK | u128::from(line));
+            output.key_hashes.push(hash_key());
+        } else if self.options.if_exists == IfExists::Skip {
+            output.row_hashes.push((hash_key(), hash_columns(&columns)));
         }
         Ok(())
     }
@@ -193,14 +197,22 @@ impl<'a> RowEncoder<'a> {
             return Ok(());
         };
         let (name, column_type) = &self.job.table.columns[column_index];
-        let value = match column_type {
-            ColumnType::Text => Value::Bytes(text.as_bytes().into()),
+        let key_part = field.key_part_index.map(|index| &row.key_parts[index]);
+        let value = match (column_type, key_part) {
+            (ColumnType::Text, Some(part)) if str::from_utf8(part).is_err() => {
+                bail!(
+                    "the key {} is not UTF-8, as column {name} requires",
+                    quote_excerpt(text)
+                )
+            }
+            (ColumnType::Text | ColumnType::Bytes, Some(part)) => Value::Bytes(part.clone()),
+            (ColumnType::Text, None) => Value::Bytes(text.as_bytes().into()),
             _ if text.trim().is_empty() => {
                 row.null_columns.push(name);
                 return Ok(());
             }
-            ColumnType::Int => Value::Int(parse_integer(text)?),
-            ColumnType::Bytes => Value::Bytes(parse_bytes(text)?.into()),
+            (ColumnType::Int, _) => Value::Int(parse_integer(text)?),
+            (ColumnType::Bytes, None) => Value::Bytes(parse_bytes(text)?.into()),
         };
         let value_bytes = match &value {
             Value::Int(_) => size_of::<i64>(),
@@ -230,6 +242,21 @@ pub fn check_duplicate_keys(mut key_hashes: Vec<u128>) -> Result<()> {
         bail!(
             "line {line}: the key equals that of line {first_line}; --allow-duplicate-keys \
              lets the last row win"
+        );
+    }
+    Ok(())
+}
+
+/// Fails if the `EncodedRows::row_hashes` of a whole file hold a key with two different rows.
+pub fn check_duplicate_rows(mut row_hashes: Vec<(u128, u64)>) -> Result<()> {
+    row_hashes.sort_unstable();
+    let conflicts = (row_hashes.array_windows())
+        .filter(|[first, second]| first.0 ^ second.0 <= LINE_MASK && first.1 != second.1)
+        .map(|[first, second]| (second.0 & LINE_MASK, first.0 & LINE_MASK));
+    if let Some((line, first_line)) = conflicts.min() {
+        bail!(
+            "line {line}: the key equals that of line {first_line}, which has other values; \
+             --if-exists skip cannot let the last row win, so remove one of them"
         );
     }
     Ok(())

@@ -7,8 +7,9 @@ use waybill_client::TableDefinition;
 
 use super::ImportOptions;
 use super::options::IfExists;
+use crate::VERSION_FIELD;
 use crate::job::Job;
-use crate::notation::{is_invisible, quote_excerpt};
+use crate::notation::{is_same_name, normalize_name, quote_excerpt};
 
 /// Where the values of one field go. A field with neither target is ignored.
 #[derive(Clone, Debug)]
@@ -24,6 +25,12 @@ impl Field {
     pub fn is_key(&self) -> bool {
         self.key_part_index.is_some()
     }
+
+    pub fn is_ignored(&self, options: &ImportOptions) -> bool {
+        !self.is_key()
+            && self.column_index.is_none()
+            && (options.ignore_unknown_fields || self.name == VERSION_FIELD)
+    }
 }
 
 pub struct FieldMatcher<'a> {
@@ -33,23 +40,6 @@ pub struct FieldMatcher<'a> {
     index_by_column: HashMap<&'a str, usize>,
     /// [`normalize_name`] of each column.
     normalized_columns: Vec<String>,
-}
-
-/// Makes `Scan Count`, `scanCount` and `scan_count` equal.
-fn normalize_name(name: &str) -> String {
-    get_significant_characters(name).collect()
-}
-
-/// Compares as [`normalize_name`] does, but stops at the first difference.
-pub fn is_same_name(first: &str, second: &str) -> bool {
-    get_significant_characters(first).eq(get_significant_characters(second))
-}
-
-fn get_significant_characters(name: &str) -> impl Iterator<Item = char> {
-    let is_significant = |character: &char| !is_invisible(*character) && !"_-".contains(*character);
-    name.chars()
-        .filter(is_significant)
-        .flat_map(char::to_lowercase)
 }
 
 impl<'a> FieldMatcher<'a> {
@@ -83,11 +73,12 @@ impl<'a> FieldMatcher<'a> {
             let key_part_index = key_indexes.iter().position(|&key_index| key_index == index);
             let is_key = key_part_index.is_some();
             // The default key name was chosen to be that of no column.
-            let column_index = if is_key && !self.job.is_key_named {
-                None
-            } else {
-                self.find_column(name)?
-            };
+            let column_index =
+                if is_key && (!self.job.is_key_named || self.has_exact_field(name, names)) {
+                    None
+                } else {
+                    self.find_column(name)?
+                };
             match column_index {
                 Some(index) => {
                     if let Some(other) = name_by_column[index].replace(name) {
@@ -97,7 +88,9 @@ impl<'a> FieldMatcher<'a> {
                 }
                 // The values under an empty name are checked row by row.
                 None => ensure!(
-                    is_key || name.trim().is_empty() || self.options.ignore_unknown_fields,
+                    is_key
+                        || ["", VERSION_FIELD].contains(&name.trim())
+                        || self.options.ignore_unknown_fields,
                     "table {} has no column {}; its columns are {}; --ignore-unknown-fields \
                      skips the field",
                     self.table.name,
@@ -143,6 +136,12 @@ impl<'a> FieldMatcher<'a> {
             ),
             _ => bail!("several fields name the key {key_name:?}"),
         }
+    }
+
+    /// Returns whether one of `names` is the exact name of a column that `name` only resembles.
+    fn has_exact_field(&self, name: &str, names: &[&str]) -> bool {
+        let is_exact = |name| self.find_exact_column(name).is_some();
+        !is_exact(name) && (names.iter()).any(|other| is_same_name(other, name) && is_exact(other))
     }
 
     fn find_exact_column(&self, name: &str) -> Option<usize> {

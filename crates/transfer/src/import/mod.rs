@@ -4,6 +4,7 @@ mod blocks;
 mod comparison;
 mod csv_records;
 mod csv_rows;
+mod decoder;
 mod encoder;
 mod fields;
 mod json_rows;
@@ -16,19 +17,19 @@ mod source;
 mod tests;
 
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::time::timeout;
-use waybill_client::{Client, ErrorCode, Import, Lsn};
+use waybill_client::{Client, ErrorCode, Import, Lsn, Transaction};
 
-use self::comparison::{Comparer, Difference};
-use self::options::IfExists;
+use self::comparison::{Comparer, Differences};
 pub use self::options::ImportOptions;
 use self::reader::{BatchReader, InputSummary, SharedState};
-use self::receipt::Receipt;
+use self::receipt::{Receipt, find_import_lsns};
 use self::source::Source;
 use crate::job::{Job, plan_jobs};
 
@@ -39,7 +40,7 @@ const MAX_RECORD_BYTES: usize = 32 << 20;
 const NOT_IMPORTED: &str = "nothing was imported";
 
 /// Files that are in the database.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ImportReport {
     /// The commit that applied the files.
     pub lsn: Lsn,
@@ -47,6 +48,8 @@ pub struct ImportReport {
     pub row_count: u64,
     /// Whether an earlier run applied the files, so that this one changed nothing.
     pub is_repeated: bool,
+    /// The files that this run left out while it applied others, each with the LSN of its import.
+    pub skipped_files: Vec<(PathBuf, Lsn)>,
 }
 
 impl fmt::Display for ImportReport {
@@ -75,30 +78,38 @@ pub async fn import_files(
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
     let sources = jobs.iter().map(open_source).collect::<Result<Vec<_>>>()?;
-    let has_pipe = sources.iter().any(|source| source.get_length().is_none());
     receipt::create_table(client).await?;
-    let run = ImportRun {
+
+    // This only avoids the upload. The receipt in the commit is what prevents a repetition.
+    let mut hashes = vec![None; jobs.len()];
+    if receipt::has_earlier_import(client, &jobs).await? {
+        for ((job, source), hash) in jobs.iter().zip(&sources).zip(&mut hashes) {
+            let result = source.get_length().map(|_| source.hash_in_advance());
+            *hash = result.transpose().with_context(|| describe_file(job))?;
+        }
+    }
+    let mut run = ImportRun {
         client,
         options,
         jobs: &jobs,
         report_progress: &report_progress,
+        import_lsns: find_import_lsns(client, &jobs, &hashes, options).await?,
+        differences: jobs.iter().map(|_| Differences::new(options)).collect(),
+        summaries: vec![InputSummary::default(); jobs.len()],
     };
-
-    // This only avoids the upload. The receipt in the commit is what prevents a repetition.
-    if !has_pipe && receipt::has_earlier_import(client, &jobs).await? {
-        let hashes = (jobs.iter().zip(&sources))
-            .map(|(job, source)| source.hash_in_advance().with_context(|| describe_file(job)));
-        let hashes = hashes.collect::<Result<Vec<_>>>()?;
-        if let Some(report) = Receipt::new(&jobs, &hashes, options).find(client).await? {
-            let result = run.read_rows(sources, None, true).await;
-            let (_, difference) = result.context(NOT_IMPORTED)?;
-            return confirm_repetition(report, difference);
-        }
+    // The primary would abort an import that stays idle while files are compared.
+    let (known_sources, sources) =
+        (sources.into_iter().enumerate()).partition(|(index, _)| run.import_lsns[*index].is_some());
+    run.read_rows(known_sources, None)
+        .await
+        .context(NOT_IMPORTED)?;
+    if !run.import_lsns.contains(&None) {
+        run.check_row_count()?;
+        return run.confirm_repetition();
     }
 
     let mut import = client.begin_import().await?;
-    // Whether a pipe has a receipt is known only at its end, when its rows can no longer be read.
-    let result = run.send_and_commit(sources, &mut import, has_pipe).await;
+    let result = run.send_and_commit(sources, &mut import).await;
     if !result.as_ref().is_ok_and(|report| !report.is_repeated) {
         // If this fails, the primary aborts the import after its timeout.
         let _ = timeout(ABORT_TIMEOUT, import.abort()).await;
@@ -111,69 +122,113 @@ struct ImportRun<'a> {
     options: &'a ImportOptions,
     jobs: &'a [Job],
     report_progress: &'a dyn Fn(u64, Option<u64>),
+    /// For each job, the earlier import that is known to have applied its file.
+    import_lsns: Vec<Option<Lsn>>,
+    /// For each job, the rows that its table lacks.
+    differences: Vec<Differences<'a>>,
+    summaries: Vec<InputSummary>,
 }
 
 impl ImportRun<'_> {
-    /// Sends the rows to `import`, if there is one. With `is_comparing`, also returns the first
-    /// row that the tables lack.
+    /// Reads `sources`, each with the index of its job. Sends their rows to `import`, if there is
+    /// one, and compares those that may have a receipt with their tables.
     async fn read_rows(
-        &self,
-        sources: Vec<Source>,
+        &mut self,
+        sources: Vec<(usize, Source)>,
         mut import: Option<&mut Import>,
-        is_comparing: bool,
-    ) -> Result<(InputSummary, Option<Difference>)> {
+    ) -> Result<()> {
+        let (job_indexes, sources): (Vec<_>, Vec<_>) = sources.into_iter().unzip();
         let total_length: Option<u64> = sources.iter().map(Source::get_length).sum();
-        let state = Arc::new(SharedState::default());
-        state.is_comparing.store(is_comparing, Ordering::Relaxed);
-        let inputs = self.jobs.iter().cloned().zip(sources).collect();
+        // Whether a pipe has a receipt is known only at its end, when its rows can no longer be read.
+        let is_comparing = sources
+            .iter()
+            .map(|source| (import.is_none() || source.get_length().is_none()).into());
+        let state = Arc::new(SharedState {
+            is_comparing: is_comparing.collect(),
+            ..SharedState::default()
+        });
+        let jobs = job_indexes.iter().map(|&index| self.jobs[index].clone());
+        let inputs = jobs.zip(sources).collect();
         let mut reader = BatchReader::start(inputs, self.options.clone(), state.clone());
-        // A run id asks for exactly one application, whatever is written to the rows afterwards.
-        let is_update_allowed =
-            self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip;
-        let comparer = Comparer::new(self.client, is_update_allowed);
-        let mut difference = None;
-        while let Some((job_index, batch)) = reader.receive_batch().await {
+        let comparer = Comparer::new(self.client);
+        while let Some((input_index, batch)) = reader.receive_batch().await {
             if let Some(import) = &mut import {
                 import.append(&batch.operations).await?;
             }
-            if state.is_comparing.load(Ordering::Relaxed) {
+            let (is_comparing, job_index) =
+                (&state.is_comparing[input_index], job_indexes[input_index]);
+            if is_comparing.load(Ordering::Relaxed) {
                 let table = &self.jobs[job_index].table.name;
-                difference = comparer.find_difference(table, &batch.digests).await?;
-                (state.is_comparing).store(difference.is_none(), Ordering::Relaxed);
+                let differences = &mut self.differences[job_index];
+                comparer
+                    .compare_rows(table, &batch.digests, differences)
+                    .await?;
+                is_comparing.store(!differences.is_final(), Ordering::Relaxed);
             }
             (self.report_progress)(state.byte_count.load(Ordering::Relaxed), total_length);
         }
-        Ok((reader.finish().await?, difference))
+        for (index, summary) in job_indexes.into_iter().zip(reader.finish().await?) {
+            self.summaries[index] = summary;
+        }
+        Ok(())
+    }
+
+    fn check_row_count(&self) -> Result<()> {
+        let row_count = self.summaries.iter().map(|summary| summary.row_count).sum();
+        let expected_count = self.options.expect_rows.unwrap_or(row_count);
+        ensure!(
+            row_count == expected_count,
+            "{NOT_IMPORTED}: the input has {row_count} rows, but --expect-rows is {expected_count}"
+        );
+        Ok(())
     }
 
     async fn send_and_commit(
-        &self,
-        sources: Vec<Source>,
+        &mut self,
+        sources: Vec<(usize, Source)>,
         import: &mut Import,
-        is_comparing: bool,
     ) -> Result<ImportReport> {
-        let result = self.read_rows(sources, Some(import), is_comparing).await;
-        let (summary, difference) = result.context(NOT_IMPORTED)?;
+        self.read_rows(sources, Some(import))
+            .await
+            .context(NOT_IMPORTED)?;
+        self.check_row_count()?;
         import.flush().await.context(NOT_IMPORTED)?;
-
-        let row_count = summary.row_count;
-        let receipt = Receipt::new(self.jobs, &summary.content_hashes, self.options);
-        let commit_id = format!("import-{:032x}", rand::random::<u128>());
-        let mut transaction = receipt.build_insert(row_count);
-        for job in self.jobs {
-            transaction.check_columns(&job.table.name, job.table.columns.len());
+        self.update_import_lsns().await?;
+        if !self.import_lsns.contains(&None) {
+            return self.confirm_repetition();
         }
+        self.check_differences()?;
+
+        let (mut transaction, mut row_count, mut skipped_files) =
+            (Transaction::new(), 0, Vec::new());
+        for ((job, summary), lsn) in self.jobs.iter().zip(&self.summaries).zip(&self.import_lsns) {
+            if let Some(lsn) = *lsn {
+                skipped_files.push((job.file.clone(), lsn));
+                continue;
+            }
+            let receipt = Receipt::new(
+                std::slice::from_ref(job),
+                &[summary.content_hash],
+                self.options,
+            );
+            transaction.append(&receipt.build_insert(summary.row_count));
+            transaction.check_columns(&job.table.name, job.table.columns.len());
+            row_count += summary.row_count;
+        }
+        let commit_id = format!("import-{:032x}", rand::random::<u128>());
         match import.commit_with(commit_id, &transaction).await {
             Ok(lsn) => Ok(ImportReport {
                 lsn,
                 row_count,
                 is_repeated: false,
+                skipped_files,
             }),
             Err(error) if error.get_code() == Some(ErrorCode::Conflict) => {
-                match receipt.find(self.client).await? {
-                    Some(report) => confirm_repetition(report, difference),
-                    None => bail!("{NOT_IMPORTED}: a table changed during the import ({error})"),
+                self.update_import_lsns().await?;
+                if self.import_lsns.contains(&None) {
+                    bail!("{NOT_IMPORTED}: a table changed during the import ({error})");
                 }
+                self.confirm_repetition()
             }
             Err(error) if error.is_ambiguous() => Err(error).context(
                 "the import may have been applied; run the same command again, which applies it \
@@ -182,26 +237,67 @@ impl ImportRun<'_> {
             Err(error) => Err(error).context(NOT_IMPORTED),
         }
     }
-}
 
-/// An earlier import counts as a success of this run only while the tables hold its rows.
-/// Otherwise the run may be a retry, which must not undo later commits, or a deliberate reload.
-fn confirm_repetition(
-    report: ImportReport,
-    difference: Option<Difference>,
-) -> Result<ImportReport> {
-    // A difference from before that import was found while a concurrent run applied the files.
-    match difference.filter(|difference| difference.lsn >= report.lsn) {
-        None => Ok(report),
-        Some(difference) => bail!(
-            "{NOT_IMPORTED}: the same input was imported at LSN {}, but {difference}; pass a new \
-             --run-id to import it again",
-            report.lsn
-        ),
+    /// Fails if only some of the uploaded rows are new, because a commit cannot leave out the others.
+    async fn update_import_lsns(&mut self) -> Result<()> {
+        let hashes: Vec<_> = self
+            .summaries
+            .iter()
+            .map(|summary| Some(summary.content_hash))
+            .collect();
+        let lsns = find_import_lsns(self.client, self.jobs, &hashes, self.options)
+            .await
+            .context(NOT_IMPORTED)?;
+        for (index, job) in self.jobs.iter().enumerate() {
+            let is_uploaded =
+                self.import_lsns[index].is_none() && self.summaries[index].row_count > 0;
+            if let Some(lsn) = lsns[index].filter(|_| is_uploaded && lsns.contains(&None)) {
+                bail!(
+                    "{NOT_IMPORTED}: the input of table {} was imported at LSN {lsn}, but not all \
+                     other inputs were; leave it out, or pass a new --run-id to import it again",
+                    job.table.name
+                );
+            }
+        }
+        self.import_lsns = lsns;
+        Ok(())
+    }
+
+    /// An earlier import counts as a success of this run only while the table holds its rows.
+    /// Otherwise the run may be a retry, which must not undo later commits, or a deliberate reload.
+    fn check_differences(&self) -> Result<()> {
+        for ((job, differences), lsn) in self
+            .jobs
+            .iter()
+            .zip(&self.differences)
+            .zip(&self.import_lsns)
+        {
+            if let Some(lsn) = *lsn
+                && let Some(conflict) = differences.describe_conflict(&job.table.name, lsn)
+            {
+                bail!(
+                    "{NOT_IMPORTED}: the same input was imported at LSN {lsn}, but {conflict}; pass \
+                     a new --run-id to import it again"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the result of a run all of whose files were imported before.
+    fn confirm_repetition(&self) -> Result<ImportReport> {
+        self.check_differences()?;
+        Ok(ImportReport {
+            lsn: self.import_lsns.iter().flatten().copied().fold(0, Lsn::max),
+            row_count: self.summaries.iter().map(|summary| summary.row_count).sum(),
+            is_repeated: true,
+            skipped_files: Vec::new(),
+        })
     }
 }
 
 fn decode_text(bytes: &[u8]) -> Result<&str> {
     let text = str::from_utf8(bytes).ok();
-    text.context("invalid UTF-8; name the file's encoding, as in --encoding windows-1252")
+    text.context("invalid UTF-8, or invalid in the encoding that --encoding or a byte order mark names; name \
+         the file's encoding, as in --encoding windows-1252")
 }

@@ -24,7 +24,7 @@ pub struct ImportOptions {
     #[arg(long, default_value = "replace")]
     pub(super) if_exists: IfExists,
     /// Import a file again on purpose: it is applied once for each ID, such as a date.
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub(super) run_id: Option<String>,
     /// Import nothing unless the files have exactly this many rows together.
     #[arg(long, value_name = "COUNT")]
@@ -41,7 +41,7 @@ pub struct ImportOptions {
     /// Skip the fields for which the table has no column.
     #[arg(long)]
     pub(super) ignore_unknown_fields: bool,
-    /// Let the last of several rows with the same key win.
+    /// Let the last of several rows with the same key win. With --if-exists skip, they must be equal.
     #[arg(long)]
     pub(super) allow_duplicate_keys: bool,
     /// Remove white space around keys and values.
@@ -54,7 +54,7 @@ pub struct ImportOptions {
     #[arg(long)]
     pub(super) verbatim: bool,
     /// The meaning of a quote at the start of a cell. [default: csv, but a quote that could be
-    /// data in a file with tabs or | is refused]
+    /// data is refused]
     #[arg(long)]
     pub(super) quoting: Option<Quoting>,
     /// The format. [default: from the file's extension or contents]

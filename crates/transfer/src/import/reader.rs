@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Context, Result, bail, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use tokio::sync::{mpsc, oneshot};
 
-use super::encoder::{Batch, EncodedRows, RowEncoder, check_duplicate_keys};
+use super::decoder::decode_input;
+use super::encoder::{Batch, EncodedRows, RowEncoder, check_duplicate_keys, check_duplicate_rows};
 use super::read_ahead::ReadAhead;
 use super::source::Source;
 use super::{ImportOptions, csv_rows, json_rows};
@@ -33,22 +33,22 @@ const ARCHIVE_SIGNATURES: [&[u8]; 5] = [
 pub struct SharedState {
     /// The bytes read from all files.
     pub byte_count: AtomicU64,
-    /// Whether batches carry the digests of their rows.
-    pub is_comparing: AtomicBool,
+    /// For each job, whether its batches carry the digests of their rows.
+    pub is_comparing: Vec<AtomicBool>,
 }
 
-/// What is known once all inputs are read.
-#[derive(Default)]
+/// What is known once an input is read.
+#[derive(Clone, Copy, Default)]
 pub struct InputSummary {
     pub row_count: u64,
-    /// The hash of the bytes from which each job's rows were parsed.
-    pub content_hashes: Vec<u128>,
+    /// The hash of the bytes from which the rows were parsed.
+    pub content_hash: u128,
 }
 
 pub struct BatchReader {
     /// Each batch with the index of its job.
     batches: mpsc::Receiver<(usize, Batch)>,
-    summary: oneshot::Receiver<Result<InputSummary>>,
+    summary: oneshot::Receiver<Result<Vec<InputSummary>>>,
 }
 
 impl BatchReader {
@@ -71,7 +71,7 @@ impl BatchReader {
         self.batches.recv().await
     }
 
-    pub async fn finish(self) -> Result<InputSummary> {
+    pub async fn finish(self) -> Result<Vec<InputSummary>> {
         self.summary.await?
     }
 }
@@ -81,10 +81,11 @@ fn read_inputs(
     options: &ImportOptions,
     state: &SharedState,
     batch_sender: &mpsc::Sender<(usize, Batch)>,
-) -> Result<InputSummary> {
-    let mut summary = InputSummary::default();
+) -> Result<Vec<InputSummary>> {
+    let mut summaries = Vec::new();
     for (job_index, (job, source)) in inputs.iter().enumerate() {
-        let mut contents = source.read_contents(&state.byte_count)?;
+        let mut contents = (source.read_contents(&state.byte_count))
+            .with_context(|| format!("cannot read {}", job.file.display()))?;
         let send_batch = |batch| Ok(batch_sender.blocking_send((job_index, batch))?);
         let mut result = std::thread::scope(|scope| {
             let input: &mut (dyn Read + Send) = if contents.is_gzip {
@@ -92,22 +93,23 @@ fn read_inputs(
             } else {
                 &mut contents
             };
-            encode_rows(input, job, options, &state.is_comparing, send_batch)
+            encode_rows(
+                input,
+                job,
+                options,
+                &state.is_comparing[job_index],
+                send_batch,
+            )
         });
         if inputs.len() > 1 {
             result = result.with_context(|| job.file.display().to_string());
         }
-        summary.row_count += result?;
-        summary.content_hashes.push(contents.get_hash());
+        summaries.push(InputSummary {
+            row_count: result?,
+            content_hash: contents.get_hash(),
+        });
     }
-    if let Some(expected_count) = options.expect_rows {
-        ensure!(
-            summary.row_count == expected_count,
-            "the input has {} rows, but --expect-rows is {expected_count}",
-            summary.row_count
-        );
-    }
-    Ok(summary)
+    Ok(summaries)
 }
 
 /// Passes the rows of `input` to `send_batch`, and returns their number.
@@ -118,27 +120,23 @@ pub fn encode_rows(
     is_comparing: &AtomicBool,
     mut send_batch: impl FnMut(Batch) -> Result<()>,
 ) -> Result<u64> {
-    // Passing UTF-8 through keeps invalid bytes, which are then reported instead of replaced.
-    let mut text = DecodeReaderBytesBuilder::new()
-        .encoding(options.encoding.filter(|&name| name != encoding_rs::UTF_8))
-        .bom_override(true)
-        .strip_bom(true)
-        .utf8_passthru(true)
-        .build(input);
+    let (mut text, encoding) = decode_input(input, options.encoding.unwrap_or(encoding_rs::UTF_8))?;
     let mut sample = Vec::new();
     (&mut text).take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     if (ARCHIVE_SIGNATURES.iter()).any(|signature| sample.starts_with(signature)) {
         bail!("the file is a workbook or an archive; save it as CSV, or decompress it");
     }
-    let is_json = match options.format.or(Format::from_extension(&job.file)) {
+    let format = options.format.or(Format::from_extension(&job.file));
+    let is_json = match format {
         Some(format) => format == Format::Jsonl,
         None => matches!(sample.trim_ascii_start(), [b'{' | b'[', ..]),
     };
     let text = io::Cursor::new(&sample).chain(text);
     let encoder = RowEncoder::new(job, options, is_comparing);
-    let (mut row_count, mut key_hashes) = (0, Vec::new());
+    let (mut row_count, mut key_hashes, mut row_hashes) = (0, Vec::new(), Vec::new());
     let consume_rows = |rows: EncodedRows| {
         key_hashes.extend(rows.key_hashes);
+        row_hashes.extend(rows.row_hashes);
         rows.batches.into_iter().try_for_each(|batch| {
             row_count += batch.operations.get_operation_count() as u64;
             send_batch(batch)
@@ -147,9 +145,10 @@ pub fn encode_rows(
     if is_json {
         json_rows::read_rows(text, &encoder, consume_rows)?;
     } else {
-        csv_rows::read_rows(text, &sample, &encoder, consume_rows)?;
+        csv_rows::read_rows(text, &sample, encoding, format, &encoder, consume_rows)?;
     }
     check_duplicate_keys(key_hashes)?;
+    check_duplicate_rows(row_hashes)?;
     // Without a header, nothing tells an empty table from the output of a program that failed.
     ensure!(
         row_count > 0 || !is_json || options.expect_rows.is_some(),

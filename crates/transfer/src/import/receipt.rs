@@ -9,10 +9,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use waybill_client::ColumnType::{self, Int, Text};
-use waybill_client::{Client, Command, Query, ReadReply, Row, Scan, Transaction};
+use waybill_client::{Client, Command, Lsn, Query, ReadReply, Row, Scan, Transaction};
+use waybill_protocol::limits::MAX_KEY_BYTES;
 
+use super::ImportOptions;
 use super::options::IfExists;
-use super::{ImportOptions, ImportReport};
 use crate::job::Job;
 
 const TABLE: &str = "waybill_imports";
@@ -25,10 +26,41 @@ pub async fn create_table(client: &Client) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether any receipt names the tables of `jobs`.
+/// Returns whether any receipt names one of the tables of `jobs`, or all of them.
 pub async fn has_earlier_import(client: &Client, jobs: &[Job]) -> Result<bool> {
-    let scan = Scan::new(TABLE, 1).with_prefix(build_key_prefix(jobs));
-    Ok(read_on_primary(client, Query::scan(&scan)).await?.is_some())
+    for jobs in jobs.chunks(1).chain((jobs.len() > 1).then_some(jobs)) {
+        let scan = Scan::new(TABLE, 1).with_prefix(build_key_prefix(jobs));
+        if read_on_primary(client, Query::scan(&scan)).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the LSN of the import that has applied each job's file, if its hash is known.
+pub async fn find_import_lsns(
+    client: &Client,
+    jobs: &[Job],
+    content_hashes: &[Option<u128>],
+    options: &ImportOptions,
+) -> Result<Vec<Option<Lsn>>> {
+    // Earlier releases wrote one receipt for all files of an import.
+    if jobs.len() > 1
+        && let Some(hashes) = content_hashes.iter().copied().collect::<Option<Vec<_>>>()
+        && let receipt = Receipt::new(jobs, &hashes, options)
+        && receipt.key.len() <= MAX_KEY_BYTES
+        && let Some(lsn) = receipt.find(client).await?
+    {
+        return Ok(vec![Some(lsn); jobs.len()]);
+    }
+    let mut lsns = Vec::new();
+    for (job, hash) in jobs.chunks(1).zip(content_hashes) {
+        lsns.push(match *hash {
+            Some(hash) => Receipt::new(job, &[hash], options).find(client).await?,
+            None => None,
+        });
+    }
+    Ok(lsns)
 }
 
 fn build_key_prefix(jobs: &[Job]) -> String {
@@ -86,16 +118,10 @@ impl Receipt {
         transaction
     }
 
-    /// Returns the earlier import that has this receipt.
-    pub async fn find(&self, client: &Client) -> Result<Option<ImportReport>> {
-        let Some(row) = read_on_primary(client, Query::get(TABLE, &self.key)).await? else {
-            return Ok(None);
-        };
-        Ok(Some(ImportReport {
-            // The commit has one frame, so the row's version is the commit's LSN.
-            lsn: row.version,
-            row_count: row.get("row_count")?,
-            is_repeated: true,
-        }))
+    /// Returns the LSN of the earlier import that has this receipt.
+    async fn find(&self, client: &Client) -> Result<Option<Lsn>> {
+        let row = read_on_primary(client, Query::get(TABLE, &self.key)).await?;
+        // The commit has one frame, so the row's version is the commit's LSN.
+        Ok(row.map(|row| row.version))
     }
 }

@@ -3,7 +3,9 @@
 use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use flate2::read::MultiGzDecoder;
@@ -14,24 +16,41 @@ use crate::STANDARD_STREAM;
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 const HASH_BUFFER_BYTES: usize = 128 << 10;
 
-/// An open file or pipe.
+/// A file or pipe.
 pub struct Source {
-    file: File,
+    path: PathBuf,
+    /// A named pipe is opened at its first read, since its writer may first fill an earlier input.
+    file: OnceLock<File>,
     metadata: Metadata,
 }
 
 impl Source {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file: File = if path == STANDARD_STREAM {
-            io::stdin().as_fd().try_clone_to_owned()?.into()
+        let file: Option<File> = if path == STANDARD_STREAM {
+            Some(io::stdin().as_fd().try_clone_to_owned()?.into())
+        } else if path.metadata()?.file_type().is_fifo() {
+            None
         } else {
-            File::open(path)?
+            Some(File::open(path)?)
         };
-        let metadata = file.metadata()?;
+        let metadata = file
+            .as_ref()
+            .map_or_else(|| path.metadata(), File::metadata)?;
         if metadata.is_dir() {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        Ok(Self { file, metadata })
+        Ok(Self {
+            path: path.to_owned(),
+            file: file.map(OnceLock::from).unwrap_or_default(),
+            metadata,
+        })
+    }
+
+    fn get_file(&self) -> io::Result<&File> {
+        match self.file.get() {
+            Some(file) => Ok(file),
+            None => File::open(&self.path).map(|file| self.file.get_or_init(|| file)),
+        }
     }
 
     /// Returns `None` for a pipe.
@@ -62,18 +81,18 @@ impl Source {
 
     /// Returns the hash of the contents of a regular file, and leaves them unread.
     pub fn hash_in_advance(&self) -> io::Result<u128> {
-        let start = (&self.file).stream_position()?;
+        let start = self.get_file()?.stream_position()?;
         let byte_count = AtomicU64::new(0);
         let mut contents = self.read_contents(&byte_count)?;
         let mut buffer = vec![0; HASH_BUFFER_BYTES];
         while contents.read(&mut buffer)? > 0 {}
-        (&self.file).seek(SeekFrom::Start(start))?;
+        self.get_file()?.seek(SeekFrom::Start(start))?;
         Ok(contents.get_hash())
     }
 
     /// A file that is still being written ends early, or mixes two versions.
     fn check_unchanged(&self) -> io::Result<()> {
-        let current = self.file.metadata()?;
+        let current = self.get_file()?.metadata()?;
         let is_changed = current.len() != self.metadata.len()
             || current.modified()? != self.metadata.modified()?;
         if self.metadata.is_file() && is_changed {
@@ -92,7 +111,7 @@ struct CountingReader<'a> {
 
 impl Read for CountingReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = (&self.source.file).read(buffer)?;
+        let length = self.source.get_file()?.read(buffer)?;
         if length == 0 {
             self.source.check_unchanged()?;
         }

@@ -412,3 +412,123 @@ fn rows_of_many_blocks_keep_their_order_and_the_first_error_is_reported() {
         assert_refused(&columns, invalid.as_bytes(), "line 30002, column 2");
     }
 }
+
+fn encode_utf16(text: &str) -> Vec<u8> {
+    let text = format!("\u{feff}{text}");
+    text.encode_utf16().flat_map(u16::to_le_bytes).collect()
+}
+
+#[test]
+fn byte_order_mark_overrides_the_encoding_option() {
+    let text = "key,scan_count,city\n".to_owned() + &"a,1,Köln😀\n".repeat(20_000);
+    let expected = encode(&COLUMNS, text.as_bytes(), "--allow-duplicate-keys").unwrap();
+    for file in [format!("\u{feff}{text}").into(), encode_utf16(&text)] {
+        let flags = "--allow-duplicate-keys --encoding windows-1252";
+        assert!(encode(&COLUMNS, &file, flags).unwrap() == expected);
+    }
+}
+
+#[test]
+fn refuses_malformed_characters_of_any_encoding() {
+    let lone_surrogate = [&encode_utf16("key,city\na,x")[..], b"\x3d\xd8\n\0"].concat();
+    for (file, flags) in [
+        (&lone_surrogate[..], ""),
+        (b"key,city\na,\x93\n", "--encoding shift_jis"),
+    ] {
+        let message = encode(&[("city", Text)], file, flags).unwrap_err();
+        assert!(
+            message.starts_with("line 2, column 2 (city): invalid"),
+            "{message}"
+        );
+    }
+    encode(&[], &encode_utf16("key\n\u{fffd}\n"), "").unwrap();
+}
+
+#[test]
+fn refuses_a_zeroed_sector_in_utf16() {
+    let file = encode_utf16(&format!(
+        "key,scan_count,city\na,1,x{}y\n",
+        "\0".repeat(256)
+    ));
+    assert_refused(&COLUMNS, &file, "line 2: the row has 512 consecutive NUL");
+}
+
+#[test]
+fn refuses_input_that_is_cut_after_the_blank_start_of_a_row() {
+    let encode_with_end = |end: &str| {
+        encode(
+            &COLUMNS,
+            format!("city,scan_count,key\nx,1,a\n{end}").as_bytes(),
+            "",
+        )
+    };
+    for end in ["\"", "\"\"", "\"\n", ",", ",,", " x,1,b\n "] {
+        assert!(encode_with_end(end).is_err(), "{end:?}");
+    }
+    for end in ["  ", ",,\n", "\"\",\"\"\n"] {
+        assert_eq!(encode_with_end(end), encode_with_end(""), "{end:?}");
+    }
+    encode(&[], b"key,\na,\n,", "--allow-missing-final-newline").unwrap();
+}
+
+#[test]
+fn refuses_quotes_that_enclose_rows_in_every_dialect() {
+    for rows in [
+        "a,1,\"\nb,2,x\nc,3,\"\n",
+        "a,1,\"\n\n,,\nc,3,\"\n",
+        "a,1,\",\nb,2,x,\nc,3,\",\n",
+        "a,1,\"Fragile\nb,2,x\nc,3,monitor 24\"\n",
+    ] {
+        for delimiter in [",", ";", "\t", "|"] {
+            for line_break in ["\n", "\r\n", "\r"] {
+                let file = format!("key,scan_count,city\n{rows}").replace(',', delimiter);
+                let file = file.replace('\n', line_break).into_bytes();
+                assert_refused(
+                    &COLUMNS,
+                    &file,
+                    "line 2, column 3 (city): the quotes around",
+                );
+                encode(&COLUMNS, &file, "--quoting csv").unwrap();
+            }
+        }
+    }
+    let address = b"key,scan_count,city\nSP1,1,\"Ada\nMain St 1, Springfield, IL 62704\"\n";
+    encode(&COLUMNS, address, "").unwrap();
+}
+
+#[test]
+fn refuses_a_repeated_header_in_another_order() {
+    let file = b"key,status,depot\na,new,AMS\nDepot,Key,Status\nBER,b,new\n";
+    assert_refused(
+        &[("status", Text), ("depot", Text)],
+        file,
+        "line 3: the row repeats the header",
+    );
+}
+
+#[test]
+fn refuses_a_row_with_more_empty_cells_than_the_others() {
+    for (rows, expected) in [
+        ("a,Roth,\nb,Visser, Ada,\n", "line 3: the row has 4 cells"),
+        ("b,Visser, Ada,\na,Roth,\n", "line 2: the row has 4 cells"),
+    ] {
+        let file = format!("key,name,note\n{rows}");
+        assert_refused(&[("name", Text), ("note", Text)], file.as_bytes(), expected);
+    }
+}
+
+#[test]
+fn skipping_import_accepts_only_equal_duplicates() {
+    let flags = "--if-exists skip --allow-duplicate-keys";
+    encode(&COLUMNS, b"key,city\na,x\nb,y\na,x\n", flags).unwrap();
+    let message = encode(&COLUMNS, b"key,city\na,x\nb,y\na,y\n", flags).unwrap_err();
+    assert!(
+        message.starts_with("line 4: the key equals that of line 2"),
+        "{message}"
+    );
+}
+
+#[test]
+fn refuses_an_empty_run_id() {
+    assert!(Arguments::try_parse_from(["import", "t", "-", "--run-id", ""]).is_err());
+}

@@ -1,6 +1,6 @@
 //! `waybill export`
 
-use std::io::{self, Write};
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
@@ -8,6 +8,7 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use waybill_transfer::{ExportOptions, export_tables};
 
+use super::import::print_report;
 use crate::freshness::ReaderOptions;
 use crate::runtime::StopSignals;
 
@@ -25,7 +26,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     let client = options.nodes.connect_client().await?;
     if options.export.has_stream() {
         let report = export_tables(&client, &options.export, |_| {}).await?;
-        writeln!(io::stderr(), "{report}")?;
+        print_report(io::stderr(), report);
         return Ok(ExitCode::SUCCESS);
     }
     let bar = ProgressBar::no_length()
@@ -38,6 +39,6 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         report = export_tables(&client, &options.export, report_progress) => report?,
         () = signals.wait_for_signal() => bail!("interrupted; no file was changed"),
     };
-    writeln!(io::stdout(), "{report}")?;
+    print_report(io::stdout(), report);
     Ok(ExitCode::SUCCESS)
 }

@@ -1,5 +1,6 @@
 //! `waybill import`
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -35,6 +36,19 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         bar.set_position(offset);
     };
     let report = import_files(&client, &options.import, report_progress).await?;
-    writeln!(io::stdout(), "{report}")?;
+    for (file, lsn) in &report.skipped_files {
+        tracing::warn!(
+            "skipped {}, which was already imported at LSN {lsn}",
+            file.display()
+        );
+    }
+    print_report(io::stdout(), report);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Only logs a failure, because exit status 1 means that an import or export has changed nothing.
+pub fn print_report(mut output: impl Write, report: impl Display) {
+    if let Err(error) = writeln!(output, "{report}") {
+        tracing::warn!("{report}, but cannot print that: {error}");
+    }
 }

@@ -1,5 +1,9 @@
 //! `waybill import` and `waybill export`.
 
+mod outputs;
+mod receipts;
+mod round_trips;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::PathBuf;
@@ -147,12 +151,12 @@ async fn export_imports_back_unchanged() {
     assert_eq!(fixture.read_table("verbatim").await, expected);
     let raw = fs::read_to_string(fixture.get_path("raw.csv")).unwrap();
     assert!(raw.starts_with("\u{feff}_key,key,=n,b\n") && raw.contains("\n=1+1,=1+1,"));
-    for (format, delimiter) in [("csv", ','), ("tsv", '\t')] {
+    for (format, expected) in [
+        ("csv", "\n\"x;'=1,y\",\"x;'=1,y\","),
+        ("tsv", "\nx;'=1,y\tx;'=1,y\t"),
+    ] {
         let file = fs::read_to_string(fixture.get_path(&format!("rows.{format}"))).unwrap();
-        assert_contains(
-            &file,
-            &format!("\n\"x;=1,y\"{delimiter}\"x;=1,y\"{delimiter}"),
-        );
+        assert_contains(&file, expected);
     }
     let csv = fixture
         .run("export source --prefix =")

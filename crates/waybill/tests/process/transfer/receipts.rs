@@ -1,0 +1,69 @@
+//! Imports that repeat an earlier one, as a whole or in part.
+
+use std::fs;
+
+use super::Fixture;
+use crate::harness::{Connection, assert_contains};
+
+#[tokio::test]
+async fn file_applies_once_whatever_the_other_files_are() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.create_table("u").await;
+    let write_file =
+        |name, value| fs::write(fixture.get_path(name), format!("key,n\na,{value}\n")).unwrap();
+    write_file("t.csv", 1);
+    write_file("u.csv", 1);
+    let arguments = "import t t.csv u u.csv --run-id r --expect-rows 2";
+    fixture.run(arguments).expect_status(0);
+    Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("COMMIT - PUT t a 1 n 7");
+    write_file("u.csv", 2);
+    let output = fixture.run_with_input("import t - u u.csv --run-id r", b"key,n\na,1\n");
+    assert_contains(
+        &output.expect_status(1).stderr,
+        "the input of table t was imported",
+    );
+    assert_contains(
+        &fixture.run(arguments).expect_status(0).stderr,
+        "skipped t.csv",
+    );
+    for arguments in [arguments, "import t t.csv --run-id r"] {
+        assert_contains(&fixture.run(arguments).stdout, "already imported");
+    }
+    assert_eq!(fixture.run("export t").stdout, "key,n\na,7\n");
+    assert_eq!(fixture.run("export u").stdout, "key,n\na,2\n");
+}
+
+#[tokio::test]
+async fn receipt_of_an_earlier_release_covers_all_its_files() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.create_table("u").await;
+    for name in ["t.csv", "u.csv"] {
+        fs::write(fixture.get_path(name), "key,n\n").unwrap();
+    }
+    fixture.run("import t t.csv").expect_status(0);
+    let key = fixture.read_table("waybill_imports").await.remove(0).0;
+    let hash = str::from_utf8(&key).unwrap().split('/').nth(1).unwrap();
+    Connection::connect(&fixture.cluster.addresses[0]).execute_for_number(&format!(
+        "COMMIT - PUT waybill_imports t,u/{hash},{hash}/r 1 row_count 0"
+    ));
+    assert_contains(
+        &fixture.run("import u u.csv t t.csv --run-id r").stdout,
+        "already imported",
+    );
+}
+
+#[tokio::test]
+async fn repetition_compares_only_the_last_duplicate() {
+    let fixture = Fixture::start().await;
+    let file = super::generate_csv(1) + "key-00000,2\n";
+    let import = || fixture.run_with_input("import t - --allow-duplicate-keys", file.as_bytes());
+    import().expect_status(0);
+    assert_contains(&import().expect_status(0).stdout, "already imported");
+    fixture
+        .run_with_input("import t -", b"key,n\nkey-00000,1\n")
+        .expect_status(0);
+    assert_contains(
+        &import().expect_status(1).stderr,
+        "line 50002 now has other values",
+    );
+}

@@ -1,0 +1,21 @@
+# Ditto marks swallowed rows
+
+An independent tester (a model) found it. Two cells that hold only `"` turned the rows between them into one value, if lines
+ended with CR or a blank row lay between. Files with `,` or `;` had no check.
+
+## Cause
+
+The check compared the number of delimiters in a quoted cell with its number of LF bytes.
+
+## Fix
+
+`may_enclose_rows` splits the cell at any line break, and tests whether each line would be a row.
+
+For `,` and `;` that alone would refuse ordinary files: `"Ada\nMain St 1, Springfield, IL 62704"` also fits three columns.
+There, each quote must also be a whole cell, or the second must follow a digit, as an inch mark does, in a row whose first
+cell has the same pattern of letters and digits. Other stray quotes that form valid CSV are read as CSV. `--quoting`
+overrides the check.
+
+## Test
+
+`refuses_quotes_that_enclose_rows_in_every_dialect` in `crates/transfer/src/import/tests.rs`.

@@ -1,0 +1,17 @@
+# An unquoted delimiter shifted a row whose last value was empty
+
+An independent tester (a model) found it. `SP2,Visser, Ada,Utrecht,` among rows of four cells stored the city ` Ada`.
+
+## Cause
+
+Empty cells beyond the header were accepted row by row.
+
+## Fix
+
+They are accepted only if all rows have the same number of cells. A stray delimiter at the end of one row is refused too,
+since it looks the same. A file in which every row is shifted cannot be told from one whose writer ends each row with a
+delimiter.
+
+## Test
+
+`refuses_a_row_with_more_empty_cells_than_the_others` in `crates/transfer/src/import/tests.rs`.
