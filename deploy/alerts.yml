@@ -31,7 +31,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has halted. `waybill status` gives the reason."
       - alert: WaybillFollowerLagging
-        expr: waybill_lag_seconds > 1
+        expr: waybill_lag_seconds > 1 and on (job, instance) waybill_node_info{role="follower"}
         for: 2m
         labels: { severity: warning }
         annotations:

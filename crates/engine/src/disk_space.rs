@@ -96,7 +96,7 @@ impl Database {
     }
 
     /// Returns why a primary refuses the writes that free no space, if it does.
-    pub(crate) fn get_disk_refusal(&self) -> Option<&'static str> {
+    pub fn get_disk_refusal(&self) -> Option<&'static str> {
         if self.get_disk_level() > DiskLevel::Normal {
             return Some(
                 "the disk has less free space than --disk-reserve or the next checkpoint needs",

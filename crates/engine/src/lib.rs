@@ -43,7 +43,7 @@ pub use commit::{
     ClientId, CommitBatch, CompletionQueue, ImportPart, Outcome, PendingOutcomes, WriteRequest,
 };
 pub use database::{CheckpointPin, Database};
-pub use digest::compute_digest;
+pub use digest::{compute_cancellable_digest, compute_digest};
 pub use disk_space::{DiskLevel, release_reserve_file};
 pub use feed::{Change, FeedSink};
 pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term};

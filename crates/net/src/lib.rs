@@ -8,6 +8,7 @@ mod password;
 mod resolver;
 mod socket_holder;
 mod tls;
+mod tls_socket;
 
 use std::any::Any;
 use std::io;
@@ -22,6 +23,7 @@ pub use connector::{Connector, Refusal, request_status};
 pub use password::{MAX_PASSWORD_BYTES, Password};
 pub use socket_holder::start_socket_holder;
 pub use tls::{TlsAcceptor, install_default_tls_provider};
+pub use tls_socket::TlsSocket;
 
 /// An open connection, with or without TLS.
 pub trait Stream: Any + AsyncRead + AsyncWrite + Send + Unpin {}
@@ -37,12 +39,19 @@ pub fn move_to_current_runtime(stream: &mut dyn Stream) -> io::Result<RawFd> {
     Ok(socket.as_raw_fd())
 }
 
+/// Returns the socket of an accepted `stream`, if that uses TLS.
+#[inline]
+pub fn get_tls_socket(stream: &mut dyn Stream) -> Option<&mut TlsSocket> {
+    let stream: &mut dyn Any = stream;
+    Some(stream.downcast_mut::<tls::AcceptedStream>()?.get_mut().0)
+}
+
 fn get_accepted_socket(stream: &mut dyn Stream) -> io::Result<&mut TcpStream> {
     let stream: &mut dyn Any = stream;
     let socket = match stream.is::<TcpStream>() {
         true => stream.downcast_mut(),
         false => (stream.downcast_mut::<tls::AcceptedStream>())
-            .map(|tls_stream| tls_stream.get_mut().0.get_mut()),
+            .map(|tls_stream| &mut tls_stream.get_mut().0.socket),
     };
     Ok(socket.ok_or(io::ErrorKind::Unsupported)?)
 }

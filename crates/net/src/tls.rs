@@ -8,23 +8,27 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 
-use crate::{LoadError, Stream};
+use crate::{LoadError, Stream, TlsSocket};
 
 /// The first byte of every TLS connection.
 const HANDSHAKE_RECORD_TYPE: u8 = 22;
 /// One maximal record. By itself, rustls reads at most 4 KiB per system call.
-const RECEIVE_BUFFER_BYTES: usize = 17 << 10;
+pub(crate) const RECEIVE_BUFFER_BYTES: usize = 17 << 10;
+/// The connections without a password that may send more than a usual handshake.
+const MAX_LARGE_HANDSHAKE_COUNT: usize = 64;
 
-pub(crate) type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+pub(crate) type AcceptedStream = tokio_rustls::server::TlsStream<TlsSocket>;
 
 /// The server's side of TLS.
 #[derive(Clone)]
 pub struct TlsAcceptor {
     acceptor: tokio_rustls::TlsAcceptor,
     chain: Vec<CertificateDer<'static>>,
+    input_permits: Arc<Semaphore>,
 }
 
 impl TlsAcceptor {
@@ -47,7 +51,11 @@ impl TlsAcceptor {
                 LoadError::new(key_file, format!("it is no key for {certificate}: {error}"))
             })?;
         let acceptor = Arc::new(config).into();
-        Ok(Self { acceptor, chain })
+        Ok(Self {
+            acceptor,
+            chain,
+            input_permits: Arc::new(Semaphore::new(MAX_LARGE_HANDSHAKE_COUNT)),
+        })
     }
 
     /// Returns the certificates of the chain in DER.
@@ -56,17 +64,23 @@ impl TlsAcceptor {
     }
 
     /// Performs the handshake. A peer that starts in plain text receives `plain_text_reply`.
+    /// The input of the stream is limited until [`TlsSocket::remove_input_limit`].
     pub async fn accept(
         &self,
         socket: TcpStream,
         plain_text_reply: &[u8],
     ) -> io::Result<Box<dyn Stream>> {
-        let mut socket = add_receive_buffer(socket);
-        if socket.fill_buf().await?.first() != Some(&HANDSHAKE_RECORD_TYPE) {
+        let mut first_byte = [0];
+        socket.peek(&mut first_byte).await?;
+        let mut socket = TlsSocket::new(socket, self.input_permits.clone());
+        if first_byte != [HANDSHAKE_RECORD_TYPE] {
+            // This buffers the request. Closing a socket with unread input would reset the connection.
+            socket.read_u8().await?;
             socket.write_all(plain_text_reply).await?;
             return Err(io::Error::other("the peer did not start a TLS handshake"));
         }
-        let stream: AcceptedStream = self.acceptor.accept(socket).await?;
+        let mut stream: AcceptedStream = self.acceptor.accept(socket).await?;
+        stream.get_mut().0.take_received_length();
         Ok(Box::new(stream))
     }
 }

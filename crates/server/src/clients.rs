@@ -1,14 +1,14 @@
 //! The open connections, and the slots that bound them.
 //!
 //! A connection that finds no client slot gets a slot of the reserve, in which it may only
-//! administer the node or become a peer. A full reserve closes its least recently used connection,
-//! so idle and unauthenticated sockets cannot hold it.
+//! administer the node or become a peer. Once that is full too, a new connection takes the slot of
+//! one that has not authenticated, or of the least recently used one of the reserve.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::task::AbortHandle;
 use waybill_protocol::limits::MAX_NAME_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 
+use crate::eviction_queue::EvictionQueue;
 use crate::resources::DescriptorPlan;
 
 /// What other tasks know about one connection.
@@ -28,6 +29,7 @@ pub struct Client {
     name: Mutex<String>,
     accept_time: Instant,
     request_count: AtomicU64,
+    is_peer: AtomicBool,
 }
 
 impl Client {
@@ -78,12 +80,13 @@ impl fmt::Display for Client {
 pub struct Clients {
     plan: DescriptorPlan,
     last_id: AtomicU64,
-    /// The connections of clients, also in the reserve.
+    /// The connections of clients and peers, also in the reserve.
     by_id: Mutex<BTreeMap<u64, Arc<Client>>>,
     client_permits: Arc<Semaphore>,
     reserve_permits: Arc<Semaphore>,
     peer_permits: Arc<Semaphore>,
-    /// The connections of the reserve that execute no command, least recently used first.
+    unauthenticated: Mutex<EvictionQueue<Arc<Client>>>,
+    /// The other connections of the reserve that execute no command, least recently used first.
     idle_reserve: Mutex<VecDeque<Arc<Client>>>,
 }
 
@@ -93,6 +96,7 @@ pub struct Slot {
     clients: Arc<Clients>,
     permit: OwnedSemaphorePermit,
     is_in_reserve: bool,
+    is_authenticated: bool,
 }
 
 impl Clients {
@@ -104,6 +108,7 @@ impl Clients {
             client_permits: Arc::new(Semaphore::new(plan.client_count)),
             reserve_permits: Arc::new(Semaphore::new(plan.reserve_count)),
             peer_permits: Arc::new(Semaphore::new(plan.peer_count)),
+            unauthenticated: Mutex::default(),
             idle_reserve: Mutex::default(),
         })
     }
@@ -119,7 +124,12 @@ impl Clients {
         let format_line = |client: &Arc<Client>| {
             let age = client.accept_time.elapsed().as_secs();
             let request_count = client.request_count.load(Relaxed);
-            format!("{client} age={age} tot-cmds={request_count}\n")
+            let flags = if client.is_peer.load(Relaxed) {
+                'S'
+            } else {
+                'N'
+            };
+            format!("{client} age={age} flags={flags} tot-cmds={request_count}\n")
         };
         clients.iter().map(format_line).collect()
     }
@@ -132,12 +142,7 @@ impl Clients {
 
     /// Returns a slot for a new connection, or `None` if the whole reserve is executing commands.
     pub async fn admit_connection(self: &Arc<Self>, address: SocketAddr) -> Option<Slot> {
-        let client_permit = self.client_permits.clone().try_acquire_owned().ok();
-        let is_in_reserve = client_permit.is_none();
-        let permit = match client_permit {
-            Some(permit) => permit,
-            None => self.acquire_reserve_permit().await?,
-        };
+        let (permit, is_in_reserve) = self.acquire_permit().await?;
         let client = Arc::new(Client {
             id: self.last_id.fetch_add(1, Relaxed) + 1,
             task: Mutex::default(),
@@ -145,24 +150,46 @@ impl Clients {
             name: Mutex::default(),
             accept_time: Instant::now(),
             request_count: AtomicU64::new(0),
+            is_peer: AtomicBool::new(false),
         });
         self.by_id.lock().insert(client.id, client.clone());
-        let slot = Slot {
+        self.unauthenticated
+            .lock()
+            .add_connection(address.ip(), client.id, client.clone());
+        Some(Slot {
             client,
             clients: self.clone(),
             permit,
             is_in_reserve,
-        };
-        slot.allow_eviction();
-        Some(slot)
+            is_authenticated: false,
+        })
     }
 
-    async fn acquire_reserve_permit(&self) -> Option<OwnedSemaphorePermit> {
-        if self.reserve_permits.available_permits() == 0 {
-            let evicted = self.idle_reserve.lock().pop_front()?;
-            evicted.close_connection();
+    /// Returns a permit, and whether it is one of the reserve.
+    async fn acquire_permit(&self) -> Option<(OwnedSemaphorePermit, bool)> {
+        for (permits, is_in_reserve) in
+            [(&self.client_permits, false), (&self.reserve_permits, true)]
+        {
+            if let Ok(permit) = permits.clone().try_acquire_owned() {
+                return Some((permit, is_in_reserve));
+            }
         }
-        self.reserve_permits.clone().acquire_owned().await.ok()
+        self.choose_evicted_client()?.close_connection();
+        // A connection that takes the freed client slot first frees one of the reserve.
+        tokio::select! {
+            permit = self.client_permits.clone().acquire_owned() => Some((permit.ok()?, false)),
+            permit = self.reserve_permits.clone().acquire_owned() => Some((permit.ok()?, true)),
+        }
+    }
+
+    fn choose_evicted_client(&self) -> Option<Arc<Client>> {
+        let mut unauthenticated = self.unauthenticated.lock();
+        // Otherwise idle connections could leave one slot, in which each handshake ends the previous one.
+        let is_scarce = unauthenticated.get_count() < self.plan.reserve_count / 2;
+        let idle_client = is_scarce.then(|| self.idle_reserve.lock().pop_front());
+        idle_client
+            .flatten()
+            .or_else(|| unauthenticated.pop_connection())
     }
 }
 
@@ -182,7 +209,7 @@ impl Slot {
     pub fn become_peer(&mut self) -> Result<(), Error> {
         let limit = self.clients.plan.peer_count;
         self.exchange_permit(self.clients.peer_permits.clone(), limit, "peers")?;
-        self.clients.by_id.lock().remove(&self.client.id);
+        self.client.is_peer.store(true, Relaxed);
         Ok(())
     }
 
@@ -201,8 +228,20 @@ impl Slot {
         Ok(())
     }
 
+    pub fn mark_authenticated(&mut self) {
+        self.leave_eviction_queue();
+        self.is_authenticated = true;
+    }
+
+    fn leave_eviction_queue(&self) {
+        if !self.is_authenticated {
+            let mut unauthenticated = self.clients.unauthenticated.lock();
+            unauthenticated.remove_connection(self.client.address.ip(), self.client.id);
+        }
+    }
+
     pub fn allow_eviction(&self) {
-        if self.is_in_reserve {
+        if self.is_in_reserve && self.is_authenticated {
             let client = self.client.clone();
             self.clients.idle_reserve.lock().push_back(client);
         }
@@ -219,6 +258,7 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         self.clients.by_id.lock().remove(&self.client.id);
+        self.leave_eviction_queue();
         self.prevent_eviction();
     }
 }

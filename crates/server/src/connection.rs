@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 use waybill_net::MAX_PASSWORD_BYTES;
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
@@ -42,11 +43,25 @@ pub async fn serve_connection(
         return session.transport.close().await;
     }
     let stream = session.transport.into_stream();
-    Ok(context.node.serve_peer(stream).await?)
+    let mut task = PeerTask(context.node.serve_peer(stream));
+    Ok((&mut task.0).await?)
+}
+
+/// Ends the task that serves a peer when its connection is dropped, as by `CLIENT KILL`.
+struct PeerTask(JoinHandle<()>);
+
+impl Drop for PeerTask {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 async fn run_session(session: &mut Session<'_>, auth_deadline: Instant) -> io::Result<Disposition> {
     let mut input = InputBuffer::default();
+    if session.is_authenticated() {
+        session.mark_authenticated();
+    }
+    session.slot.allow_eviction();
     while !session.is_authenticated() || session.slot.is_in_reserve() {
         let is_authenticated = session.is_authenticated();
         let step = Box::pin(run_restricted_request(session, &mut input));

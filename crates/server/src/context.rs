@@ -7,28 +7,29 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::signal::unix::Signal;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use waybill_engine::Database;
-use waybill_net::Connector;
-use waybill_protocol::limits::MAX_ROW_BYTES;
+use waybill_net::{Connector, create_timeout_error};
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
 
+use crate::ServeOptions;
 use crate::budget::MemoryBudget;
 use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
 use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
-use crate::read::ReadAdmission;
+use crate::read::{BlockingReads, ReadAdmission};
 use crate::resources::ResourceLimits;
 use crate::security::Security;
 use crate::slow_log::SlowLog;
 use crate::snapshots::Snapshots;
-use crate::{ServeOptions, ServerError};
+use crate::write_stall::WriteStallMonitor;
 
 const MAX_CONCURRENT_DIGEST_COUNT: usize = 2;
 const MAX_CONCURRENT_FEED_PAGE_COUNT: usize = 4;
 const CERTIFICATE_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const SNAPSHOT_EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct ServerContext {
@@ -39,12 +40,15 @@ pub struct ServerContext {
     pub budget: Arc<MemoryBudget>,
     /// The writes that outlive their connection, for example while they wait for a quorum.
     pub abandoned_write_budget: Arc<MemoryBudget>,
+    /// The small replies of reads that wait for the disk. Beyond it, a connection has one such read.
+    pub waiting_read_budget: Arc<MemoryBudget>,
     pub clients: Arc<Clients>,
     pub cold_reader: ColdReader,
     pub read_admission: Arc<ReadAdmission>,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
     pub slow_log: SlowLog,
+    pub write_stall: WriteStallMonitor,
     pub deletion_log: DeletionLog,
     /// The LSN and the time of the last `BACKUP.REPORT`.
     pub last_backup: Mutex<Option<(u64, Instant)>>,
@@ -52,8 +56,7 @@ pub struct ServerContext {
     pub digest_permits: Arc<Semaphore>,
     /// Limits the threads and the memory that pages of the change feed use at once.
     pub feed_permits: Arc<Semaphore>,
-    /// Limits the reads on blocking threads, each of which loads a row before it knows its size.
-    pub blocking_read_permits: Arc<Semaphore>,
+    pub blocking_reads: BlockingReads,
     pub start_time: Instant,
     /// Random, so that it tells this process from any other, also one on a copy of its directory.
     pub run_id: u64,
@@ -67,13 +70,11 @@ impl ServerContext {
         limits: ResourceLimits,
         budget_bytes: usize,
     ) -> Self {
-        // The other threads remain for commits, feeds and digests.
-        let blocking_read_count = (budget_bytes.div_ceil(MAX_ROW_BYTES))
-            .min(limits.descriptors.blocking_thread_count * 3 / 4);
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
             slow_log: SlowLog::new(options.http.slow_log_threshold),
+            write_stall: WriteStallMonitor::default(),
             deletion_log: DeletionLog::default(),
             last_backup: Mutex::default(),
             node,
@@ -82,12 +83,16 @@ impl ServerContext {
             limits,
             budget: MemoryBudget::new(budget_bytes),
             abandoned_write_budget: MemoryBudget::new(budget_bytes / 4),
+            waiting_read_budget: MemoryBudget::new(budget_bytes / 2),
             clients: Clients::new(limits.descriptors),
             import_pacer: ImportPacer::new(),
             snapshots: Snapshots::default(),
             feed_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_FEED_PAGE_COUNT)),
             digest_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT)),
-            blocking_read_permits: Arc::new(Semaphore::new(blocking_read_count)),
+            blocking_reads: BlockingReads::new(
+                budget_bytes,
+                limits.descriptors.blocking_thread_count,
+            ),
             start_time: Instant::now(),
             run_id: rand::random(),
         }
@@ -112,7 +117,7 @@ impl ServerContext {
                 .await
                 .is_ok()
             {
-                match self.reload_credentials(connector) {
+                match self.reload_credentials(connector).await {
                     Ok(()) => tracing::info!("passwords and certificates reloaded"),
                     Err(error) => {
                         tracing::error!(%error, "keeping the old passwords and certificates")
@@ -122,9 +127,22 @@ impl ServerContext {
         }
     }
 
-    fn reload_credentials(&self, connector: &Connector) -> Result<(), ServerError> {
-        let security = Security::load(&self.options.security)?;
-        connector.replace_credentials(&self.options.security.load_connector()?);
+    async fn reload_credentials(
+        &self,
+        connector: &Connector,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let (options, (sender, receiver)) = (self.options.security.clone(), oneshot::channel());
+        // A named pipe or a hung mount must block neither this thread nor the shutdown of its runtime.
+        std::thread::Builder::new().spawn(move || drop(sender.send(Security::load(&options))))?;
+        let result = tokio::time::timeout(RELOAD_TIMEOUT, receiver).await;
+        let (security, new_connector) =
+            result.map_err(|_| create_timeout_error("reading the files", RELOAD_TIMEOUT))???;
+        if let Some(failure) = security.find_certificate_failure()
+            && self.get_security().find_certificate_failure().is_none()
+        {
+            return Err(failure.into());
+        }
+        connector.replace_credentials(&new_connector);
         self.security.store(Arc::new(security));
         Ok(())
     }
@@ -135,26 +153,47 @@ impl ServerContext {
 
     pub fn get_writable(&self) -> Result<Arc<Database>, Error> {
         let database = self.node.get_writable().map_err(convert_unavailable)?;
-        if self.abandoned_write_budget.is_exceeded() {
-            let message = "too many writes of closed connections have no outcome yet";
-            return Err(Error::new(ErrorCode::TryAgain, message));
+        match self.get_abandoned_write_refusal() {
+            Some(message) => Err(Error::new(ErrorCode::TryAgain, message)),
+            None => Ok(database),
         }
-        Ok(database)
+    }
+
+    pub fn get_abandoned_write_refusal(&self) -> Option<&'static str> {
+        (self.abandoned_write_budget.is_exceeded())
+            .then_some("too many writes of closed connections have no outcome yet")
+    }
+
+    /// Fails if a re-seed, or the undoing of discarded commits, has closed `database`.
+    pub fn check_database_is_current(&self, database: &Arc<Database>) -> Result<(), Error> {
+        let current = self
+            .node
+            .get_readable()
+            .ok()
+            .or_else(|| self.node.get_database());
+        if current.is_some_and(|current| Arc::ptr_eq(&current, database)) {
+            return Ok(());
+        }
+        let message = "the node has replaced its database during the request; send it again";
+        Err(Error::new(ErrorCode::Loading, message))
     }
 
     /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.
     pub async fn expire_snapshots(&self) -> Infallible {
         loop {
             tokio::time::sleep(SNAPSHOT_EXPIRY_INTERVAL).await;
+            let database = self.node.get_database();
             let is_memory_low = || {
-                let database = self.node.get_database();
-                database.is_some_and(|database| {
+                database.as_ref().is_some_and(|database| {
                     database.get_store_statistics().memtable_bytes
                         > self.limits.memory_bytes / 8 * 3
                 })
             };
-            self.snapshots
-                .expire(self.options.snapshot_timeout, is_memory_low);
+            self.snapshots.expire(
+                self.options.snapshot_timeout,
+                database.as_ref(),
+                is_memory_low,
+            );
         }
     }
 }

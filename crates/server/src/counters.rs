@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use waybill_engine::Outcome;
 use waybill_protocol::{Error, ErrorCode, ReplyWriter};
 
 /// The inclusive upper bounds of the latency buckets. A last bucket has no bound.
@@ -42,6 +43,9 @@ impl HistogramShard {
 #[repr(align(128))]
 struct Shard {
     read_count: AtomicU64,
+    started_write_count: AtomicU64,
+    ended_write_count: AtomicU64,
+    decided_write_count: AtomicU64,
     read_latency: HistogramShard,
     commit_latency: HistogramShard,
     error_counts: [AtomicU64; ERROR_CODE_COUNT],
@@ -50,6 +54,9 @@ struct Shard {
 static SHARDS: [Shard; SHARD_COUNT] = [const {
     Shard {
         read_count: AtomicU64::new(0),
+        started_write_count: AtomicU64::new(0),
+        ended_write_count: AtomicU64::new(0),
+        decided_write_count: AtomicU64::new(0),
         read_latency: HistogramShard::new(),
         commit_latency: HistogramShard::new(),
         error_counts: [const { AtomicU64::new(0) }; ERROR_CODE_COUNT],
@@ -84,7 +91,47 @@ pub fn record_read_latency(count: u64, latency: Duration) {
 /// Writes and counts an error reply.
 pub fn write_error(writer: &mut ReplyWriter<'_>, error: &Error) {
     writer.write_error(error);
-    get_shard().error_counts[error.code as usize].fetch_add(1, Relaxed);
+    record_error(error.code);
+}
+
+pub fn record_error(code: ErrorCode) {
+    get_shard().error_counts[code as usize].fetch_add(1, Relaxed);
+}
+
+/// Counts a write as pending until it is dropped.
+pub struct WriteGuard(());
+
+impl WriteGuard {
+    pub fn new() -> Self {
+        get_shard().started_write_count.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for WriteGuard {
+    fn drop(&mut self) {
+        get_shard().ended_write_count.fetch_add(1, Relaxed);
+    }
+}
+
+pub fn has_pending_writes() -> bool {
+    sum_shards(|shard| &shard.started_write_count) > sum_shards(|shard| &shard.ended_write_count)
+}
+
+/// Counts a write as decided, unless all its `outcomes` are transient errors.
+pub fn record_write_outcomes(outcomes: &[Result<Outcome, Error>]) {
+    let is_transient = |outcome: &Result<_, Error>| {
+        outcome
+            .as_ref()
+            .is_err_and(|error| error.code.is_transient())
+    };
+    if !outcomes.iter().all(is_transient) {
+        get_shard().decided_write_count.fetch_add(1, Relaxed);
+    }
+}
+
+pub fn get_decided_write_count() -> u64 {
+    sum_shards(|shard| &shard.decided_write_count)
 }
 
 fn sum_shards(select: impl Fn(&Shard) -> &AtomicU64) -> u64 {

@@ -1,10 +1,15 @@
 //! Judges a node, and the cluster as far as the node sees it. `INFO`, `waybill status`, the status
 //! page and the metrics all report this one judgement.
 
+use std::time::Duration;
+
 use waybill_replication::{NodeStatus, Peer, Role, State, StreamState, UNKNOWN_LAG};
 use waybill_vfs::{FileSystem, OsFileSystem};
 
 use crate::context::ServerContext;
+
+/// A primary counts as blocked once it has answered none of its pending writes for this long.
+const MAX_WRITE_STALL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
@@ -29,6 +34,8 @@ impl Severity {
 pub struct Health {
     /// The most severe first.
     pub problems: Vec<(Severity, String)>,
+    /// Why a primary cannot commit. Unlike `problems`, it holds no address or path.
+    pub write_failure: Option<&'static str>,
 }
 
 impl Health {
@@ -36,7 +43,11 @@ impl Health {
         let mut health = Self::default();
         health.assess_service(context, status);
         health.assess_followers(status);
-        health.assess_resources(context, status);
+        health.assess_storage(context, status);
+        if status.role == Role::Primary {
+            health.assess_writes(context);
+        }
+        health.assess_resources(context);
         health
             .problems
             .sort_by_key(|(severity, _)| std::cmp::Reverse(*severity));
@@ -117,20 +128,47 @@ impl Health {
                 missing_addresses.join(", ")
             );
             self.add_problem(Severity::Failing, reason);
+            self.write_failure = Some("too few synchronous followers respond");
         }
     }
 
-    fn assess_resources(&mut self, context: &ServerContext, status: &NodeStatus) {
-        let options = &context.options;
+    fn add_write_refusal(&mut self, cause: &'static str) {
+        self.add_problem(Severity::Failing, format!("writes are refused: {cause}"));
+        self.write_failure = Some(cause);
+    }
+
+    fn assess_storage(&mut self, context: &ServerContext, status: &NodeStatus) {
+        let (options, database) = (&context.options, context.node.get_database());
         let available_bytes = OsFileSystem.get_available_bytes(&options.data_dir);
-        if available_bytes.is_ok_and(|bytes| bytes < options.disk_reserve) {
-            let (severity, effect) = match status.role {
-                Role::Primary => (Severity::Failing, "writes are refused: "),
-                Role::Follower => (Severity::Degraded, ""),
-            };
-            let reason = format!("{effect}the free disk space is below --disk-reserve");
-            self.add_problem(severity, reason);
+        let disk_refusal = (available_bytes.is_ok_and(|bytes| bytes < options.disk_reserve))
+            .then_some("the free disk space is below --disk-reserve")
+            .or_else(|| database.as_ref()?.get_disk_refusal());
+        match (disk_refusal, status.role) {
+            (Some(cause), Role::Primary) => self.add_write_refusal(cause),
+            (Some(cause), Role::Follower) => self.add_problem(Severity::Degraded, cause),
+            (None, _) => {
+                if let Some(error) = database.and_then(|database| database.get_background_error()) {
+                    let reason = format!("background work is failing: {error}");
+                    self.add_problem(Severity::Degraded, reason);
+                }
+            }
         }
+    }
+
+    fn assess_writes(&mut self, context: &ServerContext) {
+        let stall_duration = context.write_stall.get_duration();
+        if stall_duration > MAX_WRITE_STALL {
+            let reason =
+                format!("commits are blocked: no write was answered for {stall_duration:.1?}");
+            self.add_problem(Severity::Failing, reason);
+            self.write_failure = Some("commits are blocked");
+        }
+        if let Some(cause) = context.get_abandoned_write_refusal() {
+            self.add_write_refusal(cause);
+        }
+    }
+
+    fn assess_resources(&mut self, context: &ServerContext) {
         if context.read_admission.is_overloaded() {
             let reason = "the disk is overloaded: some cold reads are refused";
             self.add_problem(Severity::Degraded, reason);

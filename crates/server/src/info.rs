@@ -45,6 +45,10 @@ pub fn list_info_fields(
             context.limits.descriptors.client_count as u64,
         ),
         ("memory_limit_bytes", context.limits.memory_bytes),
+        (
+            "write_stall_s",
+            context.write_stall.get_duration().as_secs(),
+        ),
         ("snapshot_count", context.snapshots.get_count() as u64),
     ];
     let last_backup = *context.last_backup.lock();

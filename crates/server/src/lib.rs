@@ -13,6 +13,7 @@ mod connection;
 mod context;
 mod counters;
 mod deletion_log;
+mod eviction_queue;
 mod health;
 mod http;
 mod import_pacing;
@@ -33,6 +34,7 @@ mod snapshots;
 mod table_sizes;
 mod transport;
 mod watchdog;
+mod write_stall;
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -120,8 +122,7 @@ impl ServerError {
 /// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
     let limits = ResourceLimits::detect(&options)?;
-    let security = Security::load(&options.security)?;
-    let connector = options.security.load_connector()?;
+    let (security, connector) = Security::load(&options.security)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -170,6 +171,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
             error = listener::accept_connections(listener, &context) => Err(error.into()),
             never = http::serve_http(http_listener, &context) => match never {},
             never = context.read_admission.control_limit(&node) => match never {},
+            never = context.write_stall.sample_writes() => match never {},
             never = context.expire_snapshots() => match never {},
             never = context.maintain_credentials(hangup, &connector) => match never {},
             never = govern_memory(&node, memory_plan, release_free_heap) => match never {},

@@ -13,16 +13,29 @@ use waybill_protocol::{Error, ErrorCode, ProtocolVersion, ReplyWriter};
 use crate::budget::{GRANULARITY_BYTES, Reservation};
 use crate::clients::Client;
 use crate::context::ServerContext;
-use crate::counters;
+use crate::counters::{self, WriteGuard};
 use crate::output_buffer::OutputBuffer;
 
-/// A reply that another task has encoded, and the reservation of its memory.
-pub type DeferredReply = (Vec<u8>, Reservation);
+const MAX_PENDING_READ_COUNT: usize = 32;
+
+/// A reply that another task has encoded, and its reservations in the connections' budget and in
+/// that of waiting reads.
+pub type DeferredReply = (Vec<u8>, [Reservation; 2]);
+
+/// A submitted write.
+pub struct PendingWrite {
+    pub outcomes: PendingOutcomes,
+    pub request_bytes: usize,
+    /// What the write counts against the budget until its outcomes arrive.
+    pub memory_bytes: usize,
+    /// When its prefetch began.
+    pub start_time: Instant,
+    pub _guard: WriteGuard,
+}
 
 enum PendingReply {
     Encoded(Vec<u8>),
-    /// The outcomes of a write, the memory of its request, and the time at which its prefetch began.
-    Write(PendingOutcomes, usize, Instant),
+    Write(PendingWrite),
     Read(JoinHandle<DeferredReply>),
 }
 
@@ -75,15 +88,10 @@ impl ReplyQueue {
         ReplyWriter::new(buffer, self.version)
     }
 
-    pub fn push_write(
-        &mut self,
-        outcomes: PendingOutcomes,
-        request_bytes: usize,
-        start_time: Instant,
-    ) {
+    pub fn push_write(&mut self, write: PendingWrite) {
         self.write_count += 1;
-        self.write_bytes += request_bytes;
-        self.push(PendingReply::Write(outcomes, request_bytes, start_time));
+        self.write_bytes += write.memory_bytes;
+        self.push(PendingReply::Write(write));
     }
 
     pub fn push_read(&mut self, reply: JoinHandle<DeferredReply>) {
@@ -112,8 +120,12 @@ impl ReplyQueue {
         self.write_bytes
     }
 
-    pub fn get_read_count(&self) -> usize {
-        self.read_count
+    /// Returns whether another read may wait for the disk.
+    #[inline]
+    pub fn has_read_capacity(&self) -> bool {
+        self.read_count == 0
+            || (self.read_count < MAX_PENDING_READ_COUNT
+                && !self.context.waiting_read_budget.is_exceeded())
     }
 
     /// Returns the length of the replies that are encoded but not sent.
@@ -154,18 +166,19 @@ impl ReplyQueue {
                     self.queued_bytes -= if is_last { 0 } else { buffer.len() };
                     self.output.append_buffer(std::mem::take(buffer));
                 }
-                Some(PendingReply::Write(outcomes, request_bytes, start_time)) => {
-                    let Poll::Ready(outcomes) = Pin::new(outcomes).poll(context) else {
+                Some(PendingReply::Write(write)) => {
+                    let Poll::Ready(outcomes) = Pin::new(&mut write.outcomes).poll(context) else {
                         return;
                     };
                     let is_commit = |outcome: &&_| matches!(outcome, Ok(Outcome::Committed(_)));
                     let commit_count = outcomes.iter().filter(is_commit).count();
-                    let latency = start_time.elapsed();
+                    let latency = write.start_time.elapsed();
+                    counters::record_write_outcomes(&outcomes);
                     counters::record_commits(commit_count as u64, latency);
                     self.context
                         .slow_log
                         .record_request(&self.client, latency, || {
-                            describe_writes(&outcomes, *request_bytes)
+                            describe_writes(&outcomes, write.request_bytes)
                         });
                     let mut writer = ReplyWriter::new(self.output.get_last_chunk(), self.version);
                     for outcome in outcomes {
@@ -182,7 +195,7 @@ impl ReplyQueue {
                         }
                     }
                     self.write_count -= 1;
-                    self.write_bytes -= *request_bytes;
+                    self.write_bytes -= write.memory_bytes;
                 }
                 Some(PendingReply::Read(task)) => {
                     let Poll::Ready(result) = Pin::new(task).poll(context) else {
@@ -219,7 +232,7 @@ impl Drop for ReplyQueue {
         for reply in self.pending.drain(..) {
             match reply {
                 PendingReply::Encoded(_) => {}
-                PendingReply::Write(outcomes, ..) => writes.push(outcomes),
+                PendingReply::Write(write) => writes.push(write),
                 PendingReply::Read(task) => task.abort(),
             }
         }
@@ -229,8 +242,8 @@ impl Drop for ReplyQueue {
         let mut reservation = Reservation::new(self.context.abandoned_write_budget.clone());
         reservation.resize(self.write_bytes + GRANULARITY_BYTES);
         tokio::spawn(async move {
-            for outcomes in writes {
-                outcomes.await;
+            for mut write in writes {
+                counters::record_write_outcomes(&(&mut write.outcomes).await);
             }
             drop(reservation);
         });

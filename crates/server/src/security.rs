@@ -14,6 +14,7 @@ use waybill_protocol::{CommandKind, Credentials, parse_duration};
 
 use crate::ServerError;
 use crate::certificate::Validity;
+use crate::health::Severity;
 
 /// The user name that stock clients send when they are given only a password.
 const DEFAULT_USER: &[u8] = b"default";
@@ -131,20 +132,19 @@ impl fmt::Display for Role {
 impl SecurityOptions {
     /// Returns how this node connects to the other nodes of its cluster.
     pub fn load_connector(&self) -> Result<Connector, ServerError> {
+        Ok(Security::load(self)?.1)
+    }
+
+    fn build_connector(&self, admin_password: Option<&Password>) -> Result<Connector, ServerError> {
         let mut connector = Connector::default();
         // A node that requires TLS never sends its password in plain text.
         if let Some(ca_file) = self.tls_ca.as_ref().or(self.tls_cert.as_ref()) {
             connector = connector.with_tls(ca_file)?;
         }
-        if let Some(password) = self.load_admin_passwords()?.into_iter().next() {
-            connector = connector.with_password(password);
+        if let Some(password) = admin_password {
+            connector = connector.with_password(password.clone());
         }
         Ok(connector)
-    }
-
-    fn load_admin_passwords(&self) -> Result<Vec<Password>, ServerError> {
-        let file = self.admin_password_file.as_deref();
-        Ok(Password::load_all(file, "WAYBILL_ADMIN_PASSWORD")?)
     }
 }
 
@@ -158,10 +158,12 @@ pub struct Security {
 }
 
 impl Security {
-    pub fn load(options: &SecurityOptions) -> Result<Self, ServerError> {
+    /// Also returns how this node connects to others. Each password file is read once, so it can be a pipe.
+    pub fn load(options: &SecurityOptions) -> Result<(Self, Connector), ServerError> {
         let load_passwords =
             |file: &Option<PathBuf>, name| Password::load_all(file.as_deref(), name);
-        let admin = options.load_admin_passwords()?;
+        let admin = load_passwords(&options.admin_password_file, "WAYBILL_ADMIN_PASSWORD")?;
+        let admin_password = admin.first().cloned();
         let write = load_passwords(&options.write_password_file, "WAYBILL_WRITE_PASSWORD")?;
         let read = load_passwords(&options.read_password_file, "WAYBILL_READ_PASSWORD")?;
         if admin.is_empty() && !(write.is_empty() && read.is_empty()) {
@@ -184,12 +186,19 @@ impl Security {
         let tls_files = options.tls_cert.as_ref().zip(options.tls_key.as_ref());
         let tls = tls_files.map(|(certificate, key)| TlsAcceptor::load(certificate, key));
         let tls = tls.transpose()?;
-        Ok(Self {
+        let security = Self {
             password_digests,
             certificate_validity: tls.as_ref().and_then(Validity::read),
             tls,
             allows_open_access: options.insecure_no_auth,
-        })
+        };
+        Ok((security, options.build_connector(admin_password.as_ref())?))
+    }
+
+    /// Returns why clients refuse the certificate at this time, if they do.
+    pub fn find_certificate_failure(&self) -> Option<String> {
+        let (severity, problem) = self.certificate_validity?.find_problem()?;
+        (severity == Severity::Failing).then_some(problem)
     }
 
     pub fn has_passwords(&self) -> bool {

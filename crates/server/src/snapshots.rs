@@ -86,9 +86,15 @@ impl Snapshots {
         self.0.lock().len()
     }
 
-    /// Closes the snapshots that were not used for `timeout`. If `is_memory_low`, it also closes
-    /// the older half, as old snapshots keep memory alive that has since been flushed.
-    pub fn expire(&self, timeout: Duration, is_memory_low: impl FnOnce() -> bool) {
+    /// Closes the snapshots that were not used for `timeout`, or do not belong to `database`. If
+    /// `is_memory_low`, it also closes the older half, as old snapshots keep memory alive that
+    /// has since been flushed.
+    pub fn expire(
+        &self,
+        timeout: Duration,
+        database: Option<&Arc<Database>>,
+        is_memory_low: impl FnOnce() -> bool,
+    ) {
         let mut snapshots = self.0.lock();
         let mut lsns: Vec<u64> = snapshots
             .values()
@@ -104,6 +110,7 @@ impl Snapshots {
         }
         let is_expired = |snapshot: &Snapshot| {
             snapshot.last_use_time.elapsed() >= timeout
+                || Some(snapshot.database.as_ptr()) != database.map(Arc::as_ptr)
                 || Some(snapshot.view.get_lsn()) <= closed_lsn
         };
         let expired: Vec<(u64, Snapshot)> = snapshots

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
-use waybill_net::move_to_current_runtime;
+use waybill_net::{get_tls_socket, move_to_current_runtime};
 use waybill_replication::PeerStream;
 
 use crate::budget::{GRANULARITY_BYTES, Reservation};
@@ -30,7 +30,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const CONGESTED_BACKLOG_BYTES: usize = 256 << 10;
 const MAX_PENDING_WRITE_COUNT: usize = 1024;
 const MAX_PENDING_WRITE_BYTES: usize = 4 << 20;
-const MAX_PENDING_READ_COUNT: usize = 32;
+/// What a TLS stream holds when it accepts no more output.
+const TLS_OUTPUT_BYTES: usize = 64 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\n";
 
@@ -42,6 +43,8 @@ pub struct Transport {
     thread_index: usize,
     /// A small input buffer is counted only if the connection is suspended while it holds it.
     input_capacity: usize,
+    /// What a TLS stream has received since it last returned plain text.
+    tls_input_bytes: usize,
     input_reservation: Reservation,
     reply_reservation: Reservation,
     /// Lets the current request exceed the memory budget.
@@ -69,6 +72,7 @@ impl Transport {
             watchdog,
             thread_index,
             input_capacity: 0,
+            tls_input_bytes: 0,
             input_reservation: Reservation::new(context.budget.clone()),
             reply_reservation: Reservation::new(context.budget.clone()),
             overdraft_permit: None,
@@ -79,6 +83,17 @@ impl Transport {
 
     pub fn into_stream(self) -> Box<dyn PeerStream> {
         self.stream
+    }
+
+    /// Lifts the limit on the input of a TLS connection without a password.
+    pub fn mark_authenticated(&mut self) {
+        if let Some(socket) = get_tls_socket(&mut *self.stream) {
+            socket.remove_input_limit();
+        }
+    }
+
+    pub fn has_large_input(&self) -> bool {
+        is_large_input(self.input_capacity) || self.overdraft_permit.is_some()
     }
 
     #[inline]
@@ -96,7 +111,7 @@ impl Transport {
         replies.get_backlog_bytes() < MAX_BACKLOG_BYTES
             && replies.get_write_count() < MAX_PENDING_WRITE_COUNT
             && replies.get_write_bytes() < MAX_PENDING_WRITE_BYTES
-            && replies.get_read_count() < MAX_PENDING_READ_COUNT
+            && replies.has_read_capacity()
     }
 
     /// Returns whether the client reads its replies more slowly than they are produced.
@@ -159,14 +174,21 @@ impl Transport {
     ) -> Poll<io::Result<bool>> {
         let is_memory_low = self.is_memory_low();
         let buffer = input.prepare_receive(input.plan_capacity(is_memory_low));
-        if let Poll::Ready(length) = pin!(self.stream.read_buf(buffer)).poll(context)? {
+        let result = pin!(self.stream.read_buf(buffer)).poll(context)?;
+        if let Some(socket) = get_tls_socket(&mut *self.stream) {
+            self.tls_input_bytes += socket.take_received_length();
+        }
+        if let Poll::Ready(length) = result {
+            self.tls_input_bytes = 0;
             self.watchdog.record_transfer(length);
             self.input_capacity = input.get_capacity();
             return Poll::Ready(Ok(length > 0));
         }
         self.release_input(input);
-        let length = input.get_length();
-        if is_large_input(length) || (length >= GRANULARITY_BYTES && is_memory_low) {
+        // Whatever counts against the budget needs the timer, as nothing else polls an idle connection.
+        if self.input_capacity + self.tls_input_bytes >= GRANULARITY_BYTES
+            || self.overdraft_permit.is_some()
+        {
             return self.suspend(context, Blocker::UnfinishedRequest);
         }
         if self.is_socket_full {
@@ -185,7 +207,7 @@ impl Transport {
     }
 
     fn reserve_input(&mut self) {
-        let size_bytes = estimate_input_memory(self.input_capacity);
+        let size_bytes = estimate_input_memory(self.input_capacity) + self.tls_input_bytes;
         self.input_reservation.resize(size_bytes);
     }
 
@@ -260,7 +282,11 @@ impl Transport {
         self.register_socket();
         self.replies.collect_replies(context);
         self.is_socket_full = self.poll_send(context)?.is_pending();
-        let size_bytes = self.replies.get_memory_bytes();
+        let mut size_bytes = self.replies.get_memory_bytes();
+        let has_unsent_bytes = !self.replies.get_unsent_bytes().is_empty();
+        if has_unsent_bytes && get_tls_socket(&mut *self.stream).is_some() {
+            size_bytes += TLS_OUTPUT_BYTES;
+        }
         self.reply_reservation.resize(size_bytes);
         Ok(())
     }

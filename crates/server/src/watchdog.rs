@@ -35,6 +35,8 @@ pub struct Watchdog {
     timer: Pin<Box<Sleep>>,
     /// The bytes sent and received since `stall_tick_count` was 0.
     progress_bytes: usize,
+    /// The length of the socket's send queue when it was last measured.
+    send_queue_bytes: usize,
     has_transferred_since_tick: bool,
     stall_tick_count: u32,
     closed_tick_count: u32,
@@ -49,6 +51,7 @@ impl Watchdog {
             socket,
             timer: Box::pin(sleep(TICK_INTERVAL)),
             progress_bytes: 0,
+            send_queue_bytes: 0,
             has_transferred_since_tick: false,
             stall_tick_count: 0,
             closed_tick_count: 0,
@@ -113,8 +116,24 @@ impl Watchdog {
         Ok(rustix::io::retry_on_intr(poll_socket)? > 0)
     }
 
+    /// A socket becomes writable only once a third of its buffer is free, so the writes alone do not
+    /// show the progress of a slow reader.
+    fn record_drained_bytes(&mut self) -> io::Result<()> {
+        let mut length: libc::c_int = 0;
+        // SAFETY: the caller of `new` keeps the socket open, and the request writes one `c_int`.
+        if unsafe { libc::ioctl(self.socket, libc::TIOCOUTQ, &raw mut length) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let previous_length = std::mem::replace(&mut self.send_queue_bytes, length as usize);
+        self.progress_bytes += previous_length.saturating_sub(self.send_queue_bytes);
+        Ok(())
+    }
+
     #[cold]
     fn check_stall(&mut self, blocker: Blocker, budget: &MemoryBudget) -> io::Result<()> {
+        if blocker == Blocker::UnreadReplies {
+            self.record_drained_bytes()?;
+        }
         if blocker == Blocker::Node || self.progress_bytes >= MIN_PROGRESS_BYTES {
             self.progress_bytes = 0;
             self.stall_tick_count = 0;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use waybill_vfs::StorageError;
+use waybill_vfs::{StorageError, announce_large_read};
 
 use crate::block::version_1;
 use crate::descriptor::Descriptor;
@@ -61,11 +61,14 @@ impl ExtentReader {
     /// page count passes 1, at the cost of a second read if the header states more.
     pub fn read_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
         let mut bytes = Vec::new();
-        let read_pages = |bytes: &mut Vec<u8>, pages: Extent| match mode {
-            IoMode::CacheOnly if pages.get_length() > MAX_CACHE_ONLY_BYTES => {
-                Err(ReadError::WouldBlock)
+        let read_pages = |bytes: &mut Vec<u8>, pages: Extent| {
+            if pages.get_length() > MAX_CACHE_ONLY_BYTES {
+                if mode == IoMode::CacheOnly {
+                    return Err(ReadError::WouldBlock);
+                }
+                announce_large_read(pages.get_length());
             }
-            _ => self.descriptor.read_pages(bytes, pages, mode),
+            self.descriptor.read_pages(bytes, pages, mode)
         };
         read_pages(&mut bytes, extent)?;
         let stated = self.get_stated_extent(&bytes, extent.first_page)?;

@@ -179,6 +179,29 @@ impl CommitBatch {
             + size_of_val(&*self.rows)
     }
 
+    /// Returns the allocated memory, plus that of the errors with which the commits can end.
+    pub(super) fn estimate_pending_memory(&self) -> usize {
+        /// An outcome, and the text of an error without its key.
+        const OUTCOME_BYTES: usize = 256;
+        const MAX_ESCAPED_BYTE_LENGTH: usize = 4;
+        let get_error_length = |commit: &Commit| match &commit.body {
+            Ok(CommitBody::Transaction(transaction)) => {
+                let rows = self.rows[transaction.rows.clone()].iter();
+                let key_length = rows.map(|row| row.key.get_range().len()).max();
+                MAX_ESCAPED_BYTE_LENGTH * key_length.unwrap_or(0)
+            }
+            Ok(_) => 0,
+            // The outcome is a copy.
+            Err(error) => 2 * error.message.len(),
+        };
+        self.arena.capacity()
+            + self.commits.capacity() * size_of::<Commit>()
+            + self.operations.capacity() * size_of::<BoundOperation>()
+            + self.rows.capacity() * size_of::<RowSlot>()
+            + self.commits.len() * OUTCOME_BYTES
+            + self.commits.iter().map(get_error_length).sum::<usize>()
+    }
+
     /// Adds a `COMMIT`. One that publishes an import waits until the import is staged, and later
     /// batches can overtake it.
     pub fn add_commit(&mut self, catalog: &Catalog, id: Option<&[u8]>, operations: Arguments<'_>) {

@@ -90,6 +90,17 @@ impl WriteRequest {
         }
     }
 
+    /// Returns a bound on what the request and its outcomes allocate until they are delivered.
+    pub fn estimate_pending_memory(&self) -> usize {
+        /// The channel of the outcomes, and the entries of the queues that the request passes.
+        const OVERHEAD_BYTES: usize = 768;
+        OVERHEAD_BYTES
+            + match self {
+                Self::Commits(batch) => batch.estimate_pending_memory(),
+                _ => self.get_size_bytes(),
+            }
+    }
+
     fn get_outcome_count(&self) -> usize {
         match self {
             Self::Commits(batch) => batch.get_commit_count(),

@@ -5,10 +5,10 @@ use std::net::IpAddr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::header::{AUTHORIZATION, HOST, HeaderMap};
 use waybill_net::get_host;
-use waybill_protocol::Credentials;
+use waybill_protocol::{Credentials, ErrorCode};
 
-use crate::ServeOptions;
 use crate::security::Security;
+use crate::{ServeOptions, counters};
 
 /// Guards against DNS rebinding, in which a web page points its own name at this node to read the
 /// replies. Its requests carry that name; neither an IP address nor `localhost` can be rebound.
@@ -27,7 +27,7 @@ pub fn is_host_allowed(headers: &HeaderMap, options: &ServeOptions) -> bool {
         || known_addresses.any(|address| host.eq_ignore_ascii_case(get_host(address)))
 }
 
-/// Returns whether the request has the password of any role, or needs none.
+/// Returns whether the request has the password of any role, or needs none. Counts a wrong one.
 pub fn is_authenticated(headers: &HeaderMap, security: &Security) -> bool {
     let authenticate = || {
         let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
@@ -39,5 +39,9 @@ pub fn is_authenticated(headers: &HeaderMap, security: &Security) -> bool {
             password: parts.next()?,
         })
     };
-    !security.has_passwords() || authenticate().is_some()
+    let is_allowed = !security.has_passwords() || authenticate().is_some();
+    if !is_allowed && headers.contains_key(AUTHORIZATION) {
+        counters::record_error(ErrorCode::WrongPassword);
+    }
+    is_allowed
 }

@@ -25,6 +25,7 @@ const INFO_METRICS: &[(&str, &str, &str)] = &[
     ("sync_followers", "sync_followers", "Followers that must sync a commit before its reply."),
     ("reseeds_total", "reseed_count", "Re-seeds after the upstream truncated its log."),
     ("transit_errors_total", "transit_error_count", "Replication messages that failed a checksum."),
+    ("write_stall_seconds", "write_stall_s", "Time for which writes have waited while none was answered."),
     ("open_imports", "open_import_count", "Imports that are neither committed nor aborted."),
     ("open_snapshots", "snapshot_count", "Snapshots that clients hold."),
     ("connections", "connection_count", "Client connections."),

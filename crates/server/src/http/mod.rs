@@ -18,13 +18,16 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, yield_now};
 use tokio::time::timeout;
-use waybill_net::parse_address;
+use waybill_net::{get_tls_socket, parse_address};
 use waybill_protocol::parse_duration;
 
 use crate::context::ServerContext;
+use crate::eviction_queue::EvictionQueue;
 use crate::listener::Listener;
 use observation::Observation;
 
@@ -51,7 +54,8 @@ pub struct HttpOptions {
     /// Host names that HTTP requests may use, besides localhost and those of this node's addresses
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub http_allow_host: Vec<String>,
-    /// /ready fails on a follower that lags more than this
+    /// /ready fails on a follower or a synchronous primary that lags more than this. Time in which most
+    /// voters have no primary does not count
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
     pub ready_max_lag: Duration,
     /// SLOWLOG GET lists the recent requests that took longer than this
@@ -64,25 +68,42 @@ pub async fn serve_http(listener: Option<Listener>, context: &Arc<ServerContext>
     let Some(mut listener) = listener else {
         return std::future::pending().await;
     };
-    // Further connections wait in the kernel's backlog.
     let permits = Arc::new(Semaphore::new(context.limits.descriptors.http_count));
+    let tasks: Arc<Mutex<EvictionQueue<AbortHandle>>> = Arc::default();
+    let mut id = 0;
     loop {
+        // Answers the requests that have arrived, so that a burst of them evicts none.
+        yield_now().await;
+        let (socket, address) = listener.accept_socket().await;
+        if permits.available_permits() == 0
+            && let Some(evicted) = tasks.lock().pop_connection()
+        {
+            evicted.abort();
+        }
         let permit = permits.clone().acquire_owned().await;
-        let (socket, _) = listener.accept_socket().await;
-        let context = context.clone();
-        tokio::spawn(async move {
+        id += 1;
+        let (context, shared_tasks) = (context.clone(), tasks.clone());
+        let task = tokio::spawn(async move {
             let result = timeout(CONNECTION_TIMEOUT, serve_connection(socket, &context)).await;
             if let Err(error) = result.map_err(io::Error::from).flatten() {
                 tracing::debug!(%error, "HTTP connection failed");
             }
+            shared_tasks.lock().remove_connection(address.ip(), id);
             drop(permit);
         });
+        // The task runs on this thread, so it has not started yet.
+        tasks
+            .lock()
+            .add_connection(address.ip(), id, task.abort_handle());
     }
 }
 
 async fn serve_connection(socket: TcpStream, context: &ServerContext) -> io::Result<()> {
     let security = context.get_security();
-    let stream = security.accept_stream(socket, PLAIN_TEXT_REPLY).await?;
+    let mut stream = security.accept_stream(socket, PLAIN_TEXT_REPLY).await?;
+    if let Some(socket) = get_tls_socket(&mut *stream) {
+        socket.remove_input_limit();
+    }
     let service = service_fn(|request| {
         std::future::ready(Ok::<_, Infallible>(answer_request(&request, context)))
     });

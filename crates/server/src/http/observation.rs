@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
-use waybill_replication::{NodeStatus, State, UNKNOWN_LAG};
+use waybill_replication::{NodeStatus, Role, State, UNKNOWN_LAG};
 use waybill_vfs::{FileSystem, OsFileSystem};
 
 use crate::ServeOptions;
@@ -69,6 +69,13 @@ impl<'a> Observation<'a> {
         if self.status.state != State::Serving {
             return Err(self.info["state"].clone());
         }
+        // The lag of a primary is the age of its voters' confirmation, which only a synchronous one needs.
+        let membership = self.status.membership.as_ref();
+        let is_asynchronous =
+            membership.is_none_or(|membership| membership.sync_follower_count == 0);
+        if self.status.role == Role::Primary && is_asynchronous {
+            return Ok(());
+        }
         if lag >= UNKNOWN_LAG {
             return Err("the lag is unknown".to_owned());
         }
@@ -79,16 +86,13 @@ impl<'a> Observation<'a> {
         Ok(())
     }
 
-    /// Fails if the node refuses commits.
+    /// Fails if the node refuses commits, or cannot complete them.
     pub fn check_write_readiness(&self) -> Result<(), String> {
         self.check_readiness()?;
         if !self.is_writable {
             return Err("not the primary".to_owned());
         }
-        if (self.disk_available_bytes).is_some_and(|bytes| bytes < self.options.disk_reserve) {
-            return Err("the free disk space is below --disk-reserve".to_owned());
-        }
-        Ok(())
+        (self.health.write_failure).map_or(Ok(()), |cause| Err(cause.to_owned()))
     }
 
     /// Returns what the status page shows.

@@ -7,7 +7,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Instant;
 
@@ -65,6 +65,25 @@ pub fn spawn_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
     with_current_thread(|thread| thread.blocking_pool.spawn_blocking(work))
+}
+
+/// Tells work on a blocking thread whether its result is still awaited.
+pub struct Cancellation(Weak<()>);
+
+impl Cancellation {
+    pub fn is_cancelled(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
+/// As [`spawn_blocking`], for `work` that should stop once the returned future is dropped.
+pub async fn run_cancellable<T: Send + 'static>(
+    work: impl FnOnce(Cancellation) -> T + Send + 'static,
+) -> T {
+    let owner = Arc::new(());
+    let cancellation = Cancellation(Arc::downgrade(&owner));
+    let task = spawn_blocking(move || work(cancellation));
+    task.await.expect("work on a blocking thread has panicked")
 }
 
 pub struct IoThreads {

@@ -14,7 +14,6 @@ use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::clients::Client;
 use crate::context::ServerContext;
 use crate::counters;
-use crate::io_threads::spawn_blocking;
 use crate::reply_queue::DeferredReply;
 use crate::slow_log::describe_request;
 
@@ -39,12 +38,14 @@ impl DeferredRead {
         let admit_read = || context.read_admission.admit_read();
         let permit = misses.has_pending_reads().then(admit_read).transpose()?;
         let mut reservation = Reservation::new(context.budget.clone());
-        reservation.resize(SMALL_BUFFER_BYTES + self.queries.get_size_bytes());
+        reservation.resize(self.queries.get_size_bytes());
+        let mut waiting_reservation = Reservation::new(context.waiting_read_budget.clone());
+        waiting_reservation.resize(SMALL_BUFFER_BYTES);
         let context = context.clone();
         let client = client.clone();
         Ok(tokio::spawn(async move {
             let (read, reply) = self
-                .encode_reply(&context, misses, permit, reservation)
+                .encode_reply(&context, misses, permit, [reservation, waiting_reservation])
                 .await;
             let latency = read.start_time.elapsed();
             counters::record_read_latency(1, latency);
@@ -59,7 +60,7 @@ impl DeferredRead {
         context: &ServerContext,
         misses: CacheMisses,
         mut permit: Option<ReadPermit>,
-        mut reservation: Reservation,
+        [mut reservation, waiting_reservation]: [Reservation; 2],
     ) -> (Self, DeferredReply) {
         let state = (self, Vec::with_capacity(TYPICAL_REPLY_BYTES));
         let repetition = context
@@ -69,18 +70,18 @@ impl DeferredRead {
                 try_write_read_reply(&read.view, read.queries.get_arguments(), &mut writer)
             });
         let read = match repetition.await {
-            Ok((read, output)) => return (read, (output, reservation)),
+            Ok((read, output)) => return (read, (output, [reservation, waiting_reservation])),
             Err((read, _)) => read,
         };
         // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
         permit.take_if(|_| context.cold_reader.has_rings());
-        let thread_permit = context.blocking_read_permits.clone().acquire_owned().await;
-        let task = spawn_blocking(move || {
-            let _permits = (permit, thread_permit);
+        let task = context.blocking_reads.run_read(move |limit| {
+            let _permit = permit;
             let queries = read.queries.get_arguments();
-            let output = write_read_reply(&read.view, queries, read.version, &mut reservation);
-            (read, (output, reservation))
+            let output =
+                write_read_reply(&read.view, queries, read.version, &mut reservation, limit);
+            (read, (output, [reservation, waiting_reservation]))
         });
-        task.await.expect("a read has panicked")
+        task.await
     }
 }

@@ -4,6 +4,7 @@
 //! interleaved so that their CPU cache misses overlap. The replies are then written in order.
 
 mod admission;
+mod blocking;
 mod deferred;
 mod group;
 mod query;
@@ -18,6 +19,8 @@ use waybill_store::{IoMode, ReadError};
 use waybill_vfs::CacheMisses;
 
 pub use self::admission::ReadAdmission;
+pub use self::blocking::BlockingReads;
+use self::blocking::ReadLimit;
 pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
 pub use self::rows::{write_columns, write_value};
@@ -110,6 +113,7 @@ fn write_read_reply(
     queries: Arguments<'_>,
     version: ProtocolVersion,
     reservation: &mut Reservation,
+    limit: &ReadLimit,
 ) -> Vec<u8> {
     let check_length = |length| {
         if length > MAX_REPLY_BYTES {
@@ -118,6 +122,7 @@ fn write_read_reply(
             );
             return Err(Error::invalid(message).into());
         }
+        limit.check_read()?;
         Ok(reservation.reserve_reply(length)?)
     };
     let mut output = Vec::new();

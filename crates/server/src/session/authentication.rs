@@ -68,7 +68,14 @@ impl Session<'_> {
             let message = "invalid password, or a user other than default or the password's role";
             Error::new(ErrorCode::WrongPassword, message)
         })?;
+        self.mark_authenticated();
         Ok(())
+    }
+
+    /// Lifts the limits on the slot and the input of a connection without a role.
+    pub fn mark_authenticated(&mut self) {
+        self.slot.mark_authenticated();
+        self.transport.mark_authenticated();
     }
 
     #[cold]

@@ -22,7 +22,6 @@ impl Session<'_> {
         let deadline = Instant::now() + request.wait_timeout;
         let mut cursor = request.cursor;
         loop {
-            // A re-seed during the wait replaces the database.
             let database = self.get_database().await?;
             let start = cursor.unwrap_or_else(|| FeedCursor::After(database.get_applied_lsn()));
             let required_lsn = match start {
@@ -33,10 +32,12 @@ impl Session<'_> {
             let is_applied =
                 async { (applied_lsn.wait_for(|&lsn| lsn >= required_lsn).await).is_ok() };
             // After a timeout, the page is empty or reports that the cursor is ahead.
-            let _ = (self.transport.wait_for(timeout_at(deadline, is_applied))).await?;
+            let _ = self
+                .wait_for_lsn(&database, timeout_at(deadline, is_applied))
+                .await?;
 
             let permit = self.context.feed_permits.clone().acquire_owned();
-            let permit = self.transport.wait_for(permit).await?;
+            let permit = self.wait_on_database(&database, permit).await?;
             // A page that is ready but not yet queued holds `permit`, which bounds its memory.
             let max_length = if self.transport.is_memory_low() {
                 SMALL_BUFFER_BYTES / 2
@@ -45,11 +46,12 @@ impl Session<'_> {
             };
             let version = self.transport.replies.version;
             let mut page = Page::new(version, request.change_limit, max_length);
+            let source = database.clone();
             let task = spawn_blocking(move || {
-                let result = database.read_feed(start, &mut page);
+                let result = source.read_feed(start, &mut page);
                 result.map(|end| (page, end, permit))
             });
-            let result = self.transport.wait_for(task).await?;
+            let result = self.wait_on_database(&database, task).await?;
             let (page, end, _permit) = result.map_err(io::Error::from)??;
             if let Some(table) = page
                 .partial_table

@@ -9,6 +9,7 @@ mod cluster;
 mod compatibility;
 mod feed;
 mod reads;
+mod waits;
 mod writes;
 
 use std::io;
@@ -66,8 +67,6 @@ pub struct Session<'a> {
     commits: Option<(Arc<Database>, CommitBatch)>,
     /// The queries of reads that are parsed but not answered. The same holds for them.
     reads: Vec<OwnedArguments>,
-    /// The database that this turn reads from.
-    readable: Option<Arc<Database>>,
 }
 
 impl<'a> Session<'a> {
@@ -80,7 +79,6 @@ impl<'a> Session<'a> {
             modes: UnsupportedModes::default(),
             commits: None,
             reads: Vec::new(),
-            readable: None,
         }
     }
 
@@ -138,7 +136,6 @@ impl<'a> Session<'a> {
     /// Must be called before the connection waits for input or yields.
     pub async fn end_turn(&mut self) -> io::Result<()> {
         self.answer_reads().await?;
-        self.readable = None;
         self.submit_commits().await
     }
 

@@ -6,14 +6,14 @@ use std::{io, mem};
 
 use tokio::task::yield_now;
 use tokio::time::timeout;
-use waybill_engine::{Database, View, compute_digest, convert_storage_error};
+use waybill_engine::{Database, View, compute_cancellable_digest, convert_storage_error};
 use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter};
 
 use super::feed::write_column_definition;
 use super::{Failure, Session};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
 use crate::counters;
-use crate::io_threads::spawn_blocking;
+use crate::io_threads::run_cancellable;
 use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES};
 use crate::slow_log::describe_request;
 use crate::table_sizes::list_table_sizes;
@@ -56,7 +56,6 @@ impl Session<'_> {
             self.answer_first_reads(self.reads.len());
         }
         while !self.reads.is_empty() {
-            self.readable = None;
             self.transport.wait_for(yield_now()).await?;
             self.transport.wait_until(Transport::has_capacity).await?;
             self.answer_first_reads(1);
@@ -67,12 +66,12 @@ impl Session<'_> {
     /// Queues the replies to at least one and at most `max_count` of the parsed reads.
     fn answer_first_reads(&mut self, max_count: usize) {
         let mut reads = mem::take(&mut self.reads);
-        let database = (self.readable.take()).map_or_else(|| self.context.get_readable(), Ok);
-        let answered_count = match database {
-            Ok(database) => {
-                let view = self.readable.insert(database).load_view();
-                self.read_from_view(&view, &reads[..max_count])
-            }
+        let view = self
+            .context
+            .get_readable()
+            .map(|database| database.load_view());
+        let answered_count = match view {
+            Ok(view) => self.read_from_view(&view, &reads[..max_count]),
             Err(error) => {
                 (0..max_count).for_each(|_| counters::write_error(&mut self.get_writer(), &error));
                 max_count
@@ -96,9 +95,21 @@ impl Session<'_> {
         let mut answered_count = 0;
         let mut inline_count = 0;
         let mut attempts = FirstAttempts::start(view, reads, version);
+        let mut reply_time = Instant::now();
+        // The lookups are interleaved, so their time counts for each read.
+        let lookup_duration = reply_time - start_time;
         for read in reads {
-            match attempts.write_next_reply(&mut self.get_writer(), max_reply_bytes) {
-                Ok(()) => inline_count += 1,
+            let result = attempts.write_next_reply(&mut self.get_writer(), max_reply_bytes);
+            let previous_time = mem::replace(&mut reply_time, Instant::now());
+            match result {
+                Ok(()) => {
+                    inline_count += 1;
+                    let duration = lookup_duration + (reply_time - previous_time);
+                    let describe = || describe_request("READ", read.get_arguments());
+                    self.context
+                        .slow_log
+                        .record_request(&self.slot.client, duration, describe);
+                }
                 Err(misses) => {
                     let read = DeferredRead {
                         view: view.clone(),
@@ -119,12 +130,7 @@ impl Session<'_> {
                 break;
             }
         }
-        let latency = start_time.elapsed();
-        counters::record_read_latency(inline_count, latency);
-        let describe = || describe_request("READ", reads[0].get_arguments());
-        self.context
-            .slow_log
-            .record_request(&self.slot.client, latency, describe);
+        counters::record_read_latency(inline_count, reply_time - start_time);
         answered_count
     }
 
@@ -171,7 +177,7 @@ impl Session<'_> {
         if database.get_applied_lsn() < min_lsn {
             let wait = self.context.node.wait_for_applied_lsn(&database, min_lsn);
             let wait = timeout(options.timeout, wait);
-            if self.transport.wait_for(wait).await?.is_err() {
+            if self.wait_for_lsn(&database, wait).await?.is_err() {
                 return Err(reject_unreached_lsn(&database, min_lsn, options.timeout).into());
             }
         }
@@ -180,6 +186,7 @@ impl Session<'_> {
         }
         if let Some(max_lag) = max_lag {
             let lag = self.context.node.get_lag();
+            self.context.check_database_is_current(&database)?;
             // The node's lag bounds the age only of a view that is loaded after it.
             match &snapshot {
                 Some((view, age)) if view.get_lsn() < database.load_view().get_lsn() => {
@@ -201,6 +208,7 @@ impl Session<'_> {
                 (database.get_view(), lag)
             }
         };
+        self.context.check_database_is_current(&database)?;
         let lsn = view.get_lsn();
         let snapshot_id = self.context.snapshots.open(view, &database, lag)?;
         let mut writer = self.get_writer();
@@ -234,14 +242,18 @@ impl Session<'_> {
 
     pub(super) async fn list_table_sizes(&mut self) -> Result<(), Failure> {
         let tables = list_table_sizes(&*self.get_database().await?);
-        let mut writer = self.get_writer();
+        let mut reservation = Reservation::new(self.context.budget.clone());
+        let mut output = Vec::new();
+        let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
         writer.begin_array(tables.len());
         for table in tables {
             writer.begin_array(3);
             writer.write_bytes(table.name.as_bytes());
             writer.write_integer(table.approximate_row_count);
             writer.write_integer(table.file_bytes);
+            reservation.reserve_reply(writer.get_offset())?;
         }
+        self.get_writer().write_encoded(&output);
         Ok(())
     }
 
@@ -250,8 +262,10 @@ impl Session<'_> {
         let view = match at_lsn {
             None => database.get_view(),
             Some(lsn) => match self
-                .transport
-                .wait_for(timeout(DIGEST_LSN_TIMEOUT, database.request_view(lsn)?))
+                .wait_for_lsn(
+                    &database,
+                    timeout(DIGEST_LSN_TIMEOUT, database.request_view(lsn)?),
+                )
                 .await?
             {
                 Ok(Ok(view)) => view,
@@ -260,16 +274,18 @@ impl Session<'_> {
         };
         let lsn = view.get_lsn();
         let permit = self
-            .transport
-            .wait_for(self.context.digest_permits.clone().acquire_owned())
+            .wait_on_database(
+                &database,
+                self.context.digest_permits.clone().acquire_owned(),
+            )
             .await?;
-        let task = spawn_blocking(move || (compute_digest(&view), permit).0);
-        let digest = self
-            .transport
-            .wait_for(task)
-            .await?
-            .map_err(io::Error::from)?;
+        let task = run_cancellable(move |cancellation| {
+            let _permit = permit;
+            compute_cancellable_digest(&view, || cancellation.is_cancelled())
+        });
+        let digest = self.wait_on_database(&database, task).await?;
         let digest = digest.map_err(|error| convert_storage_error(&error))?;
+        let digest = digest.expect("an awaited digest is not cancelled");
         let mut writer = self.get_writer();
         writer.begin_array(2);
         writer.write_integer(lsn);
@@ -280,8 +296,7 @@ impl Session<'_> {
     pub(super) async fn take_checkpoint(&mut self) -> Result<(), Failure> {
         let database = self.get_database().await?;
         let lsn = self
-            .transport
-            .wait_for(database.request_checkpoint())
+            .wait_on_database(&database, database.request_checkpoint())
             .await?;
         let lsn = lsn.map_err(|error| convert_storage_error(&error))?;
         self.get_writer().write_integer(lsn);

@@ -10,7 +10,9 @@ use waybill_store::IoMode;
 use waybill_vfs::CacheMisses;
 
 use super::{Failure, Session};
+use crate::counters::WriteGuard;
 use crate::io_threads::{spawn_blocking, with_current_thread};
+use crate::reply_queue::PendingWrite;
 
 /// A request with more arguments is processed on a blocking thread, as it takes about 1 ms.
 const MAX_INLINE_ARGUMENT_COUNT: usize = 20_000;
@@ -112,6 +114,7 @@ impl Session<'_> {
         misses: CacheMisses,
         start_time: Instant,
     ) -> io::Result<()> {
+        let _guard = WriteGuard::new();
         let cold_reader = &self.context.cold_reader;
         let prefetch =
             cold_reader.repeat_attempt(misses, (database, batch), |(database, batch)| {
@@ -137,6 +140,7 @@ impl Session<'_> {
         start_time: Instant,
         prepare: impl FnOnce(&Catalog, &mut CommitBatch) + Send + 'static,
     ) -> io::Result<()> {
+        let _guard = WriteGuard::new();
         let task = spawn_blocking(move || {
             prepare(database.get_view().get_schema(), &mut batch);
             assert!(database.prefetch(&mut batch, IoMode::Blocking));
@@ -181,13 +185,18 @@ impl Session<'_> {
     }
 
     fn submit_to(&mut self, database: &Database, request: WriteRequest, start_time: Instant) {
-        let size_bytes = request.get_size_bytes();
+        let (request_bytes, memory_bytes) =
+            (request.get_size_bytes(), request.estimate_pending_memory());
         let outcomes = with_current_thread(|thread| {
             database.submit_with_queue(request, &thread.completion_queue)
         });
-        self.transport
-            .replies
-            .push_write(outcomes, size_bytes, start_time);
+        self.transport.replies.push_write(PendingWrite {
+            outcomes,
+            request_bytes,
+            memory_bytes,
+            start_time,
+            _guard: WriteGuard::new(),
+        });
     }
 
     /// Waits until all earlier writes of the connection have their outcome.

@@ -1,5 +1,7 @@
 //! Passwords, roles, and the limits of a connection that has not authenticated.
 
+use std::process::{Command, Stdio};
+
 use tempfile::tempdir;
 
 use crate::harness::{
@@ -234,4 +236,80 @@ fn refuses_unsafe_settings_before_it_listens() {
         &output.expect_status(2).stderr,
         "WAYBILL_ADMIN_PASSWORD: it holds no password",
     );
+}
+
+#[test]
+fn operator_can_disconnect_a_follower_whose_password_is_revoked() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "");
+    let arguments = format!(
+        "--no-vote --follow {} {}",
+        primary.address,
+        secrets.get_password_options()
+    );
+    let mut follower = Node::new(Disk::create_plain(), &arguments);
+    follower.spawn();
+    let (mut operator, mut reader) = (connect_as(&primary, "admin"), connect_as(&follower, "read"));
+    wait_until("the follower serves", || {
+        reader.get_info("state") == "serving"
+    });
+    secrets.write_file("admin", "new-admin");
+    primary.send_signal(rustix::process::Signal::HUP);
+    primary.wait_for_log_line("certificates reloaded");
+
+    let list = operator.execute("CLIENT LIST");
+    assert_contains(&list, " flags=S ");
+    for line in list.lines().filter(|line| line.contains(" flags=S ")) {
+        operator.execute_for_number(&format!(
+            "CLIENT KILL ID {}",
+            &line[3..line.find(' ').unwrap()]
+        ));
+    }
+
+    wait_until("the follower is refused", || {
+        reader.get_info("last_error").contains("WRONGPASS")
+    });
+    wait_until("the stream has ended", || {
+        operator.get_info_number("follower_count") == 0
+    });
+}
+
+#[test]
+fn password_file_can_be_a_pipe() {
+    let (secrets, directory) = (Secrets::generate(), tempdir().unwrap());
+    let mut writer = Command::new("cat")
+        .arg(secrets.get_path("admin"))
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut command = build_command(
+        "serve --listen 127.0.0.1:0 --admin-password-file /dev/stdin --data-dir empty",
+    );
+    command
+        .current_dir(&directory)
+        .stdin(writer.stdout.take().unwrap());
+
+    // The node opens its directory after it has loaded its passwords.
+    assert_contains(
+        &run_command(&mut command).expect_status(1).stderr,
+        "waybill init",
+    );
+    writer.wait().unwrap();
+}
+
+#[test]
+fn reload_that_blocks_on_a_file_stops_neither_accepts_nor_the_shutdown() {
+    let secrets = Secrets::generate();
+    let mut primary = start_primary(&secrets, "");
+    let path = secrets.get_path("admin");
+    std::fs::remove_file(&path).unwrap();
+    run_command(Command::new("mkfifo").arg(&path)).expect_status(0);
+
+    primary.send_signal(rustix::process::Signal::HUP);
+    // This returns once the node has opened the pipe.
+    let _writer = std::fs::File::create(&path).unwrap();
+
+    connect_as(&primary, "admin");
+    primary.send_signal(rustix::process::Signal::TERM);
+    assert_eq!(primary.wait_for_exit(), Some(0));
 }

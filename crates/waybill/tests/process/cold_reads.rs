@@ -3,6 +3,7 @@
 use std::fs::File;
 
 use rustix::fs::{Advice, fadvise};
+use rustix::process::Signal;
 
 use crate::harness::{Node, assert_contains, generate_puts};
 
@@ -100,4 +101,34 @@ fn burst_of_cold_reads_stays_within_the_descriptors_of_table_files() {
         }
     }
     assert!(!primary.read_stderr().contains("Too many open files"));
+}
+
+#[test]
+fn burst_of_cold_reads_refuses_no_cached_read() {
+    const ROW_COUNT: usize = 10_000;
+    let mut primary = Node::create_primary("--test-memory-limit 64MiB");
+    primary.connect().put_rows("", ROW_COUNT);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    primary.kill();
+    primary.start();
+    let mut client = primary.connect();
+    client.execute_for_number(&format!("COMMIT - PUT t cached 1 s {}", "x".repeat(20_000)));
+    let mut readers = [(); 60].map(|()| primary.connect());
+
+    for _ in 0..10 {
+        evict_table_files(&primary);
+        // The pause lets all requests arrive at once.
+        primary.send_signal(Signal::STOP);
+        for reader in &mut readers {
+            let reads =
+                [(); 30].map(|()| format!("READ GET t {:05}", rand::random_range(0..ROW_COUNT)));
+            reader.send(&["READ GET t cached"]);
+            reader.send(&reads.each_ref().map(String::as_str));
+        }
+        primary.send_signal(Signal::CONT);
+        for reader in &mut readers {
+            let [reply, ..] = [(); 31].map(|()| reader.receive());
+            assert_contains(&reply, "[cached ");
+        }
+    }
 }

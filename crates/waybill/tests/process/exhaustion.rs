@@ -1,8 +1,9 @@
 //! Clients that use up the connections and the descriptors of a node, or abandon their requests.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 
+use rustix::net::{AddressFamily, SocketType};
 use rustix::process::Signal;
 
 use crate::harness::{
@@ -179,4 +180,72 @@ fn status_fails_while_commits_cannot_complete() {
     primary.arguments = "--disk-reserve 1000PiB".to_owned();
     primary.start();
     assert_contains(&run_status(&primary).expect_status(1).stdout, "disk");
+}
+
+#[test]
+fn flood_of_connections_evicts_no_operator_before_or_after_its_auth() {
+    let secrets = Secrets::generate();
+    let mut primary = Node::create_primary("");
+    primary.kill();
+    primary.arguments = format!(
+        "{} --max-connections 4 --auth-timeout 1h",
+        secrets.get_password_options()
+    );
+    primary.spawn();
+    let auth = format!("AUTH admin{PASSWORD_SUFFIX}");
+    let _client_sockets = open_idle_sockets(&primary, 4);
+    let mut authenticated = primary.connect();
+    assert_eq!(authenticated.execute(&auth), "OK");
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    rustix::net::bind(&socket, &SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
+    rustix::net::connect(&socket, &primary.address.parse::<SocketAddr>().unwrap()).unwrap();
+    let mut distant = TcpStream::from(socket);
+
+    let _flood_sockets = open_idle_sockets(&primary, FLOOD_CONNECTION_COUNT);
+    assert_eq!(primary.connect().execute(&auth), "OK");
+
+    assert_eq!(authenticated.get_info("role"), "primary");
+    distant
+        .write_all(&encode_commands(&[&auth, "QUIT"]))
+        .unwrap();
+    assert_eq!(std::io::read_to_string(distant).unwrap(), "+OK\r\n+OK\r\n");
+}
+
+#[test]
+fn idle_http_connections_give_way_to_a_probe() {
+    let mut primary = Node::create_primary("--http-listen 127.0.0.1:0");
+    primary.kill();
+    // With 12 slots, the timeouts of the idle connections add up to more than that of the probe.
+    primary.descriptor_limit = Some(400);
+    primary.start();
+    let connect = |_| TcpStream::connect(primary.get_http_address()).unwrap();
+    let _idle_sockets: Vec<_> = (0..170).map(connect).collect();
+
+    assert_eq!(primary.fetch_page("/ready/primary").status, 200);
+}
+
+#[test]
+fn commits_that_wait_for_a_quorum_count_their_allocations_and_their_errors() {
+    const COMMIT_COUNT: u64 = 50;
+    let (primary, _followers) = create_blocked_cluster("");
+    let mut observer = primary.connect();
+    let binary_text = "\x01".repeat(4000);
+    for (commit, min_bytes) in [
+        ("COMMIT - INCR t a n 1".to_owned(), 3000),
+        (format!("COMMIT - PUT t a 1 n {binary_text}"), 16_000),
+        (format!("COMMIT - UPDATE t {binary_text} 0"), 16_000),
+    ] {
+        let expected_bytes = COMMIT_COUNT * min_bytes;
+        let mut client = primary.connect();
+        client.send(&["COMMIT - PUT t a 0"]);
+        // Each `PING` ends a batch.
+        client.send(&["PING", &commit].repeat(COMMIT_COUNT as usize));
+        wait_until("the commits are counted", || {
+            observer.get_info_number("connection_buffer_bytes") >= expected_bytes
+        });
+        drop(client);
+        wait_until("the connection is closed", || {
+            observer.get_info_number("connection_count") == 1
+        });
+    }
 }

@@ -1,9 +1,14 @@
 //! Clients that stall, and what they leave open.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
-use crate::harness::{Node, assert_contains, encode_commands, generate_puts, wait_until};
+use waybill_faultfs::generate_filler;
+
+use crate::harness::{
+    Connection, Node, assert_contains, encode_commands, generate_puts, wait_until,
+};
 
 const MEMORY_LIMIT_BYTES: u64 = 128 << 20;
 
@@ -69,6 +74,139 @@ fn clients_that_stop_reading_leave_memory_bounded_and_others_served() {
 fn clients_that_stall_mid_request_leave_memory_bounded_and_others_served() {
     let request = encode_commands(&[&format!("COMMIT - {}", generate_puts("c", 8000))]);
     check_stalled_clients(9, &request[..request.len() - 1]);
+}
+
+/// Starts a primary whose connections have a budget of 2 MiB.
+fn create_small_primary() -> Node {
+    Node::create_primary("--test-memory-limit 16MiB")
+}
+
+/// Returns a connection that has sent the first `length` bytes of a large request.
+fn start_request(node: &Node, length: usize) -> Connection {
+    let mut client = node.connect();
+    client.send_bytes(&encode_commands(&[&format!("ECHO {}", "x".repeat(length))])[..length]);
+    client
+}
+
+#[test]
+fn clients_that_stalled_before_memory_became_short_are_disconnected() {
+    let primary = create_small_primary();
+    let mut observer = primary.connect();
+    let mut first_client = start_request(&primary, 30_000);
+    wait_until("the request is buffered", || {
+        observer.get_info_number("connection_buffer_bytes") >= 30_000
+    });
+
+    // One of these takes the overdraft.
+    let _clients = [(); 25].map(|()| start_request(&primary, 30_000));
+
+    first_client.assert_closed();
+    observer.put_rows("a", 3000);
+}
+
+#[test]
+fn large_read_does_not_wait_for_an_lsn_while_it_exceeds_the_budget() {
+    let primary = create_small_primary();
+    let queries = format!(" GET t {}", "k".repeat(4000)).repeat(500);
+
+    let reply = primary
+        .connect()
+        .execute(&format!("READ MINLSN 99 TIMEOUT 86400000{queries}"));
+
+    assert_contains(&reply, "TRYAGAIN the node has no memory");
+}
+
+#[test]
+fn slow_but_steady_reader_stays_connected_while_memory_is_short() {
+    let primary = create_small_primary();
+    primary.connect().put_rows("a", 12_000);
+    let mut stream = TcpStream::connect(&primary.address).unwrap();
+    // A larger buffer reopens its window in larger steps.
+    rustix::net::sockopt::set_socket_recv_buffer_size(&stream, 64 << 10).unwrap();
+    stream
+        .write_all(&encode_commands(&["READ SCAN t LIMIT 12000", "QUIT"]))
+        .unwrap();
+
+    // 100 kB/s for longer than the stall timeout of 5 s.
+    for _ in 0..80 {
+        stream.read_exact(&mut [0; 10_000]).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+
+    assert!(
+        std::io::read_to_string(stream)
+            .unwrap()
+            .ends_with("+OK\r\n")
+    );
+}
+
+#[test]
+fn long_read_ends_with_its_client_or_when_it_keeps_others_waiting() {
+    // Two reads run at a time. The memtables keep the deleted rows.
+    let primary = Node::create_primary("--test-memory-limit 64MiB --http-listen 127.0.0.1:0");
+    let mut client = primary.connect();
+    let deletions: String = (0..100_000).map(|key| format!(" DELETE t {key}")).collect();
+    client.send(&[&format!("COMMIT -{deletions}"), "SNAPSHOT.OPEN"]);
+    let [_, snapshot] = [(); 2].map(|()| client.receive());
+    let snapshot_id = snapshot.split([' ', ']']).nth(1).unwrap();
+    let read = format!(
+        "READ SNAPSHOT {snapshot_id}{}",
+        " SCAN t LIMIT 1".repeat(40_000)
+    );
+    let mut readers = [(); 2].map(|()| primary.connect());
+    readers.iter_mut().for_each(|reader| reader.send(&[&read]));
+
+    wait_until("a read ends", || {
+        readers.iter_mut().any(Connection::has_reply)
+    });
+    for mut reader in readers {
+        if reader.has_reply() {
+            assert_contains(&reader.receive(), "TRYAGAIN the read has run for 10s");
+        }
+    }
+
+    wait_until("the other read ends", || {
+        primary.fetch_metric(r#"errors_total{code="TRYAGAIN"}"#) == 2.0
+    });
+    primary.connect().send(&[&read]);
+    wait_until("an abandoned read ends", || {
+        primary.fetch_metric(r#"errors_total{code="TRYAGAIN"}"#) == 3.0
+    });
+}
+
+#[test]
+fn scans_of_large_rows_stay_within_the_memory_limit() {
+    const ROW_COUNT: usize = 100;
+    let primary = Node::create_primary("--memory-limit 512MiB --log-retention 1MiB");
+    let mut client = primary.connect();
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    let value = generate_filler("value", 4_000_000);
+    for index in 0..ROW_COUNT {
+        let key = index * 37 % ROW_COUNT;
+        let reply = client.execute(&format!(
+            "IMPORT.PART {import_id} {index} PUT t {key} 1 s {value}"
+        ));
+        assert_eq!(reply, "OK");
+    }
+    client.send(&[
+        &format!("COMMIT - IMPORT {import_id} {ROW_COUNT}"),
+        "SNAPSHOT.OPEN",
+    ]);
+    let [_, snapshot] = [(); 2].map(|()| client.receive());
+    let snapshot_id = snapshot.split([' ', ']']).nth(1).unwrap();
+    let scan = format!("READ SNAPSHOT {snapshot_id} SCAN t LIMIT 1");
+
+    let replies = std::thread::scope(|scope| {
+        let threads = [(); 16].map(|()| {
+            let (mut client, scan) = (primary.connect(), &scan);
+            scope.spawn(move || client.execute(scan))
+        });
+        threads.map(|thread| thread.join().unwrap())
+    });
+
+    assert!(replies.iter().any(|reply| reply.contains(&value)));
+    let peak_bytes = primary.get_peak_memory_bytes();
+    assert!(peak_bytes < 512 << 20, "{peak_bytes}");
 }
 
 #[test]

@@ -165,6 +165,63 @@ fn primary_with_low_disk_is_ready_only_for_reads() {
 }
 
 #[test]
+fn asynchronous_primary_stays_ready_without_its_follower() {
+    let primary = Node::create_primary(&format!("{HTTP_OPTION} --ready-max-lag 100ms"));
+    Node::create_follower(&primary.address).kill();
+    wait_until("the primary is unconfirmed", || {
+        primary.fetch_metric("lag_seconds") > 0.1
+    });
+
+    primary.connect().put_rows("a", 1);
+
+    assert_eq!(primary.fetch_page("/ready").status, 200);
+    assert_eq!(primary.fetch_page("/ready/primary").status, 200);
+    assert_eq!(primary.fetch_metric("writable"), 1.0);
+}
+
+#[test]
+fn primary_is_failing_while_its_quorum_has_a_low_disk() {
+    let primary = Node::create_primary(HTTP_OPTION);
+    let mut follower = Node::create_follower(&primary.address);
+    primary.connect().execute_for_number("CLUSTER.SYNC 1");
+    follower.kill();
+    follower.arguments += &format!(
+        " --disk-reserve {}B",
+        2.0 * primary.fetch_metric("disk_available_bytes")
+    );
+    follower.spawn();
+
+    wait_for_page(&primary, "/ready/primary", 503, "--disk-reserve");
+    assert_eq!(primary.connect().get_info("health"), "failing");
+}
+
+#[test]
+fn primary_is_failing_while_a_sync_blocks_a_commit_whose_client_has_gone() {
+    let Some(primary) = Node::create_faulty_primary(HTTP_OPTION) else {
+        return;
+    };
+    let hold = primary.disk.get_file_system().hold_syncs("witness");
+    primary.connect().send(&["COMMIT - PUT t a 0"]);
+
+    wait_for_page(&primary, "/ready/primary", 503, "commits are blocked");
+    assert_eq!(primary.connect().get_info("health"), "failing");
+    assert!(primary.fetch_metric("write_stall_seconds") >= 5.0);
+
+    drop(hold);
+    wait_for_page(&primary, "/ready/primary", 200, "ok");
+    assert_eq!(primary.connect().get_info("health"), "ok");
+}
+
+#[test]
+fn slow_log_names_each_slow_read_of_a_pipeline() {
+    let primary = Node::create_primary("--slow-log-threshold 0s");
+    let mut client = primary.connect();
+    client.send(&["READ GET t a", "READ SCAN t LIMIT 9", "SLOWLOG GET"]);
+    let [_, _, slow_log] = [(); 3].map(|()| client.receive());
+    assert_contains(&slow_log, "[READ SCAN t LIMIT 9]");
+}
+
+#[test]
 fn health_fails_on_corruption_and_on_a_halt() {
     let primary = Node::create_primary(&format!("{HTTP_OPTION} --scrub-interval 50ms"));
     let mut client = primary.connect();
@@ -254,6 +311,9 @@ fn secured_node_needs_https_and_a_password_except_for_probes() {
             expected == 401
         );
         assert!(!response.body.contains("s3cret"));
+        if (path, expected) == ("/metrics", 200) {
+            assert_contains(&response.body, "errors_total{code=\"WRONGPASS\"} 3\n");
+        }
     }
 }
 

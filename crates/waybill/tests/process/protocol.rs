@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::harness::{Node, assert_contains, generate_puts};
+use crate::harness::{Disk, Node, Proxy, assert_contains, generate_puts, wait_until};
 
 #[test]
 fn repeated_reads_follow_every_kind_of_write_and_keep_their_snapshot() {
@@ -325,4 +325,58 @@ fn max_lag_applies_to_the_age_of_an_outdated_snapshot() {
         let reply = client.execute(&format!("READ MAXLAG 600000 SNAPSHOT {id} GET t a"));
         assert_eq!(reply, "[2 [null]]");
     }
+}
+
+#[test]
+fn reseed_ends_the_waits_and_snapshots_of_the_old_database_and_no_read_goes_back() {
+    let mut primary = Node::create_primary("");
+    let proxy = Proxy::start(&primary.address);
+    primary.kill();
+    primary.arguments = format!("--log-retention 1MiB --advertise {}", proxy.address);
+    primary.start();
+    let follower = Node::create_follower_on(
+        Disk::create_plain(),
+        &proxy.address,
+        "--snapshot-timeout 1h",
+    );
+    let (mut writer, mut observer) = (primary.connect(), follower.connect());
+    follower.assert_same_data(&primary);
+    assert!(observer.execute("SNAPSHOT.OPEN").starts_with('['));
+    proxy.pause();
+    let old_lsn = writer.put_rows("a", 1);
+    writer.truncate_log_past(old_lsn);
+    let lsn = writer.execute_for_number("COMMIT - PUT t new 0");
+    let min_lsn_read = format!("READ MINLSN {lsn} TIMEOUT 86400000 GET t new");
+    let waits = [
+        format!("FEED.READ {lsn} WAIT 60000"),
+        format!("DB.DIGEST AT {lsn}"),
+        format!("SNAPSHOT.OPEN MINLSN {lsn} TIMEOUT 86400000"),
+        min_lsn_read.clone(),
+    ];
+    let clients = waits.map(|wait| {
+        let mut client = follower.connect();
+        client.send(&["READ GET t new", &wait, &min_lsn_read, "READ GET t new"]);
+        assert_contains(&client.receive(), " [null]]");
+        client
+    });
+    assert!(observer.get_info_number("applied_lsn") < old_lsn);
+
+    proxy.silence_connections();
+    proxy.resume();
+
+    follower.assert_same_data(&primary);
+    assert_eq!(observer.get_info_number("reseed_count"), 1);
+    for mut client in clients {
+        let [wait_reply, read_replies @ ..] = [(); 3].map(|()| client.receive());
+        for reply in read_replies {
+            assert!(
+                reply.starts_with("LOADING") || reply.contains("[new "),
+                "{reply}"
+            );
+        }
+        assert_contains(&wait_reply, "LOADING");
+    }
+    wait_until("the snapshot is closed", || {
+        observer.get_info_number("snapshot_count") == 0
+    });
 }

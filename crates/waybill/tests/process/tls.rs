@@ -4,8 +4,8 @@ use tempfile::tempdir;
 use waybill_client::{Client, ColumnType, Connection, Connector, ErrorCode, Row, Transaction};
 
 use crate::harness::{
-    Disk, Node, Output, Secrets, TestCluster, assert_contains, build_command, run_command,
-    run_in_directory, wait_until,
+    Disk, Node, Output, Secrets, TestCluster, assert_contains, build_command, check_repeatedly,
+    run_command, run_in_directory, wait_until,
 };
 
 fn run_client(secrets: &Secrets, role: &str, node: &Node, arguments: &str) -> Output {
@@ -209,6 +209,30 @@ fn unfinished_handshake_times_out() {
 }
 
 #[test]
+fn unfinished_handshakes_take_little_memory_and_keep_out_no_client() {
+    const CONNECTION_COUNT: u64 = 600;
+    let secrets = Secrets::generate();
+    let node = secrets.start_node("--auth-timeout 1h --memory-limit 512MiB");
+    // The first 64,000 bytes of a ClientHello of 65,000, in four records.
+    let mut record = [&[22, 3, 1, 0x3e, 0x80][..], &[1, 0, 0xfd, 0xe8]].concat();
+    record.resize(5 + 16_000, 3);
+    let initial_bytes = node.get_peak_memory_bytes();
+
+    let start_handshake = |_| {
+        let mut client = node.connect();
+        client.send_bytes(&record.repeat(4));
+        client
+    };
+    let _clients: Vec<_> = (0..CONNECTION_COUNT).map(start_handshake).collect();
+
+    secrets.wait_until_serving(&node);
+    check_repeatedly(|| {
+        let added_bytes = node.get_peak_memory_bytes().saturating_sub(initial_bytes);
+        assert!(added_bytes < CONNECTION_COUNT * 64_000, "{added_bytes}");
+    });
+}
+
+#[test]
 fn refuses_key_of_another_certificate() {
     let secrets = Secrets::generate();
     secrets.issue_tls_options("b.test");
@@ -287,9 +311,10 @@ fn bench_authenticates_again_after_the_primary_restarts() {
 #[test]
 fn hangup_reloads_certificates_and_passwords_and_reports_an_expiry() {
     let secrets = Secrets::generate();
-    let primary = secrets.start_node("");
-    let mut follower = secrets.start_node(&format!("--follow {}", primary.address));
-    let host = primary.address.split_once(':').unwrap().0;
+    let mut primary = secrets.start_node("");
+    let address = primary.address.clone();
+    let mut follower = secrets.start_node(&format!("--follow {address}"));
+    let host = address.split_once(':').unwrap().0;
     let reload = |node: &Node, expected: &str| {
         let count = node.read_stderr().matches(expected).count();
         node.send_signal(rustix::process::Signal::HUP);
@@ -299,7 +324,6 @@ fn hangup_reloads_certificates_and_passwords_and_reports_an_expiry() {
     };
     let run_status = || {
         let options = secrets.get_client_options("read");
-        let address = &primary.address;
         run_command(&mut build_command(&format!(
             "status --json --no-discovery --address {address} {options}"
         )))
@@ -307,6 +331,10 @@ fn hangup_reloads_certificates_and_passwords_and_reports_an_expiry() {
 
     secrets.issue_expiring_tls_options(host, 2001);
     reload(&primary, "the TLS certificate has expired at 2001-01-01");
+    run_status().expect_status(0);
+    primary.kill();
+    primary.spawn();
+    primary.wait_for_log_line("has expired at 2001-01-01T00:00:00Z; replace it");
     assert_contains(&run_status().expect_status(1).stdout, "expired");
 
     secrets.issue_expiring_tls_options(host, 3000);
@@ -314,12 +342,12 @@ fn hangup_reloads_certificates_and_passwords_and_reports_an_expiry() {
     reload(&primary, "keeping the old passwords");
     secrets.write_file("admin", "new-admin");
     reload(&primary, "certificates reloaded");
+    reload(&follower, "certificates reloaded");
+    secrets.wait_until_serving(&primary);
     let info = run_status().expect_status(0).parse_json_lines().remove(0);
     assert_eq!(info["certificate_expiry_time"], 32_503_680_000_u64);
 
     // The follower reconnects with its reloaded password.
-    reload(&follower, "certificates reloaded");
-    let mut primary = primary;
     primary.kill();
     primary.spawn();
     secrets.wait_until_serving(&primary);
