@@ -17,6 +17,8 @@ use crate::{Clock, Database, DiskLevel, Stage};
 
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
+/// The scrub makes up for this much delay, because its thread wakes only a few times per second.
+const MAX_SCRUB_DELAY: Duration = Duration::from_millis(500);
 const LOG_SCRUB_STEP_BYTES: usize = 4 << 20;
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Each follower lowers its checkpoint scale by up to this fraction.
@@ -211,12 +213,29 @@ impl Database {
                 LOG_SCRUB_STEP_BYTES as u64
             })
         };
-        scrub.is_log_verified &= verified_bytes.is_some();
-        scrub.next_step_time = now
-            + verified_bytes.map_or(self.options.scrub_interval, |bytes| {
-                Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND)
-            });
+        if let Some(bytes) = verified_bytes {
+            scrub.next_step_time = scrub
+                .next_step_time
+                .max(now.saturating_sub(MAX_SCRUB_DELAY))
+                + Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND);
+        } else {
+            scrub.is_log_verified = false;
+            scrub.next_step_time = now + self.options.scrub_interval;
+            self.scrub_witness_and_manifest()?;
+        }
         Ok(true)
+    }
+
+    /// Writes these files again from memory if they are damaged.
+    fn scrub_witness_and_manifest(&self) -> Result<(), StorageError> {
+        if !self.log.is_witness_intact()? {
+            tracing::warn!("the witness file has an invalid copy; writing it again");
+            self.rewrite_witness()?;
+        }
+        if !self.store.scrub_manifest()? {
+            tracing::warn!("the manifest was damaged, and has been written again");
+        }
+        Ok(())
     }
 
     /// Keeps the error of `stage` until one of its steps succeeds. Returns `result`.

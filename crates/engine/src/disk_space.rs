@@ -122,6 +122,8 @@ impl Database {
             if was_low {
                 tracing::info!(available_bytes, "the disk has space again");
             }
+            let path = get_reserve_file_path(&self.directory);
+            monitor.has_reserve_file &= self.file_system.exists(&path).context("access", &path)?;
             if !monitor.has_reserve_file {
                 create_reserve_file(&*self.file_system, &self.directory, &self.options)?;
                 monitor.has_reserve_file = true;

@@ -142,9 +142,11 @@ fn replay_log(
     let file_removal = LazyLock::new(|| store.remove_unreferenced_files());
     let mut replayed_lsn = replay_after.lsn;
     let mut is_disk_full = false;
+    let mut batch_lengths = Vec::new();
     let step_bytes = options.get_memory_plan().get_unpublished_bytes();
     let mut replay_batch = |batch: Result<FrameBatch, StorageError>| {
         let batch = batch?;
+        batch_lengths.push((replayed_lsn, batch.get_length() as u64));
         replayed_lsn = batch.get_last().lsn;
         gate.record_frames(&batch.split_after(checkpoint_lsn).1);
         gate.hold([batch]);
@@ -179,6 +181,12 @@ fn replay_log(
         replayed_lsn, last_lsn,
         "the reader of the log has stopped early"
     );
+    let mut byte_count = 0;
+    for (previous_lsn, length) in batch_lengths.into_iter().rev() {
+        byte_count += length;
+        log.log
+            .record_recovered_bytes_after(previous_lsn, byte_count);
+    }
     Ok(())
 }
 

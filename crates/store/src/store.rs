@@ -12,9 +12,9 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use waybill_entry::MergeOperator;
 use waybill_sstable::BlockCache;
-use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
+use waybill_vfs::{Advice, IoContext, OpenMode, SharedFileSystem, StorageError, open_durable_file};
 
-use crate::checkpoint::stage_manifest;
+use crate::checkpoint::{install_checkpoint, read_checkpoint, stage_manifest};
 use crate::compaction::Compactor;
 use crate::layer::Layer;
 use crate::manifest::{MANIFEST_NAME, RunRecord};
@@ -275,6 +275,22 @@ impl<S> Store<S> {
             .take_next_file(&self.get_checkpoint());
         file.map(|file| file.sstable.scrub().map(|()| file.get_length()))
             .transpose()
+    }
+
+    /// Verifies the manifest on the device, and writes it again if it is damaged. Returns whether it
+    /// was intact.
+    pub fn scrub_manifest(&self) -> Result<bool> {
+        let (file_system, directory) = (&self.directory.file_system, &self.directory.path);
+        let path = directory.join(MANIFEST_NAME);
+        let file = open_durable_file(&**file_system, &path, OpenMode::Read)?;
+        file.advise(Advice::DontNeed, 0, 0).context("read", &path)?;
+        match read_checkpoint(file_system, directory) {
+            Err(error) if error.is_corruption() => {
+                let _lock = self.manifest_lock.lock();
+                install_checkpoint(file_system, directory, &self.get_checkpoint()).map(|()| false)
+            }
+            result => result.map(|_| true),
+        }
     }
 
     /// Fails as corruption if a file of the durable checkpoint was deleted. Reads would not notice,

@@ -10,7 +10,7 @@ use crate::witness::Witness;
 use crate::{Log, LogPosition, LogWriter, Result, WitnessWriter};
 
 /// Discards the frames after `position`, which must be a position of the closed log in `directory`.
-/// After an interruption, the log ends somewhere between `position` and its previous end.
+/// After an interruption, the log ends at `position` or at its previous end.
 ///
 /// No existing segment is written: a new, empty one marks the end of its predecessor.
 pub fn cut_log(
@@ -34,6 +34,13 @@ pub fn cut_log(
     };
     witness.replace_file(file_system, directory)?;
     let last_path = directory.join(format_segment_name(position.lsn));
+    let header = SegmentHeader {
+        database_id,
+        previous: position,
+        is_recycled: false,
+    };
+    // This precedes the removals, because a later segment may mark the end of an earlier cut.
+    replace_file(file_system, &last_path, &header.encode())?;
     let paths = list_segments(file_system, directory)?;
     for path in paths.iter().rev().take_while(|path| **path > last_path) {
         file_system.remove_file(path).context("remove", path)?;
@@ -41,12 +48,7 @@ pub fn cut_log(
             .sync_directory(directory)
             .context("sync", directory)?;
     }
-    let header = SegmentHeader {
-        database_id,
-        previous: position,
-        is_recycled: false,
-    };
-    replace_file(file_system, &last_path, &header.encode())
+    Ok(())
 }
 
 impl Log {

@@ -280,8 +280,9 @@ impl Header {
             .then_some(header)
     }
 
+    /// Returns the fields without verifying them.
     #[inline]
-    fn decode(bytes: &[u8; FRAME_HEADER_BYTES]) -> Self {
+    pub fn decode(bytes: &[u8; FRAME_HEADER_BYTES]) -> Self {
         let mut input = &bytes[..];
         let code_and_length = input.get_u32_le();
         Self {

@@ -37,6 +37,12 @@ impl FrameVolume {
         }
     }
 
+    /// Adds a mark before all others, at an `lsn` that `following_bytes` of frames follow.
+    pub fn prepend_mark(&mut self, lsn: Lsn, following_bytes: u64) {
+        let total_bytes = self.total_bytes - following_bytes;
+        self.marks.push_front(Mark { lsn, total_bytes });
+    }
+
     pub fn add_frames(&mut self, last_lsn: Lsn, length: usize) {
         self.total_bytes += length as u64;
         let marked_bytes = self

@@ -3,7 +3,7 @@
 //! Writes to a file that was deleted, moved or replaced still succeed, so its writer checks the path
 //! before each group. No commit that is submitted after such a change is then acknowledged.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -45,18 +45,16 @@ impl LinkedFile {
         })
     }
 
+    pub fn get_identity(&self) -> u128 {
+        self.identity
+    }
+
     /// Fails as corruption unless the path still names this file, with all that was written to it.
     pub fn verify_link(&self, file_system: &dyn FileSystem) -> Result<()> {
-        let (path, min_length) = (&self.path, self.min_length.load(Relaxed));
-        let change = match file_system.get_file_identity(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => "deleted or moved",
-            Err(error) => return Err(error).context("access", path),
-            Ok(identity) if identity != self.identity => "replaced",
-            Ok(_) if self.file.get_length().context("access", path)? < min_length => "truncated",
-            Ok(_) => return Ok(()),
-        };
-        let reason = format!("the file was {change} while the log was open");
-        Err(StorageError::corrupt(path, 0, reason))
+        let min_length = self.min_length.load(Relaxed);
+        verify_file(file_system, &self.path, self.identity, min_length, || {
+            self.file.get_length()
+        })
     }
 
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
@@ -70,4 +68,24 @@ impl LinkedFile {
     pub fn sync_data(&self) -> Result<()> {
         self.file.sync_data().context("sync", &self.path)
     }
+}
+
+/// Fails as corruption unless `path` names a file with `identity` and at least `min_length` bytes.
+pub(crate) fn verify_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    identity: u128,
+    min_length: u64,
+    get_length: impl FnOnce() -> io::Result<u64>,
+) -> Result<()> {
+    let found = file_system.get_file_identity(path);
+    let change = match found.and_then(|found_identity| Ok((found_identity, get_length()?))) {
+        Err(error) if error.kind() == ErrorKind::NotFound => "deleted or moved",
+        Err(error) => return Err(error).context("access", path),
+        Ok((found_identity, _)) if found_identity != identity => "replaced",
+        Ok((_, length)) if length < min_length => "truncated",
+        Ok(_) => return Ok(()),
+    };
+    let reason = format!("the file was {change} while the log was open");
+    Err(StorageError::corrupt(path, 0, reason))
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
 
 use crate::frame_volume::FrameVolume;
+use crate::linked_file::verify_file;
 use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
@@ -157,6 +158,13 @@ impl Log {
         }
     }
 
+    /// Records that the frames after `lsn` had `byte_count` bytes when the log was opened. Otherwise,
+    /// [`Self::get_frame_bytes_after`] counts all frames that recovery has verified. The calls must
+    /// precede the first write, in descending order of `lsn`.
+    pub fn record_recovered_bytes_after(&self, lsn: Lsn, byte_count: u64) {
+        self.state.lock().volume.prepend_mark(lsn, byte_count);
+    }
+
     /// Returns the bytes of frames and padding written since the log was opened.
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)
@@ -208,35 +216,42 @@ impl Log {
     }
 
     /// Fails as corruption if the witness, or a segment that holds or will hold a frame after
-    /// `after_lsn`, was deleted. The writers check only the files that they write.
+    /// `after_lsn`, was deleted, or if such a segment was replaced or truncated. The writers check only
+    /// the files that they write.
     pub fn verify_files_exist(&self, after_lsn: Lsn) -> Result<()> {
-        let exists = |path: &Path| self.file_system.exists(path).context("access", path);
-        let create_error = |path: &Path| {
-            StorageError::corrupt(
-                path,
-                0,
-                "the file was deleted or moved while the log was open",
-            )
-        };
+        let file_system = &*self.file_system;
         let witness_path = self.directory.join(WITNESS_FILE_NAME);
-        if !exists(&witness_path)? {
-            return Err(create_error(&witness_path));
+        if !(file_system.exists(&witness_path)).context("access", &witness_path)? {
+            let reason = "the file was deleted or moved while the log was open";
+            return Err(StorageError::corrupt(&witness_path, 0, reason));
         }
-        // A truncation or a cut removes files under this lock, and must not delay the caller.
-        let is_required = |segment| {
-            self.truncated_segments.try_lock().is_some_and(|_guard| {
-                let segments = &self.state.lock().segments;
-                segments.iter().any(|other| Arc::ptr_eq(other, segment))
-            })
+        let (segments, mut end_offset) = {
+            let state = self.state.lock();
+            (state.segments.clone(), state.durable_offset)
         };
-        let segments = self.state.lock().segments.clone();
         for segment in segments.iter().rev() {
-            if !exists(&segment.path)? && is_required(segment) {
-                return Err(create_error(&segment.path));
+            let (path, min_length) = (
+                &segment.path,
+                end_offset.saturating_sub(segment.base_offset),
+            );
+            let verify_segment = || {
+                let identity = *segment.file_identity.lock();
+                let get_length = || file_system.open(path, OpenMode::Read)?.get_length();
+                verify_file(file_system, path, identity, min_length, get_length)
+            };
+            let is_listed =
+                || (self.state.lock().segments.iter()).any(|other| Arc::ptr_eq(other, segment));
+            // A truncation or a cut changes files under this lock, and must not delay the caller.
+            if verify_segment().is_err()
+                && let Some(_guard) = self.truncated_segments.try_lock()
+                && is_listed()
+            {
+                verify_segment()?;
             }
             if segment.header.previous.lsn <= after_lsn {
                 break;
             }
+            end_offset = segment.base_offset;
         }
         Ok(())
     }
@@ -250,7 +265,7 @@ impl Log {
             let file = file_system.open(path, OpenMode::Read);
             let length = file.and_then(|file| file.get_length());
             let spare = spare.insert(Spare {
-                path: self.spares.allocate_path(),
+                path: self.spares.allocate_path()?,
                 length: align_down(length.context("access", path)?),
                 is_recycled: true,
             });

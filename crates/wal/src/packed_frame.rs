@@ -137,6 +137,11 @@ pub(crate) fn unpack_frames(
         return Err(mismatch);
     }
     let bytes = &bytes[..FRAME_HEADER_BYTES + payload.len()];
+    // A row value can pass the checks above, but cannot hold the running checksum of `previous`.
+    let [start, last] = peek_positions(bytes).ok_or(mismatch)?;
+    if start != previous {
+        return Err(mismatch);
+    }
     let compressed = bytes.get(CONTENTS_OFFSET..).ok_or(mismatch)?;
     let frames = DECODER.with_borrow_mut(
         |Decoder {
@@ -149,9 +154,7 @@ pub(crate) fn unpack_frames(
             rebuild_frames(previous, contents).map_err(|error| error.unwrap_or(mismatch))
         },
     )?;
-    if peek_positions(bytes) != Some([previous, frames.get_last()])
-        || bytes.len() > frames.get_length()
-    {
+    if last != frames.get_last() || bytes.len() > frames.get_length() {
         return Err(mismatch);
     }
     Ok((

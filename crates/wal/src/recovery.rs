@@ -8,8 +8,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use waybill_vfs::{
-    AlignedBuffer, FileSystem, IoContext, OpenMode, SharedFileSystem, StorageError,
-    read_or_zero_blocks, replace_file,
+    AlignedBuffer, FileSystem, IoContext, OpenMode, SharedFileSystem, read_or_zero_blocks,
+    replace_file,
 };
 
 use crate::reader::SegmentReader;
@@ -143,22 +143,7 @@ fn scan_log(
     database_id: DatabaseId,
     verify_after: LogPosition,
 ) -> Result<ScannedLog> {
-    let build_error = |reason| StorageError::corrupt(&directory.join(WITNESS_FILE_NAME), 0, reason);
-    let mut scanner = LogScanner::open(file_system, directory, verify_after.lsn + 1)?;
-    let found_id = scanner.get_database_id();
-    if found_id != database_id {
-        return Err(build_error(format!(
-            "the log belongs to database {found_id}, expected {database_id}"
-        )));
-    }
-    // Only witnessed frames reach a checkpoint, so the witness has lost a value.
-    let witnessed = scanner.get_report().witnessed;
-    if witnessed.lsn < verify_after.lsn {
-        return Err(build_error(format!(
-            "the witness holds {witnessed}, but the checkpoint has reached {verify_after}"
-        )));
-    }
-    scanner.verify_through(verify_after)?;
+    let scanner = LogScanner::open_after(file_system, directory, database_id, verify_after)?;
     let thread_count = scanner.estimate_remaining_bytes() / MIN_BYTES_PER_SCAN_THREAD;
     scanner.finish_in_parallel(thread_count.clamp(1, MAX_SCAN_THREAD_COUNT) as usize)
 }

@@ -1,8 +1,8 @@
 //! Reads the intact frames of a damaged log, for a repair. Changes no file.
 //!
-//! Behind damage, the caller has the missing frames from elsewhere, and the next one is found by
-//! searching its segment for bytes that continue their running checksum. No other frame is searched
-//! for, because a damaged payload could hold such bytes.
+//! Behind damage, the caller has the missing frames from elsewhere, and the next one follows the header
+//! of the last of them. Only if that header is damaged is the segment searched for bytes that continue
+//! their running checksum, because a damaged payload could hold such bytes.
 
 use std::path::{Path, PathBuf};
 
@@ -10,10 +10,11 @@ use waybill_vfs::{
     BLOCK_SIZE_BYTES, IoContext, OpenMode, SharedFileSystem, StorageError, read_or_zero_blocks,
 };
 
+use crate::frame::Header;
 use crate::packed_frame::{peek_positions, unpack_frames};
 use crate::segment::{SegmentHeader, list_segments};
 use crate::witness::Witness;
-use crate::{Frame, FrameBatch, LogPosition, Lsn, Result};
+use crate::{FRAME_HEADER_BYTES, Frame, FrameBatch, LogPosition, Lsn, Result};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
@@ -53,7 +54,8 @@ impl LogSalvager {
             file_system: file_system.clone(),
             segments: segments.collect(),
             start,
-            witness: witness.map(|(witness, _)| witness),
+            witness: witness
+                .and_then(|(witness, damage)| (!damage.has_lost_slot).then_some(witness)),
             loaded: None,
             last_read: None,
         })
@@ -91,8 +93,9 @@ impl LogSalvager {
         let (_, bytes) = self.loaded.as_ref().expect("the segment was just loaded");
         let resumed = self.last_read.filter(|last| last.0 == previous);
         let is_segment_start = self.segments[index].0 == previous.lsn;
-        let mut end_offset =
-            (resumed.map(|last| last.1)).or(is_segment_start.then_some(BLOCK_SIZE_BYTES));
+        let mut end_offset = (resumed.map(|last| last.1))
+            .or(is_segment_start.then_some(BLOCK_SIZE_BYTES))
+            .or_else(|| find_end_offset(previous, bytes));
         let (mut last, mut output) = (previous, Vec::new());
         while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES {
             let copy_from = |offset: usize| {
@@ -124,6 +127,19 @@ impl LogSalvager {
         }
         Ok(())
     }
+}
+
+/// Returns the end offset of the first frame, plain or packed, whose intact header has `position`.
+fn find_end_offset(position: LogPosition, bytes: &[u8]) -> Option<usize> {
+    bytes
+        .array_windows()
+        .enumerate()
+        .find_map(|(offset, bytes)| {
+            let Header { lsn, checksum, .. } = Header::decode(bytes);
+            let header =
+                (LogPosition { lsn, checksum } == position).then(|| Header::verify(bytes))??;
+            Some(offset + FRAME_HEADER_BYTES + header.payload_length)
+        })
 }
 
 /// If `bytes` starts with the frame after `previous`, or with a packed frame that holds it, appends

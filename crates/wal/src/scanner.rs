@@ -7,7 +7,7 @@ use std::{fmt, mem, thread};
 
 use waybill_vfs::{SharedFileSystem, StorageError};
 
-use crate::reader::{InvalidFrame, SegmentReader};
+use crate::reader::{InvalidFrame, SegmentReader, is_zeroed};
 use crate::segment::{Location, Segment, build_header_error, format_segment_name};
 use crate::tail_verdict::{Coverage, Remainder, Verdict, classify_tail};
 use crate::witness::{WITNESS_FILE_NAME, Witness};
@@ -66,6 +66,7 @@ pub struct RecoveryReport {
 pub struct LogScanner {
     file_system: SharedFileSystem,
     witness_path: PathBuf,
+    has_lost_witness_slot: bool,
     database_id: DatabaseId,
     quorum_lsn: Lsn,
     segments: Vec<Arc<Segment>>,
@@ -93,7 +94,7 @@ impl LogScanner {
     /// Opens the log in `directory` at the start of the segment that holds `from_lsn`, so earlier
     /// frames may precede that one. A `from_lsn` of 0 scans all retained frames.
     pub fn open(file_system: &SharedFileSystem, directory: &Path, from_lsn: Lsn) -> Result<Self> {
-        let (witness, invalid_witness_copy_count) = Witness::read(&**file_system, directory)?;
+        let (witness, witness_damage) = Witness::read(&**file_system, directory)?;
         let witnessed = witness.position;
         let segments = Segment::load_all(&**file_system, directory, witness.database_id)?;
         let segments: Vec<_> = segments.into_iter().map(Arc::new).collect();
@@ -109,6 +110,7 @@ impl LogScanner {
         let mut scanner = Self {
             file_system: file_system.clone(),
             witness_path: directory.join(WITNESS_FILE_NAME),
+            has_lost_witness_slot: witness_damage.has_lost_slot,
             database_id: witness.database_id,
             quorum_lsn: witness.quorum_lsn,
             reader: SegmentReader::open(file_system, segment, 0)?,
@@ -120,12 +122,39 @@ impl LogScanner {
                 frame_count: 0,
                 frame_bytes: 0,
                 torn_tail: None,
-                invalid_witness_copy_count,
+                invalid_witness_copy_count: witness_damage.invalid_copy_count,
             },
             segments,
             segment_index,
         };
         scanner.update_coverage();
+        Ok(scanner)
+    }
+
+    /// Opens the log of `database_id` in `directory` as recovery does: after `replay_after`, which must
+    /// be a witnessed frame of the log or its start.
+    pub fn open_after(
+        file_system: &SharedFileSystem,
+        directory: &Path,
+        database_id: DatabaseId,
+        replay_after: LogPosition,
+    ) -> Result<Self> {
+        let mut scanner = Self::open(file_system, directory, replay_after.lsn + 1)?;
+        let build_error = |reason| StorageError::corrupt(&scanner.witness_path, 0, reason);
+        let found_id = scanner.database_id;
+        if found_id != database_id {
+            return Err(build_error(format!(
+                "the log belongs to database {found_id}, expected {database_id}"
+            )));
+        }
+        // Only witnessed frames reach a checkpoint, so the witness has lost a value.
+        let witnessed = scanner.report.witnessed;
+        if witnessed.lsn < replay_after.lsn {
+            return Err(build_error(format!(
+                "the witness holds {witnessed}, but the checkpoint has reached {replay_after}"
+            )));
+        }
+        scanner.verify_through(replay_after)?;
         Ok(scanner)
     }
 
@@ -231,7 +260,7 @@ impl LogScanner {
     }
 
     /// Verifies the frames through `expected.lsn`, and that the log contains `expected`.
-    pub(crate) fn verify_through(&mut self, expected: LogPosition) -> Result<()> {
+    pub fn verify_through(&mut self, expected: LogPosition) -> Result<()> {
         while self.report.last.lsn < expected.lsn && self.advance()? {}
         let found = self.report.last;
         if found == expected {
@@ -300,8 +329,21 @@ impl LogScanner {
         let last_lsn = self.report.last.lsn;
         let remainder = Remainder::classify(error, bytes, last_lsn, segment.header.is_recycled);
         let has_later_segment = self.segment_index + 1 < self.segments.len();
+        // The old contents of a recycled segment cannot be told from a damaged group.
+        let may_hold_group =
+            !is_zeroed(bytes) || self.reader.has_unreadable_block() || has_later_segment;
         match classify_tail(self.coverage, remainder) {
             Verdict::Halt => Err(self.build_halt_error(invalid, remainder)),
+            _ if self.has_lost_witness_slot && may_hold_group => {
+                let reason = format!(
+                    "cannot read LSN {} of a log that may be durable beyond LSN {}, because a whole block of {} is damaged: {}",
+                    last_lsn + 1,
+                    self.report.witnessed.lsn,
+                    self.witness_path.display(),
+                    self.reader.describe_problem(error)
+                );
+                Err(StorageError::corrupt(&segment.path, offset, reason))
+            }
             Verdict::Clean if !has_later_segment => Ok(None),
             Verdict::Clean | Verdict::Trim => Ok(Some(TornTail {
                 path: segment.path.clone(),

@@ -142,6 +142,8 @@ pub(crate) struct Segment {
     /// The total length of the earlier segments since the log was opened. Byte distances between
     /// frames are differences of `base_offset + offset`.
     pub base_offset: u64,
+    /// The identity of the file. The writer sets it when it opens the segment.
+    pub file_identity: Mutex<u128>,
     /// Locations outside packed frames, in ascending order. The writer and the readers add those that they pass.
     index: Mutex<Vec<Location>>,
 }
@@ -156,6 +158,7 @@ impl Segment {
             path,
             header,
             base_offset,
+            file_identity: Mutex::default(),
             index: Mutex::new(vec![start]),
         }
     }
@@ -179,7 +182,11 @@ impl Segment {
                 return Err(build_header_error(&path, &problem));
             }
             let length = file.get_length().context("access", &path)?;
-            segments.push(Self::new(path, header, base_offset));
+            let file_identity = file_system.get_file_identity(&path);
+            segments.push(Self {
+                file_identity: file_identity.context("access", &path)?.into(),
+                ..Self::new(path, header, base_offset)
+            });
             base_offset += length;
         }
         Ok(segments)

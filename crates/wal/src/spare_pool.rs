@@ -4,9 +4,10 @@
 //! rejects those wherever they are found. A spare from before a restart has no such guarantee (a
 //! crash can leave it as a second name of a live segment), so opening the log removes all spares.
 
-use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, iter};
 
 use parking_lot::Mutex;
 use waybill_vfs::{
@@ -66,11 +67,14 @@ impl SparePool {
     /// Takes a spare. If none is ready, creates one of `length` bytes, or on a full disk one of
     /// `min_length` bytes, because a writer that gets no segment stops the node.
     pub fn take(&self, length: u64, min_length: u64) -> Result<Spare> {
-        if let Some(spare) = self.spares.lock().pop() {
-            return Ok(spare);
+        // An operator may have deleted spares to free space.
+        for spare in iter::from_fn(|| self.spares.lock().pop()) {
+            if self.exists(&spare.path)? {
+                return Ok(spare);
+            }
         }
         match self.create_spare(length, SpareSpace::Allocated) {
-            Err(error) if error.get_io_kind() == Some(io::ErrorKind::StorageFull) => {
+            Err(error) if matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded)) => {
                 self.create_spare(min_length, SpareSpace::Allocated)
             }
             result => result,
@@ -104,16 +108,27 @@ impl SparePool {
 
     /// Removes a spare that is not in the pool, freeing its space gradually.
     pub fn remove(&self, Spare { path, .. }: &Spare) -> Result<()> {
+        if !self.exists(path)? {
+            return Ok(());
+        }
         let file = self.file_system.open(path, OpenMode::Write);
         file.and_then(|file| file.shrink(0))
             .context("truncate", path)?;
         self.file_system.remove_file(path).context("remove", path)
     }
 
-    /// Returns an unused path in the pool's directory.
-    pub fn allocate_path(&self) -> PathBuf {
+    /// Returns an unused path in the pool's directory, which it creates again if only that was deleted.
+    pub fn allocate_path(&self) -> Result<PathBuf> {
+        let directory = &self.directory;
+        if !self.exists(directory)? && self.exists(directory.parent().expect("it is in the log"))? {
+            (self.file_system.create_directory(directory)).context("create", directory)?;
+        }
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        self.directory.join(format!("{number}.spare"))
+        Ok(directory.join(format!("{number}.spare")))
+    }
+
+    fn exists(&self, path: &Path) -> Result<bool> {
+        self.file_system.exists(path).context("access", path)
     }
 
     fn fill_with_zeros(&self, path: &Path, length: u64) -> io::Result<()> {
@@ -130,7 +145,7 @@ impl SparePool {
     }
 
     fn create_spare(&self, length: u64, space: SpareSpace) -> Result<Spare> {
-        let path = self.allocate_path();
+        let path = self.allocate_path()?;
         let file = self
             .file_system
             .open(&path, OpenMode::Create)

@@ -8,6 +8,8 @@
 //! | `NotReached`        | halt        | halt      | halt          |
 //! | `Contradicted`      | halt        | halt      | halt          |
 //! | `Confirmed`         | clean       | trim      | halt          |
+//!
+//! If a whole slot of the witness is lost, the scanner accepts only zeros after the valid frames.
 
 use crate::frame::Header;
 use crate::reader::is_zeroed;

@@ -49,9 +49,17 @@ pub(crate) struct Witness {
     pub quorum_lsn: Lsn,
 }
 
+/// The torn or damaged copies in a witness file.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WitnessDamage {
+    pub invalid_copy_count: usize,
+    /// A slot has no valid copy. It may have held a higher value than the valid copies do.
+    pub has_lost_slot: bool,
+}
+
 impl Witness {
-    /// Returns the highest valid copy in the witness file, and the number of invalid copies.
-    pub fn read(file_system: &dyn FileSystem, directory: &Path) -> Result<(Self, usize)> {
+    /// Returns the highest valid copy in the witness file, and the damage to the others.
+    pub fn read(file_system: &dyn FileSystem, directory: &Path) -> Result<(Self, WitnessDamage)> {
         let path = &directory.join(WITNESS_FILE_NAME);
         let build_error = |problem: &str| {
             let reason = format!("{problem}, so the last durable LSN of the log is unknown");
@@ -78,16 +86,20 @@ impl Witness {
         // The copies in an unreadable slot are invalid, as those in a torn one are.
         read_or_zero_blocks(&*file, bytes, 0).context("read", path)?;
 
-        let mut copies = Vec::new();
+        let (mut copies, mut damage) = (Vec::new(), WitnessDamage::default());
         for (lane_index, lane) in bytes.chunks(LANE_BYTES).enumerate() {
             let earlier_count = copies.len();
-            for chunk in lane.chunks(COPY_STRIDE_BYTES) {
-                match FORMAT.unseal(&chunk[..COPY_BYTES], path).map(Self::decode) {
-                    Ok((copy, file_bytes)) if file_bytes == bytes.len() => copies.push(copy),
-                    Ok((_, file_bytes)) => return Err(build_length_error(file_bytes)),
-                    Err(StorageError::Corrupt { .. }) => {}
-                    Err(error) => return Err(error),
+            for slot in lane.chunks(BLOCK_SIZE_BYTES) {
+                let count_before_slot = copies.len();
+                for chunk in slot.chunks(COPY_STRIDE_BYTES) {
+                    match FORMAT.unseal(&chunk[..COPY_BYTES], path).map(Self::decode) {
+                        Ok((copy, file_bytes)) if file_bytes == bytes.len() => copies.push(copy),
+                        Ok((_, file_bytes)) => return Err(build_length_error(file_bytes)),
+                        Err(StorageError::Corrupt { .. }) => damage.invalid_copy_count += 1,
+                        Err(error) => return Err(error),
+                    }
                 }
+                damage.has_lost_slot |= copies.len() == count_before_slot;
             }
             if copies.len() == earlier_count {
                 return Err(build_error(&format!(
@@ -95,11 +107,10 @@ impl Witness {
                 )));
             }
         }
-        let invalid_copy_count = bytes.len() / COPY_STRIDE_BYTES - copies.len();
         let highest = copies
             .into_iter()
             .max_by_key(|copy| (copy.position.lsn, copy.quorum_lsn));
-        Ok((highest.expect("each lane has a copy"), invalid_copy_count))
+        Ok((highest.expect("each lane has a copy"), damage))
     }
 
     /// Atomically replaces the witness file with one that has this value in all slots.
@@ -138,6 +149,17 @@ impl Witness {
         };
         let last_lane_index = usize::from(contents.get_u8());
         (witness, (last_lane_index + 1) * LANE_BYTES)
+    }
+}
+
+impl Log {
+    /// Returns whether all copies in the witness file are valid. A concurrent write can make one
+    /// appear invalid.
+    pub fn is_witness_intact(&self) -> Result<bool> {
+        match Witness::read(&*self.file_system, &self.directory) {
+            Err(StorageError::Corrupt { .. }) => Ok(false),
+            result => result.map(|(_, damage)| damage.invalid_copy_count == 0),
+        }
     }
 }
 
@@ -253,6 +275,26 @@ impl WitnessWriter {
         let other_slot_offset = offset ^ BLOCK_SIZE_BYTES as u64;
         self.lanes[offset as usize / LANE_BYTES] = (Some(lane), other_slot_offset);
         Ok(self.log.get_durable_position())
+    }
+
+    /// Overwrites damaged copies: stores the last value in both slots of each lane that has no write
+    /// in flight, the older slot first. After an error, every later call returns the same error.
+    pub fn rewrite_free_lanes(&mut self) -> Result<()> {
+        self.in_flight.check_failure()?;
+        let Lane { file, mut buffer } = Lane::new(self.file.reopen(&*self.log.file_system)?);
+        let slot = buffer.get_slice(BLOCK_SIZE_BYTES);
+        self.last_witness.encode_slots(slot);
+        (0..MAX_WRITES_IN_FLIGHT)
+            .filter_map(|lane_index| match self.lanes.get(lane_index) {
+                Some((lane, older_offset)) => lane.is_some().then_some(*older_offset),
+                None => Some((lane_index * LANE_BYTES) as u64),
+            })
+            .flat_map(|older_offset| [older_offset, older_offset ^ BLOCK_SIZE_BYTES as u64])
+            .try_for_each(|offset| {
+                file.write_all_at(slot, offset)
+                    .and_then(|()| file.sync_data())
+            })
+            .inspect_err(|error| self.in_flight.record_failure(error))
     }
 
     /// Returns the lowest free lane, and the file offset of its older slot.

@@ -75,6 +75,7 @@ impl LogWriter {
         let file = log.file_system.open(&segment.path, OpenMode::WriteDirect);
         let file = file.context("open", &segment.path)?;
         let file = LinkedFile::new(&*log.file_system, &segment.path, file)?;
+        *segment.file_identity.lock() = file.get_identity();
         let offset = align_up(end.offset);
         Ok(Self {
             log: log.clone(),
@@ -306,6 +307,7 @@ impl LogWriter {
         self.file = LinkedFile::new(&**file_system, &path, file)?;
         let base_offset = self.segment.base_offset + self.synced_offset;
         self.segment = Arc::new(Segment::new(path, header, base_offset));
+        *self.segment.file_identity.lock() = self.file.get_identity();
         self.log.add_segment(self.segment.clone());
         self.capacity = spare.length;
         self.buffer_offset = BLOCK_BYTES;

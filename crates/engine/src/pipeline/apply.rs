@@ -19,12 +19,16 @@ use crate::{Database, DiskLevel, Stage, StepResult, View};
 /// The frames of one step. A backlog is published, and its replies are released, in parts of this size.
 const APPLY_STEP_BYTES: usize = 256 << 10;
 const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
+/// Exceeds the error of [`waybill_wal::Log::get_bytes_after`].
+const LOG_OFFSET_TOLERANCE_BYTES: u64 = 512 << 10;
 /// Bounds how far replay runs ahead of the witness.
 const MAX_UNPUBLISHED_STEP_COUNT: usize = 16;
 
 /// The state of the apply stage.
 pub(crate) struct Applier {
     pub replayer: Replayer,
+    /// The last frame of the last checkpoint that this stage has begun.
+    checkpoint_lsn: Lsn,
     /// Callers that wait for the view at an LSN that is not yet replayed, by ascending LSN.
     view_requests: VecDeque<(Lsn, oneshot::Sender<Arc<View>>)>,
 }
@@ -33,6 +37,7 @@ impl Applier {
     pub fn new(replayer: Replayer) -> Self {
         Self {
             replayer,
+            checkpoint_lsn: 0,
             view_requests: VecDeque::new(),
         }
     }
@@ -41,6 +46,9 @@ impl Applier {
     fn finish_step(&mut self, progress: &ReplayProgress, begins_checkpoint: bool) -> ReplayedStep {
         let state = self.replayer.get_state();
         let (last_lsn, commit_id_expiry_lsn) = (state.position.lsn, state.commit_ids.expiry_lsn);
+        if begins_checkpoint {
+            self.checkpoint_lsn = last_lsn;
+        }
         let requests = &mut self.view_requests;
         let skips_request = progress.applied.last().is_some_and(FrameBatch::is_empty);
         let reached_count = requests.partition_point(|request| request.0 <= last_lsn);
@@ -50,7 +58,7 @@ impl Applier {
             commit_id_expiry_lsn,
             frame_bytes: progress.get_frame_bytes(),
             memory_bytes: progress.memory_bytes,
-            view_senders: reached_requests.map(|request| request.1).collect(),
+            view_senders: reached_requests.collect(),
             publication: if begins_checkpoint {
                 self.replayer.prepare_checkpoint()
             } else {
@@ -62,15 +70,17 @@ impl Applier {
 
 impl Database {
     /// Requests the state at the last commit at or below `lsn`, which arrives once `lsn` is
-    /// applied. Fails if a later commit is replayed already. Waits for the current apply step.
+    /// applied. Fails if a later commit is published already. If one is replayed in the same step as
+    /// `lsn`, the channel closes when that step is published. Waits for the current apply step.
     pub fn request_view(&self, lsn: Lsn) -> Result<oneshot::Receiver<Arc<View>>, Error> {
         let (sender, receiver) = oneshot::channel();
         let applier = &mut *self.pipeline.applier.lock();
-        let state = applier.replayer.get_state();
-        if state.commit_lsn > lsn {
+        let mut steps = self.pipeline.replayed.lock();
+        let (state, view) = (applier.replayer.get_state(), self.get_view());
+        if view.get_lsn() > lsn {
             return Err(Error::invalid(format_args!(
                 "LSN {lsn} is in the past: this node has applied the commit at LSN {}",
-                state.commit_lsn
+                view.get_lsn()
             )));
         }
         if state.position.lsn < lsn {
@@ -78,10 +88,12 @@ impl Database {
             requests.retain(|request| !request.1.is_closed());
             let index = requests.partition_point(|request| request.0 <= lsn);
             requests.insert(index, (lsn, sender));
-        } else if let Some(step) = self.pipeline.replayed.lock().back_mut() {
-            step.view_senders.push(sender);
+        } else if self.get_applied_lsn() < lsn
+            && let Some(step) = steps.iter_mut().find(|step| step.last_lsn >= lsn)
+        {
+            step.view_senders.push((lsn, sender));
         } else {
-            let _ = sender.send(self.get_view());
+            let _ = sender.send(view);
         }
         Ok(receiver)
     }
@@ -101,8 +113,7 @@ impl Database {
         let mut result = StepResult::from_input(!progress.applied.is_empty());
         result.has_worked |= replayer.coalesce_tombstones();
         let begins_checkpoint = pipeline.is_checkpoint_requested.swap(false, SeqCst)
-            || (result.has_worked
-                && replayer.is_checkpoint_due(self.get_checkpoint_interval_bytes()));
+            || (result.has_worked && self.is_checkpoint_due(applier));
         result.has_worked |= begins_checkpoint;
         if !result.has_worked {
             return Ok(result);
@@ -114,6 +125,24 @@ impl Database {
         let step = applier.finish_step(&progress, begins_checkpoint);
         pipeline.replayed.lock().push_back(step);
         Ok(result.with_wake_up(Stage::Publish))
+    }
+
+    /// The interval bounds the length of the replayed frames, and also their space in the log, where
+    /// each group is padded to a block.
+    fn is_checkpoint_due(&self, applier: &Applier) -> bool {
+        let interval_bytes = self.get_checkpoint_interval_bytes();
+        let checkpoint_lsn = applier
+            .checkpoint_lsn
+            .max(self.get_checkpoint_position_lsn());
+        let replayed_lsn = applier.replayer.get_state().position.lsn;
+        let stored_bytes = (self.log.get_bytes_after(checkpoint_lsn))
+            .saturating_sub(self.log.get_bytes_after(replayed_lsn) + LOG_OFFSET_TOLERANCE_BYTES);
+        let frame_bytes = if stored_bytes < interval_bytes {
+            interval_bytes
+        } else {
+            0
+        };
+        applier.replayer.is_checkpoint_due(frame_bytes)
     }
 
     /// Returns whether replay must wait for flushes and merges.

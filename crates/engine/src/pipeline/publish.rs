@@ -20,8 +20,8 @@ pub(super) struct ReplayedStep {
     /// The memory that the store has gained in the step.
     pub memory_bytes: u64,
     pub commit_id_expiry_lsn: Lsn,
-    /// Callers that wait for the view of this step.
-    pub view_senders: Vec<oneshot::Sender<Arc<View>>>,
+    /// Callers that wait for the view of this step, each with the highest LSN that it accepts.
+    pub view_senders: Vec<(Lsn, oneshot::Sender<Arc<View>>)>,
 }
 
 /// The unpublished steps, oldest first.
@@ -61,9 +61,12 @@ impl Database {
         self.commit_ids.set_expiry_lsn(step.commit_id_expiry_lsn);
         pipeline.unapplied_bytes.fetch_sub(step.frame_bytes, SeqCst);
         self.applied_lsn.publish_lsn(step.last_lsn);
-        for sender in step.view_senders {
-            // An error means that the client has disconnected.
-            let _ = sender.send(self.store.get_view());
+        for (max_lsn, sender) in step.view_senders {
+            let view = self.store.get_view();
+            if view.get_lsn() <= max_lsn {
+                // An error means that the client has disconnected.
+                let _ = sender.send(view);
+            }
         }
         has_flush_work
     }

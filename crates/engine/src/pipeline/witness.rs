@@ -13,6 +13,12 @@ use crate::{Database, Stage, StepResult};
 const QUORUM_RECORD_DELAY: Duration = Duration::from_millis(100);
 
 impl Database {
+    /// Overwrites the damaged copies in the witness file. An error stops the database.
+    pub(crate) fn rewrite_witness(&self) -> Result<(), StorageError> {
+        let result = self.pipeline.witness.lock().0.rewrite_free_lanes();
+        result.inspect_err(|error| self.fail(error))
+    }
+
     pub(crate) fn run_witness(&self) -> Result<StepResult, StorageError> {
         let mut state = self.pipeline.witness.lock();
         let (witness, recorded_at) = &mut *state;

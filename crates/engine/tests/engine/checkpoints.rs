@@ -66,3 +66,41 @@ fn follower_takes_checkpoints_less_often_than_primary() {
     assert_eq!(primary_count, 9);
     assert!((3..=5).contains(&follower_count), "{follower_count}");
 }
+
+#[test]
+fn padding_of_small_groups_counts_towards_the_checkpoint_interval() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        checkpoint_interval_bytes: 1 << 20,
+        ..DatabaseOptions::default()
+    });
+    let database = &primary.database;
+    let mut checkpoint_lsns = Vec::new();
+    for _ in 0..1024 {
+        primary.commit("COMMIT - INCR t a n 1");
+        checkpoint_lsns.push(database.get_checkpoint_lsn());
+        assert!(
+            database
+                .get_log()
+                .get_bytes_after(database.get_checkpoint_lsn())
+                < 2 << 20
+        );
+    }
+    checkpoint_lsns.dedup();
+    assert!(checkpoint_lsns.len() <= 5, "{checkpoint_lsns:?}");
+}
+
+#[test]
+fn view_at_the_published_lsn_is_available_while_later_commits_are_unwitnessed() {
+    let primary = Primary::create();
+    let lsn = primary.commit("COMMIT - PUT t a 0");
+    for _ in 0..2 {
+        primary.submit("COMMIT - PUT t b 0");
+        primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Apply]);
+    }
+    let [mut published, mut unpublished] =
+        [lsn, lsn + 1].map(|lsn| primary.database.request_view(lsn).unwrap());
+    assert_eq!(published.try_recv().unwrap().get_lsn(), lsn);
+    assert!(unpublished.try_recv().is_err());
+    primary.run_until_idle();
+    assert_eq!(unpublished.try_recv().unwrap().get_lsn(), lsn + 1);
+}

@@ -153,3 +153,30 @@ fn background_error_is_cleared_once_its_stage_succeeds() {
     primary.run_until_idle();
     assert_eq!(primary.database.get_background_error(), None);
 }
+
+#[test]
+fn log_before_the_checkpoint_does_not_count_as_unflushed_after_a_restart() {
+    let primary = create_primary();
+    primary.stage_import("PUT t imported 0");
+    for _ in 0..30 {
+        primary.commit(&format!("COMMIT - {}", generate_puts("k", 1000)));
+    }
+    primary.take_checkpoint();
+    primary.commit("COMMIT - PUT t a 0");
+    let disk = primary.disk.simulate_power_loss();
+
+    let database = primary.open_follower(&disk);
+
+    leave_free_bytes(&disk, 2 * RESERVE_BYTES);
+    database.run_stage(Stage::CheckDisk).unwrap();
+    assert_eq!(database.get_disk_level(), DiskLevel::Normal);
+}
+
+#[test]
+fn deleted_reserve_file_is_created_again() {
+    let primary = create_primary();
+    let (disk, path) = (primary.disk.to_shared(), Path::new("/data/wal/reserve"));
+    disk.remove_file(path).unwrap();
+    primary.run_until_idle();
+    assert!(disk.exists(path).unwrap());
+}

@@ -14,4 +14,5 @@ mod operations;
 mod patches;
 mod reconciliation;
 mod recovery;
+mod scrub;
 mod threads;

@@ -242,3 +242,16 @@ fn store_with_more_files_than_descriptors_recovers_and_reports_a_missing_file() 
             .is_err_and(|error| error.is_corruption())
     );
 }
+
+#[test]
+fn scrub_pass_ends_although_files_keep_arriving() {
+    let mut fixture = create_mergeable_fixture();
+    let file_count = fixture.list_sorted_files().len();
+    let ends_pass = |_| {
+        let is_complete = fixture.store.run_scrub().unwrap().is_none();
+        fixture.put_rows(0..10);
+        fixture.complete_checkpoint();
+        is_complete
+    };
+    assert!((0..=file_count).any(ends_pass));
+}

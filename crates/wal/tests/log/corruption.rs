@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_vfs::{FileSystem, SealedFormat, StorageError, replace_file};
-use waybill_wal::{DatabaseId, LogPosition, create_log, open_log};
+use waybill_wal::{DatabaseId, LogPosition, LogSalvager, create_log, open_log};
 
 use crate::harness::*;
 
@@ -118,6 +118,34 @@ fn loss_of_either_witness_slot_loses_no_frame() {
         let report = log.recover(&file_system).opened.report;
         assert_eq!(report.invalid_witness_copy_count, 0);
     }
+}
+
+#[test]
+fn damage_to_the_last_group_and_to_a_whole_witness_slot_halts() -> Result {
+    for is_recycled in [false, true] {
+        let (original, mut log) = create_three_segments();
+        if is_recycled {
+            log.opened.log.truncate(12, 0)?;
+        }
+        log.commit_groups(1)?;
+        let last = locate_frame(&original, log.commit_frames(&[100])?.lsn);
+        let start = log.opened.log.get_start_position();
+        for slot_offset in [0, 4096] {
+            let [header, payload, unreadable] = [(); 3].map(|()| original.clone_disk());
+            header.flip_bit(&last.path, last.offset * 8 + 40);
+            payload.flip_bit(&last.path, last.end_offset * 8 - 1);
+            unreadable.make_block_unreadable(&last.path, last.offset);
+            for file_system in [header, payload, unreadable] {
+                for copy_offset in [0, 2048] {
+                    file_system.flip_bit(WITNESS_PATH, (slot_offset + copy_offset + 100) * 8);
+                }
+                assert_mentions(&expect_halt(&file_system, start), "cannot read LSN 19 ");
+                let salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+                assert_eq!(salvager.get_witnessed_position(), None);
+            }
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use waybill_wal::{CursorError, LogOptions, LogScrubber, OpenedLog};
 
-use crate::harness::{TINY_OPTIONS, TestLog, build_batch, get_origin};
+use crate::harness::{TINY_OPTIONS, TestLog, build_batch, get_origin, open_tiny_log};
 
 const FRAME_COUNT: u64 = 12;
 
@@ -64,4 +64,33 @@ fn scrub_completes_a_pass_whose_last_frame_was_cut() {
     log.cut(kept, writer, witness).unwrap();
 
     assert!(scrubber.run_step(1).unwrap());
+}
+
+#[test]
+fn crash_in_a_second_deeper_cut_does_not_restore_the_frames_of_the_first() {
+    for step_index in 0.. {
+        let (file_system, mut test_log) = TestLog::create(step_index);
+        let positions = [(); 3].map(|()| test_log.commit_frames(&[100]).unwrap());
+        let OpenedLog {
+            log,
+            writer,
+            witness,
+            ..
+        } = &mut test_log.opened;
+        log.cut(positions[1], writer, witness).unwrap();
+
+        file_system.fail_from_step(file_system.get_step_count() + step_index);
+        let result = log.cut(positions[0], writer, witness);
+
+        for crashed in [
+            file_system.simulate_kill(),
+            file_system.simulate_power_loss(),
+        ] {
+            let last = open_tiny_log(&crashed, get_origin()).unwrap().report.last;
+            assert!(positions[..2].contains(&last), "step {step_index}: {last}");
+        }
+        if result.is_ok() {
+            break;
+        }
+    }
 }

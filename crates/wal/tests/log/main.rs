@@ -5,6 +5,7 @@ mod crashes;
 mod cursors;
 mod cuts;
 mod external_changes;
+mod file_check_race;
 mod frames;
 mod harness;
 mod overlap;

@@ -8,6 +8,7 @@ use waybill_wal::{
     BatchBuilder, DatabaseId, FrameBatch, FrameKind, LogOptions, LogPosition, LogSalvager, Lsn,
     Packer, create_log, open_log,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::*;
 
@@ -239,6 +240,59 @@ fn salvager_ignores_a_frame_in_the_payload_of_a_damaged_one() -> Result {
         [10, 10]
     );
     Ok(())
+}
+
+#[test]
+fn salvager_ignores_a_frame_in_a_damaged_payload_behind_fetched_frames() -> Result {
+    for frame_count in [1, 10] {
+        let (file_system, mut log, batch) = create_packed_log(frame_count);
+        let embedded = build_batch(batch.get_last(), &[100]);
+        let mut builder = BatchBuilder::new(batch.get_last());
+        builder.append(FrameKind::Commit, &[embedded.as_bytes()]);
+        log.write_batch(builder.take_batch())?;
+        let damaged = locate_frame(&file_system, frame_count + 1);
+        file_system.flip_bit(&damaged.path, damaged.offset * 8);
+        let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+        assert_eq!(salvage_after(&mut salvager, &log, frame_count), frame_count);
+    }
+    Ok(())
+}
+
+/// Encodes a packed frame with one frame of the kind 99, from `docs/log-format.md`.
+fn encode_unknown_packed_frame(previous: LogPosition) -> Vec<u8> {
+    let frame = encode_frame(previous, 99, previous.lsn + 1, &[1; 200]);
+    let contents = [&frame[..4], &frame[24..]].concat();
+    let mut checked = [previous.lsn, previous.checksum]
+        .map(u64::to_le_bytes)
+        .concat();
+    checked.extend(zstd::bulk::compress(&contents, 1).unwrap());
+    let mut bytes = vec![0xe0];
+    bytes.extend(&(checked.len() + 8).to_le_bytes()[..3]);
+    bytes.extend(&frame[4..20]);
+    bytes.extend(&xxh3_64(&bytes).to_le_bytes()[..4]);
+    bytes.extend(xxh3_64(&checked).to_le_bytes());
+    [bytes, checked].concat()
+}
+
+#[test]
+fn packed_frame_of_unknown_kind_halts_only_if_it_continues_the_running_checksum() {
+    let (original, log, batch) = create_packed_log(10);
+    let last = locate_frame(&original, 10);
+    let append_frame = |previous| {
+        let (file_system, frame) = (original.clone_disk(), encode_unknown_packed_frame(previous));
+        let offset = last.end_offset.next_multiple_of(4096);
+        overwrite_file(&file_system, &last.path, offset, &frame);
+        file_system
+    };
+    let error = expect_halt(&append_frame(batch.get_last()), get_origin());
+    assert!(error.to_string().contains("unknown kind 99"), "{error}");
+
+    // An old row value in a recycled segment can have the LSN, but not the running checksum.
+    let file_system = append_frame(LogPosition {
+        lsn: 10,
+        checksum: 0,
+    });
+    assert_eq!(log.recover(&file_system).opened.report.last.lsn, 10);
 }
 
 #[test]

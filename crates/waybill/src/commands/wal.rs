@@ -9,11 +9,11 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use waybill_engine::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
+use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
 use waybill_replication::{NodeError, read_database_id};
 use waybill_store::read_checkpoint;
 use waybill_vfs::{OsFileSystem, SharedFileSystem, StorageError};
-use waybill_wal::{LogScanner, Lsn, ScannedFrame};
+use waybill_wal::{DatabaseId, LogScanner, Lsn, ScannedFrame};
 
 const VERIFY_THREAD_COUNT: usize = 4;
 
@@ -145,32 +145,20 @@ fn dump_log(
     if let Some(torn_tail) = &scanner.get_report().torn_tail {
         writeln!(io::stderr(), "{torn_tail}")?;
     }
+    // A directory in `diverged` has only a log.
+    if directory.join(STORE_DIRECTORY_NAME).exists() {
+        verify_log_continues_checkpoint(file_system, directory, scanner.get_database_id())?;
+    }
     Ok(())
 }
 
 fn verify_log(file_system: &SharedFileSystem, directory: &Path) -> Result<()> {
     let start = Instant::now();
     let database_id = read_database_id(file_system, directory)?;
-    let log_directory = directory.join(LOG_DIRECTORY_NAME);
-    let report_corruption = |reason: String| StorageError::corrupt(&log_directory, 0, reason);
-    let scanner = LogScanner::open(file_system, &log_directory, 0)?;
-    if scanner.get_database_id() != database_id {
-        let found = scanner.get_database_id();
-        let reason = format!("the log belongs to database {found}, expected {database_id}");
-        return Err(report_corruption(reason).into());
-    }
-    let start_lsn = scanner.get_report().last.lsn;
+    let scanner = LogScanner::open(file_system, &directory.join(LOG_DIRECTORY_NAME), 0)?;
     let report = scanner.verify_in_parallel(VERIFY_THREAD_COUNT)?;
-    let (first_lsn, last_lsn) = (start_lsn + 1, report.last.lsn);
-    // The log alone does not show that its oldest segments are missing.
-    let checkpoint_lsn = read_checkpoint(file_system, &directory.join(STORE_DIRECTORY_NAME))?.lsn;
-    if !(start_lsn..=last_lsn).contains(&checkpoint_lsn) {
-        let reason = format!(
-            "the log holds LSNs {first_lsn} to {last_lsn}, which do not continue the checkpoint \
-             at LSN {checkpoint_lsn}"
-        );
-        return Err(report_corruption(reason).into());
-    }
+    let last_lsn = report.last.lsn;
+    verify_log_continues_checkpoint(file_system, directory, database_id)?;
 
     let mut output = io::stdout().lock();
     writeln!(
@@ -189,7 +177,24 @@ fn verify_log(file_system: &SharedFileSystem, directory: &Path) -> Result<()> {
     }
     if report.invalid_witness_copy_count > 0 {
         let count = report.invalid_witness_copy_count;
-        writeln!(output, "{count} of the 4 witness copies are invalid")?;
+        writeln!(
+            output,
+            "{count} of the copies in the witness file are invalid"
+        )?;
     }
     Ok(())
+}
+
+/// The log alone does not show that its oldest segments are missing, or that it is another history's.
+fn verify_log_continues_checkpoint(
+    file_system: &SharedFileSystem,
+    directory: &Path,
+    database_id: DatabaseId,
+) -> Result<(), StorageError> {
+    let store_directory = directory.join(STORE_DIRECTORY_NAME);
+    let checkpoint = read_checkpoint(file_system, &store_directory)?;
+    let pin = CheckpointPin::new(Arc::new(checkpoint), &store_directory)?;
+    let log_directory = directory.join(LOG_DIRECTORY_NAME);
+    LogScanner::open_after(file_system, &log_directory, database_id, pin.replay_after)?
+        .verify_through(pin.position)
 }

@@ -1,0 +1,55 @@
+//! The pace of the scrub, and the files that it writes again.
+
+use std::time::Duration;
+
+use waybill_engine::{DatabaseOptions, Stage};
+
+use crate::harness::Primary;
+
+#[test]
+fn scrub_reads_many_small_files_between_two_ticks_of_the_clock() {
+    let primary = Primary::create();
+    for index in 0..30 {
+        primary.commit(&format!("TABLE.CREATE t{index} n INT"));
+        primary.commit(&format!("COMMIT - PUT t{index} k 1 n 1"));
+    }
+    primary.take_checkpoint();
+    let mut paths = primary.disk.list_files().into_keys();
+    let path = paths.rfind(|path| path.extension() == Some("sst".as_ref()));
+    primary.disk.flip_bit(path.unwrap(), 8);
+
+    primary.clock.advance(2);
+    while matches!(primary.database.run_stage(Stage::Scrub), Ok(true)) {}
+
+    assert!(primary.database.get_corruption().is_some());
+}
+
+#[test]
+fn scrub_rewrites_a_damaged_manifest_or_witness() {
+    let last_lane_offsets = [0, 1, 2, 3].map(|index| (24 << 10) + index * 2048);
+    for (path, offsets) in [
+        ("/data/store/manifest", &[20][..]),
+        ("/data/wal/witness", &last_lane_offsets),
+    ] {
+        let primary = Primary::create_with_options(DatabaseOptions {
+            scrub_interval: Duration::from_secs(1),
+            ..DatabaseOptions::default()
+        });
+        primary.commit("COMMIT - PUT t a 1 n 1");
+        primary.take_checkpoint();
+        for offset in offsets {
+            primary.disk.flip_bit(path, offset * 8);
+        }
+
+        for _ in 0..5 {
+            primary.clock.advance(2);
+            primary.run_until_idle();
+        }
+
+        primary.commit("COMMIT - PUT t b 1 n 2");
+        assert_eq!(
+            primary.restart_after_power_loss().list_rows(),
+            ["a=1", "b=2"]
+        );
+    }
+}
