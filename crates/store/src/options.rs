@@ -88,6 +88,11 @@ impl StoreOptions {
         self.memory_limit_bytes / 16
     }
 
+    /// Returns the memory of its current rows above which a merge does not run beside another such merge.
+    pub(crate) fn get_merge_buffer_bytes(&self) -> u64 {
+        (self.memory_limit_bytes / 16).max(MIB)
+    }
+
     /// Returns the length below which a merge combines files. Those of a table that `expires` do not
     /// accumulate, so they may stay small.
     pub(crate) fn get_min_movable_bytes(&self, expires: bool) -> u64 {

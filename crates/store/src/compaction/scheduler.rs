@@ -37,6 +37,13 @@ impl Job {
             sum_lengths(&self.runs)
         }
     }
+
+    /// Returns whether the current rows of all inputs, which a merge holds at once, take much memory.
+    fn has_large_buffers(&self, options: &StoreOptions) -> bool {
+        let row_lengths =
+            (self.runs.iter()).map(|run| run.totals.length.checked_div(run.totals.entry_count));
+        !self.is_expired && row_lengths.flatten().sum::<u64>() > options.get_merge_buffer_bytes()
+    }
 }
 
 /// The conditions that the owner of the store sets.
@@ -52,6 +59,8 @@ pub(crate) struct Scheduler {
     busy_runs: BTreeSet<u64>,
     /// The ids of the runs of the steps that found corruption. Only newer runs are merged further.
     damaged_runs: BTreeSet<u64>,
+    /// The id of the first run of each claimed job with large buffers. All belong to one step.
+    large_buffer_jobs: BTreeSet<u64>,
 }
 
 impl Scheduler {
@@ -66,15 +75,19 @@ impl Scheduler {
         let tables = tables.iter();
         let jobs = tables.flat_map(|(&id, table)| self.list_jobs(id, table, conditions, options));
         let mut jobs = Vec::from_iter(jobs);
+        jobs.retain(|job| self.large_buffer_jobs.is_empty() || !job.has_large_buffers(options));
         jobs.sort_by_cached_key(|job| job.get_input_bytes() / (job.runs.len() as u64 - 1).max(1));
         let sizes = jobs.iter().map(Job::get_input_bytes);
         jobs.truncate(get_batch_length(sizes, options.get_batch_bytes()));
         let runs = jobs.iter().flat_map(|job| &job.runs);
         self.busy_runs.extend(runs.map(|run| run.record.id));
+        let large_jobs = jobs.iter().filter(|job| job.has_large_buffers(options));
+        (self.large_buffer_jobs).extend(large_jobs.map(|job| job.runs[0].record.id));
         jobs
     }
 
     pub fn release_job(&mut self, job: &Job, is_damaged: bool) {
+        self.large_buffer_jobs.remove(&job.runs[0].record.id);
         for run in &job.runs {
             self.busy_runs.remove(&run.record.id);
             if is_damaged {
@@ -224,4 +237,53 @@ fn count_runs(runs: &[Arc<Run>]) -> usize {
 
 fn sum_lengths(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.totals.length).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::KeyPrefix;
+    use crate::manifest::RunRecord;
+
+    fn create_table(id: TableId, row_bytes: u64) -> (TableId, DurableTable) {
+        let create_run = |index| {
+            let id = u64::from(id) * 100 + index;
+            let record = RunRecord {
+                id,
+                origin: id,
+                ..RunRecord::default()
+            };
+            let mut run = Run::new(record, Vec::new(), None, Default::default());
+            let totals = &mut Arc::get_mut(&mut run).unwrap().totals;
+            (totals.length, totals.entry_count) = (8 << 20, (8 << 20) / row_bytes);
+            run
+        };
+        let table = DurableTable {
+            options: TableOptions {
+                key_prefix: KeyPrefix::None,
+                expires: false,
+            },
+            expiry_lsn: 0,
+            runs: (0..50).map(create_run).collect(),
+        };
+        (id, table)
+    }
+
+    #[test]
+    fn merges_with_large_buffers_run_one_at_a_time_and_delay_no_others() {
+        let (mut scheduler, options) = (
+            Scheduler::default(),
+            StoreOptions::with_memory_limit(186 << 20),
+        );
+        let mut tables = DurableTables::from([1, 2].map(|id| create_table(id, 4 << 20)));
+        let claim_jobs = |scheduler: &mut Scheduler, tables: &DurableTables| {
+            scheduler.claim_jobs(tables, Conditions::default(), &options)
+        };
+        let first_job = claim_jobs(&mut scheduler, &tables).remove(0);
+        assert!(claim_jobs(&mut scheduler, &tables).is_empty());
+        tables.extend([create_table(3, 200)]);
+        assert_eq!(claim_jobs(&mut scheduler, &tables)[0].table, 3);
+        scheduler.release_job(&first_job, false);
+        assert_eq!(claim_jobs(&mut scheduler, &tables).len(), 1);
+    }
 }
