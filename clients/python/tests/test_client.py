@@ -1,5 +1,6 @@
 """The client on a healthy cluster."""
 
+import ctypes
 import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
@@ -63,6 +64,8 @@ def test_none_in_a_required_field_is_refused():
 
     with pytest.raises(TypeError, match="column status is TEXT, got None"):
         Transaction().put(Table("tracked", Tracked), "a", Tracked(None))
+    with pytest.raises(TypeError, match="column status is TEXT, got None"):
+        Transaction().update(Table("tracked", Tracked), "a", status=None)
 
 
 def test_keyword_only_field_before_a_positional_one_is_decoded():
@@ -78,6 +81,9 @@ def test_keyword_only_field_before_a_positional_one_is_decoded():
 def test_key_of_another_type_is_refused(shipments):
     with pytest.raises(TypeError, match="a key or commit id is str or bytes, got 5"):
         Transaction().delete(shipments, 5)
+    # Like a NumPy integer, it supports the buffer protocol.
+    with pytest.raises(TypeError, match="a key or commit id is str or bytes"):
+        Transaction().delete(shipments, ctypes.c_int(5))
 
 
 def test_null_in_a_required_field_is_reported(client, shipments):
@@ -211,6 +217,24 @@ def test_optional_field_without_a_column_is_reported(client, shipments):
     assert client.get(table, "a").value == Misspelled()
 
 
+def test_field_without_a_column_is_reported_after_another_client_recreates_the_table(
+    cluster, client, shipments
+):
+    @dataclass
+    class Renamed:
+        scan_count: int
+        state: str
+
+    renamed = Table(shipments.name, Renamed)
+    assert client.get(shipments, "a") is None
+    with Client(cluster.addresses) as other:
+        other.drop_table(shipments)
+        other.create_table(renamed)
+        client.observe_lsn(other.commit(Transaction().put(renamed, "a", Renamed(1, "sorted"))))
+    with pytest.raises(ColumnTypeError, match="field label is not a column"):
+        client.get(shipments, "a")
+
+
 def test_read_without_queries_has_no_results(client, shipments):
     assert client.read().lsn == client.session_lsn
     with client.open_snapshot() as snapshot:
@@ -323,6 +347,19 @@ def test_feed_returns_every_kind_of_change_and_resumes_at_its_cursor(client, shi
     assert sorted(changes[2:-1], key=repr) == sorted(expected, key=repr)
     assert put.decode_row(counters) == Row(b"a", lsn, Counter(7))
     assert (transactions[2].lsn, transactions[2].commit_id) == (lsn, name.encode())
+
+
+def test_feed_from_now_begins_when_it_is_opened(client, shipments):
+    feed = client.open_feed()
+    assert feed.cursor == str(client.session_lsn)
+    lsn = client.commit(Transaction().delete(shipments, "a"))
+    assert [transaction.lsn for transaction in feed.read_page(120)] == [lsn]
+
+
+def test_feed_advances_its_session(client, shipments):
+    reader = client.start_session()
+    [transaction] = reader.open_feed(client.session_lsn - 1).read_page(120)
+    assert reader.session_lsn == transaction.lsn
 
 
 def test_forked_processes_share_no_connection(client, shipments):

@@ -3,6 +3,7 @@
 import itertools
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -43,6 +44,21 @@ def test_commit_with_lost_replies_applies_once(proxy, shipments):
     with Client(proxy.address) as client:
         lose_replies(proxy, b":", {0, 1})
         client.commit(Transaction().increment(shipments, "a", "scan_count"))
+        assert client.get(shipments, "a").value.scan_count == 1
+
+
+def test_commit_is_resent_although_no_thread_can_start(proxy, shipments, monkeypatch):
+    def start_other_thread(thread: threading.Thread) -> None:
+        if thread.name == "waybill":
+            raise RuntimeError("can't start new thread")
+        start_thread(thread)
+
+    start_thread = threading.Thread.start
+    with Client(proxy.address) as client:
+        monkeypatch.setattr(threading.Thread, "start", start_other_thread)
+        lose_replies(proxy, b":", {0})
+        client.commit(Transaction().increment(shipments, "a", "scan_count"))
+    with Client(proxy.address) as client:
         assert client.get(shipments, "a").value.scan_count == 1
 
 
@@ -177,7 +193,8 @@ def test_rejections_of_a_pipeline_are_resolved_in_one_attempt(proxy, shipments):
 def test_divergence_is_reported_once(proxy, shipments):
     with Client(proxy.address) as client:
         client.observe_lsn(2**50)
-        reply_to_command(proxy, b"%d" % 2**50, b"-DIVERGED discarded\r\n")
+        reason = b"LSN %d was discarded: the history continues from LSN 0 at LSN 1" % 2**50
+        reply_to_command(proxy, b"%d" % 2**50, b"-DIVERGED %s\r\n" % reason)
         with pytest.raises(ServerError, match=r"^DIVERGED"):
             client.get(shipments, "a")
         assert client.get(shipments, "a") is None

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+import redis
 from conftest import BINARY, Cluster, Shipment, run_cluster
 
 from waybill import Client, Scan, ServerError, Table, Transaction
@@ -119,3 +120,39 @@ def test_switchover_aborts_an_open_import(tmp_path):
                 with pytest.raises(ServerError, match="is not open"):
                     manifest.commit()
             assert client.scan(Scan(SHIPMENTS, limit=1)) == []
+
+
+def test_session_learns_of_a_discarded_commit_after_a_later_one(tmp_path):
+    with (
+        run_cluster(tmp_path / "data", 1, NO_ELECTION) as cluster,
+        Client(cluster.addresses) as client,
+    ):
+        unaffected, receiver = client.start_session(), client.start_session()
+        lsn = unaffected.create_table(SHIPMENTS)
+        with redis.Redis.from_url(f"redis://{cluster.addresses[1]}") as follower:
+            wait_until(lambda: follower.info()["applied_lsn"] >= lsn)
+        # The frozen primary could have acknowledged this LSN without shipping it.
+        discarded_lsn = lsn + 1000
+        client.observe_lsn(discarded_lsn)
+        os.kill(cluster.pids[0], signal.SIGSTOP)
+        try:
+            run_subcommand(
+                cluster.addresses[1], "promote", "--accept-data-loss", "--without-majority"
+            )
+            for session in (unaffected, client, receiver):
+                session.commit(Transaction().increment(SHIPMENTS, "a", "scan_count"))
+            receiver.observe_lsn(discarded_lsn)
+            for session in (client, receiver):
+                with pytest.raises(ServerError, match=f"^DIVERGED LSN {discarded_lsn} "):
+                    session.get(SHIPMENTS, "a")
+            for session in (unaffected, client, receiver):
+                assert session.get(SHIPMENTS, "a").value.scan_count == 3
+
+            reader = client.start_session()
+            reader.observe_lsn(discarded_lsn)
+            with pytest.raises(ServerError, match=r"^DIVERGED"):
+                reader.get(SHIPMENTS, "a")
+            assert reader.session_lsn >= lsn
+            assert reader.get(SHIPMENTS, "a")
+        finally:
+            os.kill(cluster.pids[0], signal.SIGCONT)

@@ -3,6 +3,7 @@
 import re
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 
@@ -11,7 +12,15 @@ import redis
 from conftest import Shipment
 from proxy import Proxy
 
-from waybill import Client, ConnectError, IneligibleNodeError, Transaction, WaybillError, session
+from waybill import (
+    Client,
+    ConnectError,
+    IneligibleNodeError,
+    ServerError,
+    Transaction,
+    WaybillError,
+    session,
+)
 from waybill.topology import Status, Topology
 
 NO_TIMEOUT = {"connect_timeout": 3600, "request_timeout": 3600}
@@ -25,6 +34,7 @@ class ObservedNode(Proxy):
         self.fields = fields
         self.commands: list[bytes] = []
         self.ignored_pattern = b"(?!)"
+        self.error_replies: dict[bytes, bytes] = {}
         self.intercept_request = self._intercept_request
 
     def _intercept_request(self, chunk: bytes) -> bytes | None:
@@ -33,6 +43,8 @@ class ObservedNode(Proxy):
             return b""
         if name not in (b"HELLO", b"CLIENT", b"INFO"):
             self.commands.append(name)
+        if name in self.error_replies:
+            return b"-%s\r\n" % self.error_replies[name]
         if name != b"INFO" or not self.fields:
             return None
         with redis.Redis.from_url(f"redis://{self.target_address}") as node:
@@ -79,7 +91,7 @@ def test_no_request_reaches_another_database_or_an_earlier_term(nodes, shipments
 
 
 def test_majority_decides_the_database_and_a_tie_is_an_error(nodes, shipments):
-    nodes[1].fields = {"database_id": "other", "term": 9, "role": "primary"}
+    nodes[1].fields = {"database_id": "other", "term": 9, "log_term": 9, "role": "primary"}
     with pytest.raises(IneligibleNodeError, match="different databases"):
         Client(list_addresses(nodes[:2]))
     with Client(list_addresses(nodes)) as client:
@@ -117,7 +129,7 @@ def test_connection_keeps_its_term_after_its_address_moves(cluster, shipments, i
 
     with (
         ObservedNode(cluster.addresses[0], run_id=1) as deposed,
-        ObservedNode(cluster.addresses[0], run_id=2, term=2) as successor,
+        ObservedNode(cluster.addresses[0], run_id=2, term=2, log_term=2) as successor,
         Proxy(deposed.address) as service,
         Client(service.address) as client,
         ExitStack() as imports,
@@ -149,6 +161,103 @@ def test_reads_leave_followers_that_do_not_answer(client, nodes, shipments, igno
         nodes[1].ignored_pattern = nodes[2].ignored_pattern = ignored_pattern
         for _ in range(10):
             assert reader.get(shipments, "a") is None
+
+
+@pytest.mark.parametrize(
+    "error_reply",
+    [
+        b"CORRUPT table file",
+        b"TRUNCATED cursor 1",
+        b"NOPERM read",
+        b"TRYAGAIN LSN 9 was not reached within 1000 ms",
+    ],
+)
+@pytest.mark.parametrize("is_primary_listed", [False, True])
+def test_primary_answers_what_no_follower_can(
+    client, nodes, shipments, monkeypatch, error_reply, is_primary_listed
+):
+    monkeypatch.setattr("waybill.router.SUSPENSION_S", 0)
+    monkeypatch.setattr("waybill.topology.LATENESS_MARGIN_S", 3600)
+    lsn = client.commit(Transaction().put(shipments, "a", Shipment()))
+    for follower in nodes[1:]:
+        follower.error_replies = dict.fromkeys([b"READ", b"FEED.READ"], error_reply)
+    with Client(list_addresses(nodes if is_primary_listed else nodes[1:])) as reader:
+        reader.observe_lsn(lsn)
+        assert reader.get(shipments, "a").version == lsn
+        assert reader.open_feed(lsn - 1).read_page()[0].lsn == lsn
+
+
+def test_halted_follower_leaves_the_session_as_it_is(client, nodes, shipments):
+    nodes[1].error_replies = {b"READ": b"DIVERGED the upstream has another database"}
+    with Client(nodes[1].address, retry_timeout=0) as reader:
+        reader.observe_lsn(client.session_lsn)
+        with pytest.raises(IneligibleNodeError, match="it has halted"):
+            reader.get(shipments, "a")
+        assert reader.session_lsn == client.session_lsn
+
+
+def test_error_of_every_node_is_reported(nodes, shipments, monkeypatch):
+    monkeypatch.setattr("waybill.monitor.SURVEY_GRACE_PERIOD_S", 3600)
+    for node in nodes:
+        node.error_replies = {b"READ": b"CORRUPT table file"}
+    with (
+        Client(list_addresses(nodes), retry_timeout=3600) as reader,
+        pytest.raises(ServerError, match=r"^CORRUPT table file \(node 127"),
+    ):
+        reader.get(shipments, "a")
+    assert [node.commands for node in nodes] == [[b"READ"]] * 3
+
+
+def test_columns_are_checked_on_another_node_after_a_failure(client, nodes, shipments):
+    for follower in nodes[1:]:
+        follower.error_replies = {b"TABLE.LIST": b"LOADING test"}
+    with Client(list_addresses(nodes)) as reader:
+        reader.observe_lsn(client.session_lsn)
+        assert reader.get(shipments, "a") is None
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_database_of_a_minority_is_left_once_the_other_nodes_answer(
+    cluster, nodes, shipments, is_used
+):
+    deletion = Transaction().delete(shipments, "a")
+    for node in nodes:
+        node.error_replies = {b"INFO": b"LOADING test"}
+    with (
+        ObservedNode(cluster.addresses[0], database_id="other", term=9, log_term=9) as foreign,
+        Client(list_addresses([foreign, *nodes[:2]]), retry_timeout=0) as client,
+    ):
+        if is_used:
+            client.commit(deletion)
+        for node in nodes:
+            node.error_replies = {}
+        if is_used:
+            with pytest.raises(IneligibleNodeError, match="as many listed nodes"):  # noqa: PT012
+                for _ in range(6000):
+                    client.commit(deletion)
+                    time.sleep(0.01)
+        else:
+            client.commit(deletion)
+            assert foreign.commands == []
+
+
+def test_term_without_a_primary_deposes_no_node(nodes, shipments):
+    nodes[1].fields = {"term": 2}
+    with Client(list_addresses(nodes[:2]), retry_timeout=0) as client:
+        assert client.commit(Transaction().delete(shipments, "a")) > 0
+
+
+def test_reads_continue_on_the_primary_that_a_lost_follower_has_named(nodes, shipments):
+    with Client(nodes[1].address) as reader:
+        nodes[1].is_reply_lost = lambda chunk: True
+        assert reader.get(shipments, "a") is None
+
+
+def test_read_outlasts_the_request_timeout_while_its_reply_arrives(client, nodes, shipments):
+    client.commit(Transaction().put(shipments, "a", Shipment(label=bytes(40 << 16))))
+    with Client(nodes[0].address, request_timeout=3, retry_timeout=0) as reader:
+        nodes[0].is_reply_lost = lambda chunk: time.sleep(0.1 * len(chunk) / (1 << 16))
+        assert reader.get(shipments, "a")
 
 
 def test_hedges_of_late_reads_are_bounded():

@@ -119,3 +119,8 @@ def test_certificate_of_another_host_is_refused(secured_cluster, tls_options):
 def test_plain_connection_is_told_to_use_tls(secured_cluster):
     with pytest.raises(WaybillError, match="TLS"):
         Client(secured_cluster.addresses, password="write-secret")
+
+
+def test_trusted_certificates_without_tls_are_refused(cluster):
+    with pytest.raises(ValueError, match="ssl_ca_certs needs ssl=True"):
+        Client(cluster.addresses, ssl_ca_certs="ca.pem")

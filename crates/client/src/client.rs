@@ -1,19 +1,21 @@
 //! Commits and reads on a cluster.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use crate::commit::UnsettledIds;
 use crate::router::{NodeIndex, ReadPolicy, Router};
-use crate::{Command, Connector, ErrorCode, FromRow, Lsn, Query, ReadReply, Result, Scan, Value};
+use crate::session::SessionLsns;
+use crate::{Command, Connector, Error, FromRow, Lsn, Query, ReadReply, Result, Scan, Value};
 
 /// The settings of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// The time limit for opening a connection, and for asking a node for its role. Default: 2 s.
     pub connect_timeout: Duration,
-    /// The time limit for one attempt of a request. Default: 10 s.
+    /// The time limit for one attempt of a request. A read lasts while its reply arrives. Default: 10 s.
     pub request_timeout: Duration,
     /// The time after which a request is not attempted again. Default: 30 s.
     pub retry_timeout: Duration,
@@ -46,7 +48,7 @@ impl Default for ClientOptions {
 pub struct Client {
     router: Arc<Router>,
     unsettled_ids: Arc<UnsettledIds>,
-    session_lsn: Arc<AtomicU64>,
+    session: Arc<Mutex<SessionLsns>>,
 }
 
 impl Client {
@@ -77,7 +79,7 @@ impl Client {
         Ok(Self {
             router: Arc::new(Router::connect(&addresses, options).await?),
             unsettled_ids: Arc::default(),
-            session_lsn: Arc::default(),
+            session: Arc::default(),
         })
     }
 
@@ -85,7 +87,7 @@ impl Client {
     /// the commits of this one.
     pub fn start_session(&self) -> Self {
         Self {
-            session_lsn: Arc::default(),
+            session: Arc::default(),
             ..self.clone()
         }
     }
@@ -101,12 +103,12 @@ impl Client {
 
     /// Returns the highest LSN that this session has seen.
     pub fn get_session_lsn(&self) -> Lsn {
-        self.session_lsn.load(Ordering::Relaxed)
+        self.session.lock().highest
     }
 
     /// Makes later reads of this session reflect `lsn`, such as another process's commit.
     pub fn observe_lsn(&self, lsn: Lsn) {
-        self.session_lsn.fetch_max(lsn, Ordering::Relaxed);
+        self.session.lock().observe_lsn(lsn);
     }
 
     /// Returns the address of a node that has just answered as the serving primary of the highest
@@ -132,8 +134,8 @@ impl Client {
 
     /// Runs `queries` on one state of a follower, or of the primary if no follower is available.
     ///
-    /// [`ErrorCode::Diverged`] means that commits which this session has seen were discarded.
-    /// It is reported once, and later reads continue on the new history.
+    /// [`ErrorCode::Diverged`](crate::ErrorCode) means that commits which this session has seen were
+    /// discarded. It is reported once, and later reads continue on the new history.
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
         let mut arguments = Command::default();
         arguments.add_queries(queries);
@@ -154,11 +156,30 @@ impl Client {
     /// Sends `command` with the session's `MINLSN` and `MAXLAG`, followed by `arguments`.
     pub(crate) async fn execute_in_session(
         &self,
+        command: Command,
+        arguments: &Command,
+        policy: ReadPolicy,
+    ) -> Result<(Value, NodeIndex)> {
+        let lsns = self.session.lock().clone();
+        for &lsn in &lsns.unverified {
+            // A node that has not passed the jump would accept a discarded LSN.
+            let policy = ReadPolicy {
+                min_applied_lsn: lsns.get_min_lsn_after_jumps(),
+                ..policy
+            };
+            Box::pin(self.execute_after_lsn(lsn, command.clone(), arguments, policy)).await?;
+            self.session.lock().remove_unverified_lsn(lsn);
+        }
+        (self.execute_after_lsn(lsns.highest, command, arguments, policy)).await
+    }
+
+    async fn execute_after_lsn(
+        &self,
+        min_lsn: Lsn,
         mut command: Command,
         arguments: &Command,
         policy: ReadPolicy,
     ) -> Result<(Value, NodeIndex)> {
-        let min_lsn = self.get_session_lsn();
         if min_lsn > 0 {
             command.add("MINLSN").add_integer(min_lsn);
         }
@@ -168,11 +189,12 @@ impl Client {
                 .add_integer(max_lag.as_millis().min(u32::MAX.into()));
         }
         command.append(arguments);
+        let policy = ReadPolicy { min_lsn, ..policy };
         let result = self.router.execute_read(&command, policy).await;
-        if matches!(&result, Err(error) if error.get_code() == Some(ErrorCode::Diverged)) {
-            // The exchange fails if the session has already seen an LSN of the new history.
-            let ordering = Ordering::Relaxed;
-            let _ = (self.session_lsn).compare_exchange(min_lsn, 0, ordering, ordering);
+        if let Err(Error::Server(error)) = &result
+            && let Some(next_lsn) = error.get_lsn_after_discarded()
+        {
+            self.session.lock().replace_discarded_lsn(min_lsn, next_lsn);
         }
         result
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::ErrorCode;
+use crate::{ErrorCode, Lsn};
 
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -33,7 +33,7 @@ pub enum Error {
         cause: Arc<io::Error>,
     },
     /// The request was not sent, because the node belongs to another database, is in an earlier
-    /// term, is isolated, or is not the primary.
+    /// term, has halted, is isolated, or is not the primary.
     #[error("cannot use {address}: {reason}")]
     Ineligible {
         /// The address of the node.
@@ -123,6 +123,27 @@ impl ServerError {
     pub fn get_primary_address(&self) -> Option<&str> {
         self.get_field("primary=")
             .filter(|_| self.code == ErrorCode::ReadOnly)
+    }
+
+    /// If the request named a discarded LSN, returns the one at which the history continues.
+    pub(crate) fn get_lsn_after_discarded(&self) -> Option<Lsn> {
+        let (_, reason) = self
+            .message
+            .strip_prefix("DIVERGED LSN ")?
+            .split_once(' ')?;
+        let mut words = reason.strip_prefix("was discarded")?.rsplit("LSN ");
+        words.find_map(|text| {
+            text.split(|character: char| !character.is_ascii_digit())
+                .next()?
+                .parse()
+                .ok()
+        })
+    }
+
+    /// Returns whether the node has not applied the LSN that the request needs.
+    pub(crate) fn is_caused_by_lag(&self) -> bool {
+        let reasons = ["was not reached", "is ahead of this node"];
+        self.code == ErrorCode::TryAgain && reasons.iter().any(|text| self.message.contains(text))
     }
 
     fn get_field(&self, prefix: &str) -> Option<&str> {

@@ -6,16 +6,16 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::decoder::Decoder;
-use crate::router::{ReadPolicy, Router};
+use crate::router::ReadPolicy;
 use crate::schema::parse_column_type;
-use crate::{
-    Client, ColumnType, Command, Error, ErrorCode, Lsn, Result, Row, TableDefinition, Value,
-};
+use crate::{Client, ColumnType, Command, Error, Lsn, Result, Row, TableDefinition};
 
 /// The server also limits the bytes of a page.
 const CHANGE_LIMIT: u32 = 10_000;
 /// A waiting request looks like one on a frozen or isolated node, so a long wait takes several.
 const MAX_WAIT_PER_REQUEST: Duration = Duration::from_millis(250);
+/// A later answer does not show where the log ended when `NOW` was first requested.
+const MAX_START_DELAY: Duration = Duration::from_millis(100);
 
 /// One effect of a transaction. Applying the changes in order reproduces the database.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,16 +123,23 @@ impl FeedPage {
 /// A reader of the change feed. It continues on another node when one fails.
 #[derive(Debug)]
 pub struct ChangeFeed {
-    router: Router,
+    client: Client,
     cursor: String,
+    /// The time of the first request for `NOW`, and the highest LSN that was known then.
+    start: Option<(Instant, Option<Lsn>)>,
 }
 
 impl Client {
     /// Returns the feed after `cursor`: an LSN, a result of [`ChangeFeed::get_cursor`], or `NOW`.
-    /// It has connections of its own, so that its waits delay no other request.
+    /// It has connections of its own, so that its waits delay no other request. Later reads of this
+    /// session reflect what the feed has delivered.
+    ///
+    /// `NOW` is the time of the first [`ChangeFeed::read_page`]. If no node answers that promptly,
+    /// the feed starts earlier, at the highest LSN that the client knew.
     pub fn open_feed(&self, cursor: impl ToString) -> ChangeFeed {
         ChangeFeed {
-            router: self.get_router().clone_without_connections(),
+            client: self.clone_without_connections(),
+            start: None,
             cursor: cursor.to_string(),
         }
     }
@@ -148,7 +155,7 @@ impl ChangeFeed {
     /// half of the client's request timeout. The page may be empty, but not merely because the node
     /// is isolated: without another node, that is [`Error::Ineligible`] after the retry timeout.
     ///
-    /// [`ErrorCode::Truncated`] and [`ErrorCode::Diverged`] mean that the feed cannot continue.
+    /// The codes `TRUNCATED` and `DIVERGED` mean that the feed cannot continue.
     pub async fn read_page(&mut self, timeout: Duration) -> Result<Vec<FeedTransaction>> {
         let start = self.cursor.clone();
         let transactions = self
@@ -162,16 +169,24 @@ impl ChangeFeed {
     /// As [`Self::read_page`], but leaves the decoding to the caller, which can do it on another
     /// thread while it reads the next page.
     pub async fn read_encoded_page(&mut self, timeout: Duration) -> Result<FeedPage> {
-        let deadline = Instant::now() + timeout.min(self.router.get_options().request_timeout / 2);
+        let request_timeout = self.client.get_router().get_options().request_timeout;
+        let deadline = Instant::now() + timeout.min(request_timeout / 2);
+        if self.cursor.eq_ignore_ascii_case("NOW") {
+            self.cursor = self.find_start_lsn().await?.to_string();
+        }
         // An isolated node may serve what it has. Only its lack of further commits means nothing.
         let mut needs_current_node = false;
         loop {
             let policy = ReadPolicy {
                 wait_timeout: MAX_WAIT_PER_REQUEST.min(deadline - Instant::now()),
                 needs_current_node,
+                ..ReadPolicy::default()
             };
-            let reply = self.request_page(policy).await?.into_bytes()?;
-            let (cursor, page) = FeedPage::split_reply(&reply)?;
+            let (cursor, page) = self.request_page(policy).await?;
+            let lsn = parse_cursor_lsn(&cursor)?;
+            if page.transaction_count > 0 && lsn > self.client.get_session_lsn() {
+                self.client.observe_lsn(lsn);
+            }
             self.cursor = cursor;
             if page.transaction_count > 0 || (needs_current_node && Instant::now() >= deadline) {
                 return Ok(page);
@@ -180,22 +195,48 @@ impl ChangeFeed {
         }
     }
 
-    async fn request_page(&self, policy: ReadPolicy) -> Result<Value> {
+    /// Resolves `NOW`. Each attempt of a request would do that anew, and skip the commits between.
+    async fn find_start_lsn(&mut self) -> Result<Lsn> {
+        let get_start = || (Instant::now(), self.client.get_router().get_highest_lsn());
+        let (start_time, known_lsn) = *self.start.get_or_insert_with(get_start);
+        let policy = ReadPolicy {
+            needs_current_node: true,
+            ..ReadPolicy::default()
+        };
+        let (cursor, page) = self.request_page(policy).await?;
+        let lsn = match page.decode_transactions().next() {
+            Some(first) => first?.lsn.saturating_sub(1),
+            None => parse_cursor_lsn(&cursor)?,
+        };
+        Ok(match known_lsn {
+            Some(known_lsn) if known_lsn > lsn || start_time.elapsed() > MAX_START_DELAY => {
+                known_lsn
+            }
+            _ => lsn,
+        })
+    }
+
+    /// Returns the cursor after the next page, and that page.
+    async fn request_page(&self, policy: ReadPolicy) -> Result<(String, FeedPage)> {
         let mut command = Command::new("FEED.READ").keep_reply_encoded();
         command.add(&self.cursor).add("PARTIAL");
         command.add("LIMIT").add_integer(CHANGE_LIMIT);
         command
             .add("WAIT")
             .add_integer(policy.wait_timeout.as_millis());
-        match self.router.execute_read(&command, policy).await {
-            // A follower that was seeded recently holds less log than the primary.
-            Err(error) if error.get_code() == Some(ErrorCode::Truncated) => {
-                let result = self.router.execute_on_primary(&command).await.result;
-                result.map_err(|cause| if cause.is_transient() { error } else { cause })
-            }
-            result => Ok(result?.0),
-        }
+        let (reply, _) = self
+            .client
+            .get_router()
+            .execute_read(&command, policy)
+            .await?;
+        FeedPage::split_reply(&reply.into_bytes()?)
     }
+}
+
+/// Returns the LSN of the commit at or inside which `cursor` is.
+fn parse_cursor_lsn(cursor: &str) -> Result<Lsn> {
+    let lsn = cursor.split('-').next().and_then(|text| text.parse().ok());
+    lsn.ok_or_else(|| Error::Protocol(format!("invalid feed cursor {cursor:?}")))
 }
 
 fn decode_transaction(decoder: &mut Decoder) -> Result<FeedTransaction> {

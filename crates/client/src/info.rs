@@ -31,6 +31,11 @@ impl Info {
         self.get(name)?.parse().ok()
     }
 
+    /// Returns the newest term that the node knows to have had a primary.
+    pub fn get_log_term(&self) -> u64 {
+        (self.get_u64("log_term").or(self.get_u64("term"))).unwrap_or(0)
+    }
+
     /// Returns whether the node has the role of the primary.
     pub fn is_primary(&self) -> bool {
         self.get("role") == Some("primary")

@@ -52,6 +52,7 @@ mod query;
 mod router;
 mod row;
 mod schema;
+mod session;
 mod snapshot;
 mod token;
 mod transaction;

@@ -103,10 +103,16 @@ impl Catalog {
             table.definition.name.as_bytes() == name
         }) {
             Some(table) => Ok(table),
-            None => Err(Error::invalid(format_args!(
-                "no such table {}",
-                Quoted(name)
-            ))),
+            None => {
+                let mut dropped_tables = self.dropped_tables.iter();
+                let is_dropped =
+                    dropped_tables.any(|table| table.definition.name.as_bytes() == name);
+                let reason = if is_dropped { ": it was dropped" } else { "" };
+                Err(Error::invalid(format_args!(
+                    "no such table {}{reason}",
+                    Quoted(name)
+                )))
+            }
         }
     }
 

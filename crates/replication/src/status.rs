@@ -84,6 +84,8 @@ pub struct NodeStatus {
     pub database_id: Option<DatabaseId>,
     /// The highest term that the node has seen.
     pub term: u64,
+    /// The term of the newest primary in the node's log. A failed election raises only `term`.
+    pub log_term: u64,
     /// See [`NodeState::get_lag`](crate::NodeState::get_lag).
     pub lag: Duration,
     /// How long most voters have had no primary that can commit, as far as this follower knows.
@@ -140,6 +142,7 @@ impl NodeStatus {
                     .unwrap_or_default(),
             ),
             ("term", self.term.to_string()),
+            ("log_term", self.log_term.to_string()),
             ("lag_ms", self.lag.as_millis().to_string()),
             ("primary_address", self.primary_address.clone()),
             (

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Result, bail};
 use clap::Args;
@@ -42,10 +43,12 @@ pub struct CredentialOptions {
 pub struct DiscoveredNode {
     pub address: String,
     pub info: Result<Info>,
+    pub answer_time: Instant,
 }
 
 impl DiscoveredNode {
-    fn get_database_id(&self) -> Option<&str> {
+    /// Returns `None` for a node that has not answered, or has no database yet.
+    pub fn get_database_id(&self) -> Option<&str> {
         let database_id = self.info.as_ref().ok()?.get("database_id");
         database_id.filter(|id| !id.is_empty())
     }
@@ -83,10 +86,10 @@ impl AddressOptions {
             let answers = join_all(
                 addresses
                     .iter()
-                    .map(|address| fetch_info(address, connector)),
+                    .map(async |address| (fetch_info(address, connector).await, Instant::now())),
             )
             .await;
-            for (address, info) in addresses.into_iter().zip(answers) {
+            for (address, (info, answer_time)) in addresses.into_iter().zip(answers) {
                 if let Ok(info) = &info {
                     // One node can have several addresses, such as a name and a number. Its
                     // `node_id` would not do: a copy of the primary's directory has the same one.
@@ -97,7 +100,11 @@ impl AddressOptions {
                         candidates.extend(get_peer_addresses(info).map(str::to_owned));
                     }
                 }
-                nodes.push(DiscoveredNode { address, info });
+                nodes.push(DiscoveredNode {
+                    address,
+                    info,
+                    answer_time,
+                });
             }
         }
         nodes.sort_by_key(|node| {
@@ -112,14 +119,9 @@ impl AddressOptions {
     pub async fn discover_database(&self, connector: &Connector) -> Result<Vec<DiscoveredNode>> {
         let mut nodes = self.discover_nodes(connector).await;
         let listed = (nodes.iter()).filter(|node| self.addresses.contains(&node.address));
-        let mut listed = listed.filter_map(|node| Some((&node.address, node.get_database_id()?)));
-        let Some((address, database_id)) = listed.next() else {
+        let Some(database_id) = get_common_database_id(listed)?.map(str::to_owned) else {
             return Ok(nodes);
         };
-        if let Some((other_address, _)) = listed.find(|(_, id)| *id != database_id) {
-            bail!("{address} and {other_address} hold different databases");
-        }
-        let database_id = database_id.to_owned();
         nodes.retain(|node| node.get_database_id().is_none_or(|id| id == database_id));
         Ok(nodes)
     }
@@ -169,6 +171,20 @@ impl AddressOptions {
             Err(primaries) => bail!("expected one primary, found {primaries:?}"),
         }
     }
+}
+
+/// Returns the database id that `nodes` have reported, if any. Fails if they have reported several.
+pub fn get_common_database_id<'a>(
+    nodes: impl Iterator<Item = &'a DiscoveredNode>,
+) -> Result<Option<&'a str>> {
+    let mut ids = nodes.filter_map(|node| Some((&node.address, node.get_database_id()?)));
+    let Some((address, database_id)) = ids.next() else {
+        return Ok(None);
+    };
+    if let Some((other_address, _)) = ids.find(|(_, id)| *id != database_id) {
+        bail!("{address} and {other_address} hold different databases");
+    }
+    Ok(Some(database_id))
 }
 
 fn get_peer_addresses(info: &Info) -> impl Iterator<Item = &str> {

@@ -1,20 +1,22 @@
 //! Connects `export` and `tail` to a state that holds every commit acknowledged before they began.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Args;
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use waybill_client::{Client, ClientOptions, Connector, Info};
 
-use crate::discovery::AddressOptions;
+use crate::discovery::{AddressOptions, DiscoveredNode};
 use crate::request::fetch_info;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Long enough for an election.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this, an asynchronous primary that no follower confirms is taken to be current.
-const ASYNCHRONOUS_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The answers within this time of the first one show where the log ended at the start.
+const INITIAL_ANSWER_PERIOD: Duration = Duration::from_millis(50);
 /// Exceeds every `lag_ms`, also that of a follower that has never reached its upstream.
 const UNLIMITED_LAG: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -31,16 +33,31 @@ pub struct ReaderOptions {
 impl ReaderOptions {
     /// Returns a client whose session reflects every commit acknowledged before this call.
     pub async fn connect_client(&self) -> Result<Client> {
+        Ok(self.connect_with_initial_lsn().await?.0)
+    }
+
+    /// As [`Self::connect_client`], which can take seconds. Also returns the LSN of the first
+    /// answers, unless none of them is from a node that serves a recent state.
+    pub async fn connect_with_initial_lsn(&self) -> Result<(Client, Option<u64>)> {
         let start_time = Instant::now();
         let connector = self.nodes.load_connector()?;
         let nodes = self.nodes.discover_database(&connector).await?;
         let mut addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
-        let infos = nodes.iter().filter_map(|node| node.info.as_ref().ok());
-        let newest_info = infos.max_by_key(|info| info.get_u64("term"));
+        let members = nodes.iter().filter(|node| node.get_database_id().is_some());
+        let infos = members.filter_map(|node| node.info.as_ref().ok());
+        let Some(newest_info) = infos.clone().max_by_key(|info| get_position(info)) else {
+            let reasons = nodes.iter().map(|node| match &node.info {
+                Ok(_) => format!("{} has no database yet", node.address),
+                Err(error) => format!("{error:#}"),
+            });
+            bail!(Vec::from_iter(reasons).join("; "));
+        };
 
-        let mut min_lsn = 0;
-        // If no node has answered, connecting reports the cause.
-        if let Some(newest_info) = newest_info.filter(|_| !self.allow_stale) {
+        let min_lsn;
+        if self.allow_stale {
+            let positions = infos.filter(|info| info.is_serving()).map(get_position);
+            min_lsn = positions.max().map_or(0, |(_, lsn)| lsn);
+        } else {
             // A replaced primary no longer names its followers, but it names the other voters.
             let voters = newest_info.list_peers("voter").map(|(address, _)| address);
             let voters = voters.filter(|_| self.nodes.is_discovery_enabled());
@@ -66,8 +83,31 @@ impl ReaderOptions {
         }
         let client = Client::connect_with_options(addresses, options).await?;
         client.observe_lsn(min_lsn);
-        Ok(client)
+        Ok((client, find_initial_lsn(&nodes)))
     }
+}
+
+/// Returns the newest term that is known to have had a primary, and the applied LSN.
+fn get_position(info: &Info) -> (u64, u64) {
+    (
+        info.get_log_term(),
+        info.get_u64("applied_lsn").unwrap_or(0),
+    )
+}
+
+fn get_lag(info: &Info) -> Duration {
+    Duration::from_millis(info.get_u64("lag_ms").unwrap_or(u64::MAX))
+}
+
+fn find_initial_lsn(nodes: &[DiscoveredNode]) -> Option<u64> {
+    let answers = nodes.iter().filter_map(|node| {
+        let info = node.info.as_ref().ok()?;
+        let is_recent = info.is_serving() && get_lag(info) <= CONFIRMATION_TIMEOUT;
+        is_recent.then(|| (node.answer_time, get_position(info)))
+    });
+    let (first_time, _) = answers.clone().min()?;
+    let initial = answers.filter(|(time, _)| *time <= first_time + INITIAL_ANSWER_PERIOD);
+    Some(initial.map(|(_, position)| position).max()?.1)
 }
 
 /// A node whose `lag_ms` is n has applied every commit acknowledged more than n ms ago. A node
@@ -86,14 +126,21 @@ impl CurrencyCheck<'_> {
         addresses: impl Iterator<Item = &str>,
     ) -> Result<(String, u64)> {
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
-        let polls = addresses.map(|address| Box::pin(self.poll_node(address, deadline)));
-        match select_ok(polls).await {
-            Ok((node, _)) => Ok(node),
-            Err(error) => bail!(
-                "no node has shown within {CONFIRMATION_TIMEOUT:?} that it has the newest commits \
-                 ({error:#}); add the primary to --address, or pass --allow-stale"
-            ),
+        let addresses = BTreeSet::from_iter(addresses).into_iter();
+        let mut polls =
+            FuturesUnordered::from_iter(addresses.map(|address| self.poll_node(address, deadline)));
+        let mut reasons = Vec::new();
+        while let Some(result) = polls.next().await {
+            match result {
+                Ok(node) => return Ok(node),
+                Err(error) => reasons.push(format!("{error:#}")),
+            }
         }
+        bail!(
+            "no node has shown within {CONFIRMATION_TIMEOUT:?} that it has the newest commits \
+             ({}); add the primary to --address, or pass --allow-stale",
+            reasons.join("; ")
+        )
     }
 
     async fn poll_node(&self, address: &str, deadline: Instant) -> Result<(String, u64)> {
@@ -109,23 +156,19 @@ impl CurrencyCheck<'_> {
     async fn check_node(&self, address: &str) -> Result<u64> {
         let elapsed = self.start_time.elapsed();
         let info = fetch_info(address, self.connector).await?;
+        if !info.is_serving() || get_position(&info).0 < get_position(self.newest_info).0 {
+            bail!("{address} is not serving in the newest term");
+        }
         if info.get("database_id") != self.newest_info.get("database_id") {
             bail!("{address} holds another database");
         }
-        if !info.is_serving() || info.get_u64("term") < self.newest_info.get_u64("term") {
-            bail!("{address} is not serving in the newest term");
-        }
-        let lag_ms = info.get_u64("lag_ms").unwrap_or(u64::MAX);
-        if Duration::from_millis(lag_ms) > elapsed {
-            // Such a primary keeps committing without its followers, and no election replaces it.
-            let is_asynchronous = info.is_primary() && info.get_u64("sync_followers") == Some(0);
-            if !is_asynchronous || elapsed < ASYNCHRONOUS_CONFIRMATION_TIMEOUT {
-                bail!("{address} lags by {lag_ms} ms");
-            }
-            tracing::warn!(
-                address,
-                "no follower confirms that this node is still the primary"
+        let lag = get_lag(&info);
+        if lag > elapsed && info.is_primary() {
+            bail!(
+                "{address} may have been replaced, as too few voters have answered it for {lag:?}"
             );
+        } else if lag > elapsed {
+            bail!("{address} lags by {} ms", lag.as_millis());
         }
         Ok(info.get_u64("applied_lsn").unwrap_or_default())
     }

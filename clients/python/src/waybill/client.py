@@ -40,7 +40,7 @@ class Client:
         addresses: Nodes, as `HOST:PORT`, of which one must answer. The primary may be left out;
             reads use the followers that are listed.
         connect_timeout: Seconds for opening a connection, and for asking a node for its role.
-        request_timeout: Seconds for one attempt of a request.
+        request_timeout: Seconds for which one attempt of a request may receive nothing.
         retry_timeout: Seconds after which a request is not attempted again.
         max_lag: If set, reads and snapshots refuse nodes that lag more seconds than this. A node
             that receives no commits counts as isolated once it lags more than this, or else 1 s.
@@ -187,7 +187,7 @@ class Client:
         if not queries:
             return ReadReply(queries, (self._session.lsn, []))
         reply, node = self._session.execute_read(b"READ", encode_queries(queries))
-        self._session.schemas.check_queries(queries, node)
+        self._session.schemas.check_queries(queries, node, reply)
         return ReadReply(queries, reply)
 
     def get(self, table: Table[T], key: Key) -> Row[T] | None:
@@ -206,9 +206,10 @@ class Client:
     def open_feed(self, cursor: int | str = "NOW") -> ChangeFeed:
         """Returns the feed after `cursor`: an LSN, an earlier `ChangeFeed.cursor`, or `NOW`.
 
-        `NOW` is the time of the first `ChangeFeed.read_page`.
+        `NOW` is the time of this call, which then needs a node that is not isolated. Later reads
+        of this session reflect what the feed has delivered.
         """
-        return ChangeFeed(self._session.router, cursor)
+        return ChangeFeed(self._session, cursor)
 
     def begin_import(self) -> Import:
         """Opens an import on the primary."""

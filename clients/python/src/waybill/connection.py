@@ -56,6 +56,8 @@ class Connection:
     def __init__(self, address: str, open_socket: socket.socket) -> None:
         self.address = address
         self.unanswered_count = 0
+        self.input_time = 0.0
+        """The time at which bytes last arrived."""
         self.status = Status()
         """The newest answer to `INFO` on this connection."""
         self.process_id = os.getpid()
@@ -140,6 +142,7 @@ class Connection:
         if not data:
             raise self.describe_failure("the peer closed the connection")
         self._reader.feed(data)
+        self.input_time = time.monotonic()
 
 
 class ConnectionPool:

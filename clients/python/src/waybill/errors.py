@@ -33,6 +33,11 @@ class ServerError(WaybillError):
         match = re.match(r"READONLY .*primary=(\S+)$", str(self))
         return match[1] if match else None
 
+    @property
+    def is_discarded_lsn(self) -> bool:
+        """Whether the request named a discarded LSN. A halted node sends `DIVERGED` too."""
+        return bool(re.match(r"DIVERGED LSN \d+ was discarded", str(self)))
+
 
 class ConflictError(ServerError):
     """The condition of an `insert`, `update`, `check_version` or `require` failed."""
@@ -45,7 +50,7 @@ class ConnectError(WaybillError):
 
 
 class IneligibleNodeError(ConnectError):
-    """The node belongs to another database, is in an earlier term, is isolated or not primary."""
+    """The node has another database or an earlier term, or is halted, isolated or not primary."""
 
 
 class DisconnectedError(WaybillError):

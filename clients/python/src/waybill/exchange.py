@@ -67,7 +67,7 @@ class Exchange:
         now = time.monotonic()
         self._wait_start_time = self._wait_start_time or now - timeout
         request_timeout = self._monitor.options.request_timeout
-        if now - self._wait_start_time >= request_timeout:
+        if now - max(self._wait_start_time, connection.input_time) >= request_timeout:
             raise connection.describe_failure(f"the request timed out after {request_timeout} s")
         return PENDING
 

@@ -9,8 +9,9 @@ from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from waybill.connection import encode_command
-from waybill.errors import ServerError, WaybillError
-from waybill.router import ReadPolicy, Router
+from waybill.errors import WaybillError
+from waybill.router import ReadPolicy
+from waybill.session import Session
 from waybill.table import Row, T, Table
 
 CHANGE_LIMIT = 10_000
@@ -161,10 +162,15 @@ def _decode_transaction(reply: Any) -> FeedTransaction:
 class ChangeFeed:
     """A reader of the change feed, for one thread. It continues on another node when one fails."""
 
-    def __init__(self, router: Router, cursor: int | str) -> None:
+    def __init__(self, session: Session, cursor: int | str) -> None:
         self.cursor = str(cursor)
         """The position after the last page. Store it together with the effects of that page."""
-        self._router = router
+        self._session = session
+        self._router = session.router
+        if self.cursor.upper() == "NOW":
+            # Each attempt of a later request would resolve it anew, and skip the commits between.
+            end_cursor, replies = self._request_page(ReadPolicy(needs_current_node=True))
+            self.cursor = str(max(session.lsn, replies[-1][0] if replies else int(end_cursor)))
 
     def read_page(self, timeout: float = 5.0) -> list[FeedTransaction]:
         """Returns the next transactions. If there are none, waits for up to `timeout` seconds.
@@ -181,6 +187,8 @@ class ChangeFeed:
             wait_timeout = max(0, min(max_wait, deadline - time.monotonic()))
             cursor, replies = self._request_page(ReadPolicy(wait_timeout, needs_current_node))
             transactions = [_decode_transaction(reply) for reply in replies]
+            if transactions and transactions[-1].lsn > self._session.lsn:
+                self._session.observe_lsn(transactions[-1].lsn)
             self.cursor = cursor.decode()
             if transactions or (needs_current_node and time.monotonic() >= deadline):
                 return transactions
@@ -189,13 +197,4 @@ class ChangeFeed:
     def _request_page(self, policy: ReadPolicy) -> Any:
         options = (b"LIMIT", b"%d" % CHANGE_LIMIT, b"WAIT", b"%d" % (policy.wait_timeout * 1000))
         request = encode_command((b"FEED.READ", self.cursor.encode(), b"PARTIAL", *options))
-        try:
-            return self._router.execute_read(request, policy)[0]
-        except ServerError as error:
-            if error.code != "TRUNCATED":
-                raise
-            # A follower that was seeded recently holds less log than the primary.
-            try:
-                return self._router.execute_on_primary(request)
-            except WaybillError as cause:
-                raise error if cause.is_transient else cause from None
+        return self._router.execute_read(request, policy)[0]

@@ -7,15 +7,22 @@ from __future__ import annotations
 
 import threading
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 from waybill.connection import PENDING, Connection, ConnectionPool, encode_command
-from waybill.errors import ConnectError, DisconnectedError, ServerError, WaybillError
+from waybill.errors import (
+    ConnectError,
+    DisconnectedError,
+    IneligibleNodeError,
+    ServerError,
+    WaybillError,
+)
 from waybill.process_local import ProcessLocal
 from waybill.topology import PROBE_INTERVAL_S, Node, Status, Topology
-from waybill.transport import Endpoint, run_in_thread
+from waybill.transport import Endpoint, start_thread
 
 SURVEY_GRACE_PERIOD_S = 0.1
 """Once a majority has answered the first probes, the other nodes get this much longer."""
@@ -51,6 +58,7 @@ class Monitor:
         self._synchronization = ProcessLocal(self._initialize_process)
         self._pools = {node: self._create_pool(node) for node in self.topology.nodes}
         self._is_closed = False
+        self._is_database_final = False
         try:
             self._survey_nodes()
         except BaseException:
@@ -88,14 +96,23 @@ class Monitor:
         else:
             self.get_pool(node).release(connection)
 
+    def finalize_database(self) -> None:
+        """Precedes every request. Repeats the survey once if only a minority answered the first."""
+        if not (self._is_database_final or self.topology.is_database_confirmed):
+            # After a tie, `Topology.check_database` refuses every node.
+            with suppress(IneligibleNodeError):
+                self._survey_nodes(is_final=True)
+
     def choose_primary(self) -> Node:
+        self.finalize_database()
         with self.lock:
             self._start_probes(self.topology.nodes, PROBE_INTERVAL_S)
             return self.topology.choose_primary()
 
-    def choose_reader(self, prefers_primary: bool) -> Node:
+    def choose_reader(self, prefers_primary: bool, excluded: Collection[Node]) -> Node:
+        self.finalize_database()
         with self.lock:
-            node = self.topology.choose_reader(prefers_primary, time.monotonic())
+            node = self.topology.choose_reader(prefers_primary, time.monotonic(), excluded)
             self._start_probes(self.topology.nodes, PROBE_INTERVAL_S)
             return node
 
@@ -152,14 +169,21 @@ class Monitor:
         timeouts = (options.connect_timeout, options.request_timeout)
         return ConnectionPool(Endpoint(node.address, *timeouts, options.redis_options))
 
-    def _survey_nodes(self) -> None:
+    def _survey_nodes(self, is_final: bool = False) -> None:
         def is_complete() -> bool:
             return not any(node.is_probe_pending for node in self.topology.nodes)
 
         with self.lock:
             self._start_probes(self.topology.nodes, 0)
+            unstarted_nodes = [node for node in self.topology.nodes if not node.is_probe_pending]
+        for node in unstarted_nodes:
+            self._run_probe(node)
+        with self.lock:
             self._probe_end.wait_for(lambda: is_complete() or self.topology.has_database_majority())
             self._probe_end.wait_for(is_complete, SURVEY_GRACE_PERIOD_S)
+            if self._is_database_final:
+                return
+            self._is_database_final = is_final
             self.topology.finish_survey(time.monotonic())
             for node in self.topology.nodes:
                 if self.topology.is_obsolete(node, node.status):
@@ -177,8 +201,7 @@ class Monitor:
         now = time.monotonic()
         for node in nodes:
             if node.probe_start_time + interval <= now and not node.is_probe_pending:
-                run_in_thread(self._run_probe, node)
-                node.is_probe_pending = True
+                node.is_probe_pending = start_thread(self._run_probe, node)
                 node.probe_start_time = now
 
     def _run_probe(self, node: Node) -> None:

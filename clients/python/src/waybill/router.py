@@ -7,10 +7,11 @@ the LSN that it requires. Among the eligible nodes, a wrong choice only costs an
 from __future__ import annotations
 
 import random
+import re
 import time
 from collections.abc import Sequence
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from waybill.connection import PENDING
@@ -28,6 +29,9 @@ HEDGED_POLL_INTERVAL_S = 0.002
 """The attempts of a hedged read are polled in turn, each for this long."""
 MAX_PRIMARY_LSN_AGE_S = 1.0
 """The age above which the primary's last known LSN is refreshed before a commit."""
+NODE_ERROR_CODES = frozenset({"CORRUPT", "TRUNCATED", "NOAUTH", "WRONGPASS", "NOPERM"})
+"""The permanent errors of a read that describe only the node that has sent them."""
+LAG_ERROR_PATTERN = re.compile(r"TRYAGAIN .*(was not reached|is ahead of this node)")
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,8 @@ class ReadPolicy:
     needs_current_node: bool = False
     """Whether the node must first answer `INFO`, and must not be isolated."""
     prefers_primary: bool = False
+    min_applied_lsn: int = 0
+    """An LSN that the node must have reported in `INFO`."""
 
 
 @dataclass(slots=True)
@@ -74,6 +80,13 @@ class _Retries:
 def _raise_if_error(reply: Any) -> Any:
     if isinstance(reply, WaybillError):
         raise reply
+    return reply
+
+
+def _convert_refusal(node: Node, reply: Any) -> Any:
+    """The `DIVERGED` of a node that has halted says nothing about the request."""
+    if isinstance(reply, ServerError) and reply.code == "DIVERGED" and not reply.is_discarded_lsn:
+        return node.reject(f"it has halted: {reply}")
     return reply
 
 
@@ -115,13 +128,35 @@ class Router:
             self._topology.record_commit(lsn, time.monotonic())
 
     def execute_read(self, request: bytes, policy: ReadPolicy) -> tuple[Any, Node]:
-        """As `execute_on_primary`, on any serving node. Returns the reply and its node."""
+        """As `execute_on_primary`, on any serving node. Returns the reply and its node.
+
+        An error of `NODE_ERROR_CODES` is final once every node has sent one, or at the timeout.
+        """
         retries = self._start_retries()
+        node_errors: dict[Node, ServerError] = {}
+        attempt_policy = policy
         while True:
             try:
-                return self._execute_hedged_read(request, policy)
+                return self._execute_hedged_read(request, attempt_policy, node_errors)
             except WaybillError as error:
-                delay = retries.get_delay(error)
+                if not error.is_transient and error not in node_errors.values():
+                    raise
+                is_lagging = LAG_ERROR_PATTERN.match(str(error))
+                attempt_policy = replace(policy, prefers_primary=True) if is_lagging else policy
+                if is_lagging or node_errors:
+                    # This adds a primary that is not listed.
+                    self.monitor.choose_primary()
+                first_error = next(iter(node_errors.values()), error)
+                if len(node_errors) == len(self._topology.nodes):
+                    raise first_error from None
+                if not error.is_transient:
+                    continue
+                try:
+                    delay = retries.get_delay(error)
+                except WaybillError:
+                    if node_errors:
+                        raise first_error from error
+                    raise
             self.monitor.start_probes(self._topology.nodes, max(delay, MIN_HEDGE_INTERVAL_S))
             time.sleep(delay)
 
@@ -168,9 +203,9 @@ class Router:
         try:
             exchange.queue_requests([outcome.request for outcome in outcomes])
             for outcome in outcomes:
-                outcome.reply = exchange.wait_for_primary_reply()
+                outcome.reply = _convert_refusal(node, exchange.wait_for_primary_reply())
                 answered_count += 1
-                if isinstance(outcome.reply, ServerError) and outcome.reply.is_transient:
+                if isinstance(outcome.reply, WaybillError) and outcome.reply.is_transient:
                     failed.append(outcome)
         except WaybillError as error:
             for outcome in outcomes[answered_count:]:
@@ -190,18 +225,24 @@ class Router:
             node.has_failed_write = True
         self.monitor.search_primary(node, retries.start_time, retries.get_delay(error))
 
-    def _execute_hedged_read(self, request: bytes, policy: ReadPolicy) -> tuple[Any, Node]:
-        """Returns the first reply. Raises the first permanent error, or else the last error."""
-        first_node = self.monitor.choose_reader(policy.prefers_primary)
+    def _execute_hedged_read(
+        self, request: bytes, policy: ReadPolicy, node_errors: dict[Node, ServerError]
+    ) -> tuple[Any, Node]:
+        """Returns the first reply. Raises the first error that holds for all nodes, or the last."""
+        first_node = self.monitor.choose_reader(policy.prefers_primary, node_errors)
         attempts = {first_node: self._start_read(first_node, request, policy)}
         hedge_delay = policy.wait_timeout + first_node.lateness_threshold
         start_time = time.monotonic()
         hedge_time = start_time + hedge_delay
         poll_interval = MIN_HEDGE_INTERVAL_S
+        lagging_nodes: list[Node] = []
         try:
             while True:
                 for node in list(attempts):
-                    if (reply := self._poll_read(attempts, node, poll_interval)) is not PENDING:
+                    reply = self._poll_read(
+                        attempts, node, poll_interval, node_errors, lagging_nodes
+                    )
+                    if reply is not PENDING:
                         if node is not first_node and first_node in attempts:
                             with self.monitor.lock:
                                 self._topology.record_slow_read(first_node, time.monotonic())
@@ -212,7 +253,9 @@ class Router:
                 interval = max(MIN_HEDGE_INTERVAL_S, late_time / HEDGE_INTERVAL_DIVISOR)
                 self.monitor.start_probes(attempts, max(interval, first_node.lateness_threshold))
                 with self.monitor.lock:
-                    hedge = self._topology.choose_hedge(attempts, now)
+                    hedge = self._topology.choose_hedge(
+                        attempts, now, [*node_errors, *lagging_nodes]
+                    )
                 if hedge:
                     attempts[hedge] = self._start_read(hedge, request, policy)
                     poll_interval = HEDGED_POLL_INTERVAL_S
@@ -222,24 +265,39 @@ class Router:
                 exchange.close()
 
     def _start_read(self, node: Node, request: bytes, policy: ReadPolicy) -> Exchange:
-        is_strict = policy.needs_current_node
-        check_node = self._check_current_node if is_strict else self._topology.check_eligibility
-        exchange = Exchange(self.monitor, node, check_node, needs_new_status=is_strict)
+        def check_node(node: Node, status: Status) -> None:
+            self._topology.check_eligibility(node, status)
+            if policy.needs_current_node:
+                self._topology.check_isolation(node, status)
+            if status.applied_lsn < policy.min_applied_lsn:
+                raise node.reject(f"it has not reached LSN {policy.min_applied_lsn}")
+
+        needs_new_status = policy.needs_current_node or policy.min_applied_lsn > 0
+        exchange = Exchange(self.monitor, node, check_node, needs_new_status)
         exchange.queue_requests([request])
         return exchange
 
-    def _check_current_node(self, node: Node, status: Status) -> None:
-        self._topology.check_eligibility(node, status)
-        self._topology.check_isolation(node, status)
-
-    def _poll_read(self, attempts: dict[Node, Exchange], node: Node, timeout: float) -> Any:
-        """Removes an attempt that fails transiently. Raises if no other remains."""
+    def _poll_read(
+        self,
+        attempts: dict[Node, Exchange],
+        node: Node,
+        timeout: float,
+        node_errors: dict[Node, ServerError],
+        lagging_nodes: list[Node],
+    ) -> Any:
+        """Removes an attempt whose error another node may not have. Raises if no other remains."""
         try:
-            return _raise_if_error(attempts[node].poll_reply(timeout))
+            return _raise_if_error(_convert_refusal(node, attempts[node].poll_reply(timeout)))
         except WaybillError as error:
-            if not error.is_transient:
+            if isinstance(error, ServerError) and error.code in NODE_ERROR_CODES:
+                error.args = (f"{error} (node {node.address})",)
+                node_errors[node] = error
+            elif error.is_transient:
+                node.suspension_end = time.monotonic() + SUSPENSION_S
+                if LAG_ERROR_PATTERN.match(str(error)):
+                    lagging_nodes.append(node)
+            else:
                 raise
-            node.suspension_end = time.monotonic() + SUSPENSION_S
             attempts.pop(node).close()
             if not attempts:
                 raise

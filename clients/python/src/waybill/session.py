@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import math
+import re
 import threading
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 from waybill.commits import Commit, Committer
@@ -21,6 +23,8 @@ FOLLOWER_DELAY_S = 0.05
 """For this long after a commit, followers may not have synced it, and reads prefer the primary."""
 MAX_LAG_MS = 2**32 - 1
 """The lag of a node that has no evidence of any."""
+MIN_LSN_JUMP = 1 << 32
+"""A promotion that discards commits continues at least this far above their LSNs."""
 
 _FOLLOWER_POLICY = ReadPolicy()
 _PRIMARY_POLICY = ReadPolicy(prefers_primary=True)
@@ -34,6 +38,8 @@ class Session:
         self.committer = committer
         self.schemas = schemas
         self.lsn = 0
+        # The highest LSN seen before each jump, until a node has shown that it was not discarded.
+        self._unverified_lsns: frozenset[int] = frozenset()
         self._last_commit_time = -math.inf
         self._lock = ProcessLocal(threading.Lock)
         max_lag = router.monitor.options.max_lag
@@ -43,6 +49,10 @@ class Session:
 
     def observe_lsn(self, lsn: int) -> int:
         with self._lock.get_value():
+            if abs(lsn - self.lsn) >= MIN_LSN_JUMP and (lower_lsn := min(lsn, self.lsn)) > 0:
+                lsns = self._unverified_lsns | {lower_lsn}
+                neighbors = {other for other in lsns if abs(other - lower_lsn) < MIN_LSN_JUMP}
+                self._unverified_lsns = lsns - neighbors | {max(neighbors)}
             self.lsn = max(self.lsn, lsn)
         return lsn
 
@@ -58,20 +68,34 @@ class Session:
         self, name: bytes, arguments: Sequence[bytes], policy: ReadPolicy | None = None
     ) -> tuple[Any, Node]:
         """Sends the command `name`, whose reply starts with an LSN, with the session's `MINLSN`."""
-        min_lsn = self.lsn
-        command = (name, b"MINLSN", encode_integer(min_lsn), *self._lag_arguments, *arguments)
         has_recent_commit = time.monotonic() - self._last_commit_time < FOLLOWER_DELAY_S
         policy = policy or (_PRIMARY_POLICY if has_recent_commit else _FOLLOWER_POLICY)
-        try:
-            reply, node = self.router.execute_read(encode_command(command), policy)
-        except ServerError as error:
+        with self._lock.get_value():
+            min_lsn, unverified_lsns = self.lsn, self._unverified_lsns
+        for unverified_lsn in unverified_lsns:
+            # A node that has not passed the jump would accept a discarded LSN.
+            strict_policy = replace(policy, min_applied_lsn=min_lsn - MIN_LSN_JUMP + 1)
+            self._execute_read_after(unverified_lsn, name, arguments, strict_policy)
             with self._lock.get_value():
-                # The session may already have seen an LSN of the new history.
-                if error.code == "DIVERGED" and self.lsn == min_lsn:
-                    self.lsn = 0
-            raise
+                self._unverified_lsns -= {unverified_lsn}
+        reply, node = self._execute_read_after(min_lsn, name, arguments, policy)
         self.observe_lsn(reply[0])
         return reply, node
+
+    def _execute_read_after(
+        self, min_lsn: int, name: bytes, arguments: Sequence[bytes], policy: ReadPolicy
+    ) -> tuple[Any, Node]:
+        command = (name, b"MINLSN", encode_integer(min_lsn), *self._lag_arguments, *arguments)
+        try:
+            return self.router.execute_read(encode_command(command), policy)
+        except ServerError as error:
+            if error.is_discarded_lsn:
+                with self._lock.get_value():
+                    # The error ends with an LSN that follows the session's surviving commits.
+                    if self.lsn == min_lsn:
+                        self.lsn = int(re.findall(r"LSN (\d+)", str(error))[-1])
+                    self._unverified_lsns -= {min_lsn}
+            raise
 
     def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
         results = self.committer.execute_commits(name, commits)

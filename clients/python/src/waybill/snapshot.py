@@ -72,5 +72,5 @@ class Snapshot:
     def _execute_read(self, *queries: Query[Any]) -> Any:
         request = encode_command((b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)))
         reply = self._router.execute_on_node(self._node, request)
-        self._schemas.check_queries(queries, self._node)
+        self._schemas.check_queries(queries, self._node, reply)
         return reply

@@ -31,8 +31,10 @@ def encode_integer(value: int) -> bytes:
 
 
 def _encode_bytes(value: bytes) -> bytes:
-    # `bytes(value)` alone would turn an integer into zeros.
-    return bytes(memoryview(value))
+    # `bytes(value)` alone would turn an integer into zeros. A NumPy number has no dimensions.
+    if (view := memoryview(value)).ndim == 0:
+        raise TypeError
+    return bytes(view)
 
 
 _COLUMN_TYPES: dict[type, tuple[bytes, Callable[[Any], bytes], Callable[[bytes], Value]]] = {
@@ -139,6 +141,12 @@ class Table(Generic[T]):
             arguments += (name.encode(), self.encode_value(name, value))
         arguments[0] = b"%d" % (len(arguments) // 2)
         return arguments
+
+    def encode_null_name(self, name: str) -> bytes:
+        """Refuses a required field, because no read could decode that row."""
+        if name in self._columns and not self._columns[name].is_optional:
+            raise self._reject_value(name, None)
+        return name.encode()
 
     def encode_row(self, row: T) -> list[bytes]:
         arguments = [b""]

@@ -1,7 +1,8 @@
 """What the client knows about the nodes, and which of them it should use. Performs no I/O.
 
-The database id is set once, and `highest_term` never decreases. A node with another id or a lower
-term is not eligible. `crates/client/src/router/topology.rs` implements the same rules.
+The database id is set before the first request, and `highest_term`, of a primary, then never
+decreases. A node with another id or a lower term is not eligible.
+`crates/client/src/router/topology.rs` implements the same rules.
 """
 
 from __future__ import annotations
@@ -35,6 +36,8 @@ class Status:
     run_id: str = ""
     """Identifies the node's process."""
     term: int = 0
+    log_term: int = 0
+    """The newest term that the node knows to have had a primary."""
     is_primary: bool = False
     is_serving: bool = False
     is_synchronous: bool = False
@@ -50,6 +53,7 @@ class Status:
             database_id=fields.get("database_id", ""),
             run_id=fields.get("run_id", ""),
             term=int(fields.get("term", 0)),
+            log_term=int(fields.get("log_term", fields.get("term", 0))),
             is_primary=fields.get("role") == "primary",
             is_serving=fields.get("state") == "serving",
             is_synchronous=int(fields.get("sync_followers", 0)) > 0,
@@ -113,6 +117,9 @@ class Topology:
         self.primary_lsn_time = -math.inf
         self.last_commit_time = -math.inf
         self._max_lag_ms = 1000 * (DEFAULT_MAX_LAG_S if max_lag is None else max_lag)
+        self._listed_nodes = list(self.nodes)
+        self.is_database_confirmed = False
+        """Whether more than half of the listed nodes have ever reported the client's database."""
         self._is_surveyed = False
         self._database_id: str | None = None
         self._highest_term = 0
@@ -135,7 +142,7 @@ class Topology:
             self._adopt_status(node, now)
 
     def has_database_majority(self) -> bool:
-        return any(2 * count > len(self.nodes) for count in self._count_databases().values())
+        return 2 * max(self._count_databases().values(), default=0) > len(self._listed_nodes)
 
     def finish_survey(self, now: float) -> None:
         """Pins the database that most nodes have reported. Raises after a tie, or no answer."""
@@ -149,6 +156,7 @@ class Topology:
             raise IneligibleNodeError(f"the nodes belong to different databases: {databases}")
         self._database_id = counts[0][0] if counts else None
         self._is_surveyed = True
+        self._highest_term, self.primary_lsn_time = 0, -math.inf
         for node in self.nodes:
             self._adopt_status(node, now)
 
@@ -172,6 +180,13 @@ class Topology:
             raise node.reject("it has no database yet")
         if found != self._database_id:
             raise node.reject(f"it belongs to database {found}, expected {self._database_id}")
+        if self.is_database_confirmed:
+            return
+        counts = self._count_databases()
+        for other in counts.keys() - {found}:
+            if counts[other] >= counts[found]:
+                reason = f"at least as many listed nodes belong to database {other}"
+                raise node.reject(f"it belongs to database {found}, but {reason}")
 
     def check_primary(self, node: Node, status: Status) -> None:
         self.check_eligibility(node, status)
@@ -201,9 +216,13 @@ class Topology:
 
     def add_named_primary(self) -> Node | None:
         """Unless a node claims to be the primary, adds and returns the one that followers name."""
-        follower = self._find_node(
-            lambda node: self._is_eligible(node) and bool(node.status.primary_address)
-        )
+
+        def names_primary(node: Node) -> bool:
+            is_follower = self._has_database_and_term(node) and not node.status.is_primary
+            return is_follower and bool(node.status.primary_address)
+
+        follower = self._find_node(lambda node: names_primary(node) and not node.probe_error)
+        follower = follower or self._find_node(names_primary)
         if not follower or self._find_claimed_primary():
             return None
         address = follower.status.primary_address
@@ -219,23 +238,31 @@ class Topology:
             self.primary_lsn = lsn
             self.primary_lsn_time = now
 
-    def choose_reader(self, prefers_primary: bool, now: float) -> Node:
+    def choose_reader(
+        self, prefers_primary: bool, now: float, excluded: Collection[Node] = ()
+    ) -> Node:
         """Returns the node for the first attempt of a read. Nodes of the best rank take turns."""
         self._hedge_budget = min(self._hedge_budget + 1, MAX_HEDGE_BURST * READS_PER_HEDGE)
+        if all(node.probe_error for node in self.nodes):
+            self.add_named_primary()
+        nodes = [node for node in self.nodes if node not in excluded]
         primary = self._presumed_primary
-        if prefers_primary and self._get_read_rank(primary, now) is ReadRank.PRIMARY:
+        is_preferred = prefers_primary and primary in nodes
+        if is_preferred and self._get_read_rank(primary, now) is ReadRank.PRIMARY:
             return primary
         self._read_count += 1
-        _, readers = self._list_best_nodes(self.nodes, now)
+        _, readers = self._list_best_nodes(nodes, now)
         return readers[self._read_count % len(readers)]
 
-    def choose_hedge(self, tried: Collection[Node], now: float) -> Node | None:
+    def choose_hedge(
+        self, tried: Collection[Node], now: float, excluded: Collection[Node] = ()
+    ) -> Node | None:
         """Returns a further node for a read that is late on all of `tried`.
 
         The hedge is free of the budget if new reads have left those nodes, because it then moves
         load instead of adding any.
         """
-        untried = [node for node in self.nodes if node not in tried]
+        untried = [node for node in self.nodes if node not in tried and node not in excluded]
         rank, candidates = self._list_best_nodes(untried, now)
         tried_rank, _ = self._list_best_nodes(tried, now)
         if tried_rank < ReadRank.DEGRADED or rank >= tried_rank:
@@ -250,12 +277,14 @@ class Topology:
             self._slow_node_end = now + SUSPENSION_S
 
     def _count_databases(self) -> Counter[str]:
-        return Counter(node.status.database_id for node in self.nodes if node.status.database_id)
+        return Counter(filter(None, (node.status.database_id for node in self._listed_nodes)))
 
     def _adopt_status(self, node: Node, now: float) -> None:
         self._database_id = self._database_id or node.status.database_id or None
         if node.status.database_id == self._database_id:
-            self._highest_term = max(self._highest_term, node.status.term)
+            node_count = self._count_databases()[node.status.database_id]
+            self.is_database_confirmed |= 2 * node_count > len(self._listed_nodes)
+            self._highest_term = max(self._highest_term, node.status.log_term)
         if self._is_serving_primary(node):
             self.primary_lsn = node.status.applied_lsn
             self.primary_lsn_time = now
@@ -268,11 +297,11 @@ class Topology:
         return self._find_node(lambda node: self._is_eligible(node) and node.status.is_primary)
 
     def _is_eligible(self, node: Node) -> bool:
-        return (
-            node.probe_error is None
-            and node.status.database_id == self._database_id
-            and node.status.term >= self._highest_term
-        )
+        return node.probe_error is None and self._has_database_and_term(node)
+
+    def _has_database_and_term(self, node: Node) -> bool:
+        status = node.status
+        return status.database_id == self._database_id and status.term >= self._highest_term
 
     def _is_serving_primary(self, node: Node) -> bool:
         return node.status.is_primary and node.status.is_serving and self._is_eligible(node)

@@ -114,7 +114,7 @@ class Transaction:
 
 def _encode_assignments(table: Table[Any], columns: Mapping[str, Value | None]) -> list[bytes]:
     pairs = [(name, value) for name, value in columns.items() if value is not None]
-    null_names = [name.encode() for name, value in columns.items() if value is None]
+    null_names = [table.encode_null_name(name) for name, value in columns.items() if value is None]
     return table.encode_columns(pairs) + _encode_nulls(null_names)
 
 

@@ -25,8 +25,20 @@ ADDRESS_ATTEMPT_DELAY_S = 0.05
 """An address of a name gets this long before the next one is tried beside it, as in RFC 8305."""
 
 
+def start_thread(function: Callable[..., None], *arguments: Any) -> bool:
+    """Returns `False` if the process is at its limit on threads, or the interpreter is exiting.
+
+    Unlike an executor's thread, this one does not delay that exit.
+    """
+    try:
+        threading.Thread(target=function, args=arguments, name="waybill", daemon=True).start()
+    except RuntimeError:
+        return False
+    return True
+
+
 def run_in_thread(function: Callable[..., T], *arguments: Any) -> Future[T]:
-    """Unlike an executor's thread, this one does not delay the exit of the interpreter."""
+    """Uses the calling thread if no other can start."""
     future: Future[T] = Future()
 
     def run() -> None:
@@ -35,7 +47,8 @@ def run_in_thread(function: Callable[..., T], *arguments: Any) -> Future[T]:
         except Exception as error:
             future.set_exception(error)
 
-    threading.Thread(target=run, name="waybill", daemon=True).start()
+    if not start_thread(run):
+        run()
     return future
 
 
@@ -86,6 +99,11 @@ class Endpoint:
             **{"socket_timeout": connect_timeout, **redis_options},
         ).connection_pool
         uses_tls = issubclass(pool.connection_class, redis.SSLConnection)
+        tls_names = [
+            name for name in redis_options if name.startswith("ssl_ca_") and redis_options[name]
+        ]
+        if tls_names and "ssl" not in redis_options:
+            raise ValueError(f"{tls_names[0]} needs ssl=True, or the connection is not encrypted")
         self._connection_class = _TlsConnection if uses_tls else _TcpConnection
         self._connection_options = pool.connection_kwargs
         self._hosts: list[str] = []

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use self::monitor::Monitor;
 pub(crate) use self::reads::ReadPolicy;
 pub(crate) use self::topology::{NodeConnection, NodeIndex};
-use crate::{Backoff, ClientOptions, Command, Connection, Result, Value};
+use crate::{Backoff, ClientOptions, Command, Error, ErrorCode, Result, Value};
 
 /// A connection that may still be opening. Concurrent requests wait for the same one.
 type SharedConnection = Shared<BoxFuture<'static, Result<NodeConnection>>>;
@@ -92,7 +92,7 @@ impl Router {
     /// Sends `command` to `node` once, whatever its term.
     pub async fn execute_once(&self, node: NodeIndex, command: &Command) -> Result<Value> {
         let open = self.get_connection(node).await?;
-        self.send_request(&open.connection, command).await
+        open.connection.execute_command(command).await
     }
 
     fn start_retries(&self) -> Retries {
@@ -121,9 +121,20 @@ impl Router {
         }
     }
 
-    async fn send_request(&self, connection: &Connection, command: &Command) -> Result<Value> {
-        let reply = connection.execute_command(command);
-        (connection.wait_with_timeout(self.get_options().request_timeout, reply)).await
+    /// The `DIVERGED` of a node that has halted says nothing about the request.
+    fn convert_refusal(&self, node: NodeIndex, error: Error) -> Error {
+        match error {
+            Error::Server(reply)
+                if reply.code == ErrorCode::Diverged
+                    && reply.get_lsn_after_discarded().is_none() =>
+            {
+                Error::Ineligible {
+                    address: self.get_address(node),
+                    reason: format!("it has halted: {reply}"),
+                }
+            }
+            error => error,
+        }
     }
 
     async fn get_connection(&self, node: NodeIndex) -> Result<NodeConnection> {

@@ -3,12 +3,13 @@
 //! Requests start the probes, so an idle client sends nothing.
 
 use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use waybill_net::create_timeout_error;
 
@@ -33,6 +34,28 @@ pub struct Monitor {
     confirmed_primary: watch::Sender<Option<NodeIndex>>,
     /// Held by the one write that runs the search for all.
     search_lock: tokio::sync::Mutex<()>,
+    final_survey: OnceCell<()>,
+}
+
+/// Fails a probe whose task is dropped with its runtime, so that another runtime can start one.
+struct ProbeGuard {
+    monitor: Arc<Monitor>,
+    pending_node: Option<NodeIndex>,
+}
+
+impl Drop for ProbeGuard {
+    fn drop(&mut self) {
+        if let Some(node) = self.pending_node {
+            self.monitor.update_topology(|topology| {
+                let error = Error::Connect {
+                    address: topology.get_address(node).to_string(),
+                    cause: Arc::new(io::Error::other("the runtime has shut down")),
+                };
+                topology.finish_probe(node, Err(error), None, Instant::now());
+            });
+        }
+        self.monitor.probe_end.notify_waiters();
+    }
 }
 
 impl Monitor {
@@ -44,15 +67,39 @@ impl Monitor {
             probe_end: Notify::new(),
             confirmed_primary: watch::Sender::default(),
             search_lock: tokio::sync::Mutex::default(),
+            final_survey: OnceCell::new(),
         });
-        monitor.start_probes(None, Duration::ZERO);
+        monitor.run_survey().await?;
+        Ok(monitor)
+    }
+
+    /// Precedes every request. Repeats the survey once if only a minority has answered the first.
+    pub async fn finalize_database(self: &Arc<Self>) {
+        if self.final_survey.initialized() {
+            return;
+        }
+        // A task ends the survey also if each request is cancelled before that.
+        let monitor = self.clone();
+        let task = tokio::spawn(async move {
+            let repeat_survey = async || {
+                if !monitor.topology.lock().is_database_confirmed() {
+                    // After a tie, `Topology::check_database` refuses every node.
+                    let _ = monitor.run_survey().await;
+                }
+            };
+            monitor.final_survey.get_or_init(repeat_survey).await;
+        });
+        let _ = task.await;
+    }
+
+    async fn run_survey(self: &Arc<Self>) -> Result<()> {
+        self.start_probes(None, Duration::ZERO);
         let is_complete = |topology: &Topology| !topology.has_pending_probes();
         let is_sufficient =
             |topology: &Topology| is_complete(topology) || topology.has_database_majority();
-        monitor.wait_until(is_sufficient).await;
-        let _ = timeout(SURVEY_GRACE_PERIOD, monitor.wait_until(is_complete)).await;
-        monitor.update_topology(|topology| topology.finish_survey(Instant::now()))?;
-        Ok(monitor)
+        self.wait_until(is_sufficient).await;
+        let _ = timeout(SURVEY_GRACE_PERIOD, self.wait_until(is_complete)).await;
+        self.update_topology(|topology| topology.finish_survey(Instant::now()))
     }
 
     /// For queries, and for changes that leave the confirmed primary as it is.
@@ -105,6 +152,21 @@ impl Monitor {
         })?;
         let status = Arc::new(status);
         Ok(NodeConnection { connection, status })
+    }
+
+    /// Probes `node`, and returns its answer unless it is isolated.
+    pub async fn probe_current_node(self: &Arc<Self>, node: NodeIndex) -> Result<Status> {
+        self.probe_node(node).await;
+        self.topology.lock().check_isolation(node).cloned()
+    }
+
+    /// Fails if the process that `open` leads to is isolated.
+    pub async fn check_isolation(&self, node: NodeIndex, open: &NodeConnection) -> Result<()> {
+        let status = self.fetch_status(&open.connection).await?;
+        self.update_topology(|topology| {
+            topology.record_status(node, status, Instant::now());
+            topology.check_isolation(node).map(drop)
+        })
     }
 
     /// Returns a primary other than `node`, to which a write is about to be sent. A primary that
@@ -177,11 +239,18 @@ impl Monitor {
 
     fn spawn_probes(self: &Arc<Self>, probes: Vec<Probe>) {
         for probe in probes {
-            tokio::spawn(self.clone().run_probe(probe));
+            let mut guard = ProbeGuard {
+                monitor: self.clone(),
+                pending_node: Some(probe.node),
+            };
+            tokio::spawn(async move {
+                guard.monitor.run_probe(probe).await;
+                guard.pending_node.take();
+            });
         }
     }
 
-    async fn run_probe(self: Arc<Self>, probe: Probe) {
+    async fn run_probe(&self, probe: Probe) {
         let connection = match probe.connection.filter(|open| !open.is_closed()) {
             Some(connection) => Ok(connection),
             None => self.connect(&probe.address, None).await,
@@ -193,7 +262,6 @@ impl Monitor {
         self.update_topology(|topology| {
             topology.finish_probe(probe.node, status, connection.ok(), Instant::now());
         });
-        self.probe_end.notify_waiters();
     }
 
     async fn connect(&self, address: &str, reply_timeout: Option<Duration>) -> Result<Connection> {

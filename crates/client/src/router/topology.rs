@@ -1,8 +1,9 @@
 //! What the client knows about the nodes, and which of them it should use. Performs no I/O.
 //!
 //! Invariants:
-//! - The database id is set once. A node with another id is never eligible and raises no term.
-//! - `highest_term` never decreases. A node with a lower term is not eligible.
+//! - The database id is set before the first request. A node with another id is never eligible and
+//!   raises no term.
+//! - `highest_term`, of a primary, then never decreases. A node with a lower term is not eligible.
 //! - The database id and the term belong to a connection. A name or a proxy can move to another
 //!   process while connections to the first stay open.
 //! - Nodes are only added, so an index remains valid.
@@ -33,8 +34,9 @@ pub type NodeIndex = usize;
 pub struct Status {
     database_id: String,
     /// Identifies the node's process.
-    run_id: u64,
+    pub run_id: u64,
     term: u64,
+    log_term: u64,
     is_primary: bool,
     is_serving: bool,
     is_synchronous: bool,
@@ -51,6 +53,7 @@ impl From<Info> for Status {
             database_id: get_text("database_id"),
             run_id: get_number("run_id"),
             term: get_number("term"),
+            log_term: info.get_log_term(),
             is_primary: info.is_primary(),
             is_serving: info.is_serving(),
             is_synchronous: get_number("sync_followers") > 0,
@@ -110,6 +113,10 @@ pub struct Probe {
 #[derive(Debug)]
 pub struct Topology {
     nodes: Vec<Node>,
+    /// The number of nodes, from the first, that the caller has listed.
+    listed_count: usize,
+    /// Whether more than half of the listed nodes have ever reported `database_id`.
+    is_database_confirmed: bool,
     max_lag: Duration,
     /// Set once the first probes have ended. Until then, no answer decides the database id.
     is_surveyed: bool,
@@ -131,6 +138,8 @@ impl Topology {
     pub fn new(addresses: &[String], max_lag: Option<Duration>) -> Self {
         let mut topology = Self {
             nodes: Vec::new(),
+            listed_count: 0,
+            is_database_confirmed: false,
             max_lag: max_lag.unwrap_or(DEFAULT_MAX_LAG),
             is_surveyed: false,
             database_id: None,
@@ -145,6 +154,7 @@ impl Topology {
         for address in addresses {
             topology.find_or_add_node(address);
         }
+        topology.listed_count = topology.nodes.len();
         topology
     }
 
@@ -228,7 +238,11 @@ impl Topology {
 
     /// Returns whether more than half of the nodes have reported one database id.
     pub fn has_database_majority(&self) -> bool {
-        (self.nodes.iter()).any(|node| 2 * self.count_database_nodes(node) > self.nodes.len())
+        (self.nodes.iter()).any(|node| self.has_majority(node))
+    }
+
+    pub fn is_database_confirmed(&self) -> bool {
+        self.is_database_confirmed
     }
 
     /// Pins the database that most nodes have reported. Fails after a tie, or without any answer.
@@ -256,7 +270,7 @@ impl Topology {
             )));
         }
         self.database_id = (!database_id.is_empty()).then(|| database_id.clone());
-        self.is_surveyed = true;
+        (self.is_surveyed, self.highest_term, self.primary_lsn) = (true, 0, None);
         (0..self.nodes.len()).for_each(|index| self.adopt_status(index, now));
         Ok(())
     }
@@ -269,19 +283,20 @@ impl Topology {
             (found, Some(expected)) if found != expected => Err(node.reject(format!(
                 "it belongs to database {found}, expected {expected}"
             ))),
-            _ => Ok(()),
+            (found, _) => match self.find_competing_database() {
+                Some(other) => Err(node.reject(format!(
+                    "it belongs to database {found}, but at least as many listed nodes belong to \
+                     database {other}"
+                ))),
+                _ => Ok(()),
+            },
         }
     }
 
     /// Fails unless the process that has answered `status` has the client's database and term.
     pub fn check_connection(&self, index: NodeIndex, status: &Status) -> Result<()> {
         let node = &self.nodes[index];
-        let is_same_process = node.status.run_id == status.run_id;
-        let status = if is_same_process {
-            &node.status
-        } else {
-            status
-        };
+        let status = self.get_newest_status(index, status);
         self.check_database(index, status)?;
         if status.term >= self.highest_term {
             return Ok(());
@@ -303,17 +318,25 @@ impl Topology {
     }
 
     /// Fails if the node's last probe has failed, or has shown it to be isolated.
-    pub fn check_isolation(&self, index: NodeIndex) -> Result<()> {
+    pub fn check_isolation(&self, index: NodeIndex) -> Result<&Status> {
         self.check_probe(index)?;
         let node = &self.nodes[index];
         if !self.is_isolated(node) {
-            return Ok(());
+            return Ok(&node.status);
         }
         Err(node.reject(format!(
             "it receives no commits, and its lag of {} ms is above the max_lag of {} ms",
             node.status.lag.as_millis(),
             self.max_lag.as_millis()
         )))
+    }
+
+    /// Fails unless the process that has answered `status` has reported `min_lsn` as applied.
+    pub fn check_applied_lsn(&self, index: NodeIndex, status: &Status, min_lsn: Lsn) -> Result<()> {
+        if self.get_newest_status(index, status).applied_lsn >= min_lsn {
+            return Ok(());
+        }
+        Err(self.nodes[index].reject(format!("it has not reached LSN {min_lsn}")))
     }
 
     /// Returns a node that has answered as a serving primary, and has failed nothing since.
@@ -343,8 +366,14 @@ impl Topology {
         if self.find_claimed_primary().is_some() {
             return None;
         }
+        let names_primary = |node: &Node| {
+            self.has_database_and_term(node)
+                && !node.status.is_primary
+                && !node.status.primary_address.is_empty()
+        };
         let follower = self
-            .find_node(|node| self.is_eligible(node) && !node.status.primary_address.is_empty())?;
+            .find_node(|node| names_primary(node) && node.probe_error.is_none())
+            .or_else(|| self.find_node(names_primary))?;
         Some(self.find_or_add_node(&self.nodes[follower].status.primary_address.clone()))
     }
 
@@ -372,16 +401,43 @@ impl Topology {
         self.primary_lsn
     }
 
+    /// Returns the highest LSN that a primary, or a node that may be used, has reported.
+    pub fn get_highest_lsn(&self) -> Option<Lsn> {
+        let nodes =
+            (self.nodes.iter()).filter(|node| self.is_eligible(node) && node.status.is_serving);
+        let lsns = nodes.map(|node| node.status.applied_lsn);
+        lsns.chain(self.primary_lsn.map(|(lsn, _)| lsn)).max()
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Returns whether a read that needs `min_lsn` would probably time out on the node.
+    pub fn is_far_behind(&self, index: NodeIndex, min_lsn: Lsn) -> bool {
+        let status = &self.nodes[index].status;
+        status.is_serving && status.lag > DEFAULT_MAX_LAG && status.applied_lsn < min_lsn
+    }
+
+    /// Returns the primary if it is suitable for reads.
+    pub fn choose_primary_reader(&mut self, now: Instant) -> Option<NodeIndex> {
+        Some(self.choose_primary())
+            .filter(|&node| self.get_read_rank(node, now) == ReadRank::Primary)
+    }
+
     /// Returns the nodes of the best rank.
     pub fn list_readers(&self, now: Instant) -> impl Iterator<Item = NodeIndex> + Clone {
         self.list_best_nodes(&[], now)
     }
 
     /// Returns the node for the first attempt of a read. The nodes of the best rank take turns.
-    pub fn choose_reader(&mut self, now: Instant) -> NodeIndex {
+    pub fn choose_reader(&mut self, excluded: &[NodeIndex], now: Instant) -> NodeIndex {
         self.hedge_budget = (self.hedge_budget + 1).min(MAX_HEDGE_BURST * READS_PER_HEDGE);
+        if self.nodes.iter().all(|node| node.probe_error.is_some()) {
+            self.add_named_primary();
+        }
         self.read_count = self.read_count.wrapping_add(1);
-        let readers = self.list_readers(now);
+        let readers = self.list_best_nodes(excluded, now);
         let position = self.read_count % readers.clone().count();
         readers
             .clone()
@@ -391,8 +447,15 @@ impl Topology {
 
     /// Returns a further node for a read that is late on all of `tried`. The hedge is free of the
     /// budget if new reads have left those nodes, because it then moves load instead of adding any.
-    pub fn choose_hedge(&mut self, tried: &[NodeIndex], now: Instant) -> Option<NodeIndex> {
-        let candidates: Vec<_> = self.list_best_nodes(tried, now).collect();
+    pub fn choose_hedge(
+        &mut self,
+        tried: &[NodeIndex],
+        excluded: &[NodeIndex],
+        now: Instant,
+    ) -> Option<NodeIndex> {
+        let candidates: Vec<_> = self
+            .list_best_nodes(&[tried, excluded].concat(), now)
+            .collect();
         let candidate = *candidates.get(rand::random_range(0..candidates.len().max(1)))?;
         let rank = self.get_read_rank(candidate, now);
         let tried_rank = tried
@@ -451,18 +514,44 @@ impl Topology {
         {
             return;
         }
-        self.highest_term = self.highest_term.max(status.term);
+        self.is_database_confirmed |= self.has_majority(node);
+        self.highest_term = self.highest_term.max(status.log_term);
         if self.is_serving_primary(node) {
             self.primary_lsn = Some((status.applied_lsn, now));
         }
     }
 
-    /// Returns how many nodes have reported the database id that `node` has.
+    fn has_majority(&self, node: &Node) -> bool {
+        2 * self.count_database_nodes(node) > self.listed_count
+    }
+
+    /// Unless the client's database is confirmed, returns another with as many listed nodes.
+    fn find_competing_database(&self) -> Option<&str> {
+        if self.is_database_confirmed {
+            return None;
+        }
+        let is_foreign = |node: &Node| {
+            let found = &node.status.database_id;
+            !found.is_empty() && self.database_id.as_ref() != Some(found)
+        };
+        let listed = self.nodes[..self.listed_count].iter();
+        let best = listed.max_by_key(|node| (self.count_database_nodes(node), is_foreign(node)))?;
+        is_foreign(best).then_some(&best.status.database_id)
+    }
+
+    /// Returns how many listed nodes have reported the database id that `node` has.
     fn count_database_nodes(&self, node: &Node) -> usize {
         let database_id = &node.status.database_id;
-        (self.nodes.iter())
+        (self.nodes[..self.listed_count].iter())
             .filter(|other| !database_id.is_empty() && other.status.database_id == *database_id)
             .count()
+    }
+
+    fn get_newest_status<'a>(&'a self, index: NodeIndex, status: &'a Status) -> &'a Status {
+        match self.nodes[index].status.run_id == status.run_id {
+            true => &self.nodes[index].status,
+            false => status,
+        }
     }
 
     fn check_probe(&self, index: NodeIndex) -> Result<()> {
@@ -472,8 +561,11 @@ impl Topology {
 
     /// Equals the success of [`Self::check_probe`], without the cost of a message.
     fn is_eligible(&self, node: &Node) -> bool {
-        node.probe_error.is_none()
-            && self.database_id.as_ref() == Some(&node.status.database_id)
+        node.probe_error.is_none() && self.has_database_and_term(node)
+    }
+
+    fn has_database_and_term(&self, node: &Node) -> bool {
+        self.database_id.as_ref() == Some(&node.status.database_id)
             && node.status.term >= self.highest_term
     }
 
@@ -555,6 +647,7 @@ mod tests {
         Status {
             database_id: database_id.to_owned(),
             term,
+            log_term: term,
             is_primary,
             is_serving: true,
             ..Status::default()
@@ -601,6 +694,7 @@ mod tests {
         };
         topology.record_status(1, status.clone(), now);
         assert_eq!(list_readers(&topology, now), [1, 2]);
+        assert!(topology.is_far_behind(1, 8) && !topology.is_far_behind(1, 7));
         topology.record_status(1, status, now);
         assert_eq!(list_readers(&topology, now), [2]);
     }
@@ -610,8 +704,8 @@ mod tests {
         let now = Instant::now();
         let mut topology = survey_nodes(&["a"; 4], now).unwrap();
         let mut hedge_read = || {
-            let node = topology.choose_reader(now);
-            topology.choose_hedge(&[node], now)
+            let node = topology.choose_reader(&[], now);
+            topology.choose_hedge(&[node], &[], now)
         };
         let hedge_count = (0..10_000).filter_map(|_| hedge_read()).count();
         assert!((1000..=1100).contains(&hedge_count), "{hedge_count}");
@@ -624,7 +718,7 @@ mod tests {
         topology.start_probes(Some(&[1]), Duration::ZERO, start_time);
         let now = start_time + LATENESS_MARGIN;
         assert_eq!(list_readers(&topology, now), [2]);
-        assert!((0..10_000).all(|_| topology.choose_hedge(&[1], now) == Some(2)));
+        assert!((0..10_000).all(|_| topology.choose_hedge(&[1], &[], now) == Some(2)));
     }
 
     #[test]

@@ -52,6 +52,7 @@ impl Router {
 
     /// Returns a recent LSN that is below that of every commit which is sent from now on.
     pub async fn get_recent_primary_lsn(&self) -> Result<Lsn> {
+        self.monitor.finalize_database().await;
         let get_lsn = || self.monitor.lock_topology().get_primary_lsn();
         match get_lsn() {
             Some((lsn, time)) if time.elapsed() < MAX_PRIMARY_LSN_AGE => Ok(lsn),
@@ -104,13 +105,14 @@ impl Router {
     where
         F: Future<Output = Result<T>>,
     {
+        self.monitor.finalize_database().await;
         let mut retries = self.start_retries();
         let mut is_ambiguous = false;
         loop {
             let node = self
                 .monitor
                 .choose_node(|topology, _| topology.choose_primary());
-            let result = attempt(node).await;
+            let result = (attempt(node).await).map_err(|error| self.convert_refusal(node, error));
             if let Err(error) = &result {
                 is_ambiguous |= error.is_ambiguous();
                 if error.is_transient() && error.get_code() != Some(ErrorCode::TryAgain) {

@@ -14,6 +14,8 @@ use waybill_client::{ReplyParser, Transaction, Value};
 pub const DISCONNECT: &str = "";
 /// In a script: never reply on this connection again.
 pub const HANG: &str = "hang";
+/// Inside a reply: send the rest 100 ms later.
+pub const PAUSE: char = '|';
 pub const EMPTY_READ: &str = "*2\r\n:9\r\n*1\r\n$-1";
 
 #[derive(Clone)]
@@ -100,7 +102,12 @@ impl MockNode {
                     self.state.lock().reply_delay
                 };
                 tokio::time::sleep(delay).await;
-                stream.write_all((reply + "\r\n").as_bytes()).await.ok()?;
+                for (index, part) in (reply + "\r\n").split(PAUSE).enumerate() {
+                    if index > 0 {
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                    stream.write_all(part.as_bytes()).await.ok()?;
+                }
             }
         }
         None

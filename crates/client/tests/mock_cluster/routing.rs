@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
-use waybill_client::{Client, ClientOptions, Error, Row};
+use waybill_client::{Client, ClientOptions, Error, ErrorCode, Row};
 
-use crate::mock::{DISCONNECT, EMPTY_READ, HANG, MockNode, build_transaction};
+use crate::mock::{DISCONNECT, EMPTY_READ, HANG, MockNode, PAUSE, build_transaction};
 
 const EMPTY_PAGE: &str = "*2\r\n$1\r\n3\r\n*0";
 const FULL_PAGE: &str = "*2\r\n$1\r\n4\r\n*1\r\n*5\r\n:4\r\n:0\r\n$-1\r\n*0\r\n:1";
@@ -229,4 +230,209 @@ async fn silent_connection_is_replaced_although_every_call_is_cancelled() {
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn error_of_one_node_moves_reads_and_feeds_to_the_others() {
+    for error_reply in [
+        "-CORRUPT file",
+        "-TRUNCATED cursor",
+        "-NOPERM read",
+        "-DIVERGED halted",
+    ] {
+        let primary = MockNode::start("primary", &[error_reply; 100]).await;
+        let failing = MockNode::start("follower", &[error_reply; 100]).await;
+        let script = [EMPTY_READ, EMPTY_READ, FULL_PAGE, FULL_PAGE];
+        let healthy = MockNode::start("follower", &script).await;
+        let client = connect(&[&primary, &failing, &healthy], TEST_TIMEOUT).await;
+        client.observe_lsn(9);
+        for _ in 0..2 {
+            client.get::<Row>("t", "k").await.unwrap();
+        }
+        assert_eq!(healthy.get_requests(), ["READ MINLSN 9 GET t k"; 2]);
+        for _ in 0..2 {
+            client.open_feed(3).read_page(Duration::ZERO).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn error_of_every_node_is_reported() {
+    let primary = MockNode::start("primary", &["-CORRUPT b"]).await;
+    let follower = MockNode::start("follower", &["-CORRUPT a"]).await;
+    follower.set_info("primary_address", &primary.address);
+    let client = connect(&[&follower], TEST_TIMEOUT).await;
+    let error = client.get::<Row>("t", "k").await.unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        format!("CORRUPT a (node {})", follower.address)
+    );
+    assert_eq!(primary.get_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn commit_outlasts_a_halted_node() {
+    let primary = MockNode::start("primary", &["-DIVERGED halted", ":4"]).await;
+    let client = connect(&[&primary], TEST_TIMEOUT).await;
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
+}
+
+#[tokio::test]
+async fn read_goes_to_the_primary_after_one_lagging_follower() {
+    const LAGGING: [&str; 1000] = ["-TRYAGAIN LSN 9 was not reached within 1000 ms"; _];
+    let primary = MockNode::start("primary", &[EMPTY_READ]).await;
+    let follower = MockNode::start("follower", &LAGGING).await;
+    follower.set_info("primary_address", &primary.address);
+    let client = connect(&[&follower], TEST_TIMEOUT).await;
+    client.get::<Row>("t", "k").await.unwrap();
+}
+
+#[tokio::test]
+async fn discarded_lsn_is_reported_once_also_after_a_later_commit() {
+    const FIRST_LSN: u64 = 1 << 40;
+    let diverged = format!(
+        "-DIVERGED LSN 7 was discarded: the history continues from LSN 3 at LSN {FIRST_LSN}"
+    );
+    let read = format!("*2\r\n:{FIRST_LSN}\r\n*1\r\n$-1");
+    for lsns in [[7, 7], [7, FIRST_LSN], [FIRST_LSN, 7]] {
+        let primary = MockNode::start("primary", &[&diverged, &read]).await;
+        primary.set_info("applied_lsn", &FIRST_LSN.to_string());
+        let client = connect(&[&primary], TEST_TIMEOUT).await;
+        lsns.into_iter().for_each(|lsn| client.observe_lsn(lsn));
+
+        let error = client.get::<Row>("t", "k").await.unwrap_err();
+        client.get::<Row>("t", "k").await.unwrap();
+
+        assert_eq!(error.get_code(), Some(ErrorCode::Diverged));
+        let expected = [7, FIRST_LSN].map(|lsn| format!("READ MINLSN {lsn} GET t k"));
+        assert_eq!(primary.get_requests(), expected);
+    }
+}
+
+#[tokio::test]
+async fn feed_resolves_now_once_and_advances_its_session() {
+    let primary = MockNode::start("primary", &[EMPTY_PAGE, DISCONNECT, FULL_PAGE]).await;
+    let client = connect(&[&primary], TEST_TIMEOUT).await;
+    client
+        .open_feed("NOW")
+        .read_page(TEST_TIMEOUT)
+        .await
+        .unwrap();
+    let requests = primary.get_requests();
+    assert!(requests[0].ends_with(" WAIT 0") && requests[2].starts_with("FEED.READ 3 "));
+    assert_eq!(client.get_session_lsn(), 4);
+}
+
+#[tokio::test]
+async fn feed_starts_at_a_known_lsn_if_now_is_resolved_late() {
+    let primary = MockNode::start("primary", &["*2\r\n$2\r\n50\r\n*0", FULL_PAGE]).await;
+    let client = connect(&[&primary], TEST_TIMEOUT).await;
+    primary.set_reply_delay(Duration::from_millis(200));
+    client
+        .open_feed("NOW")
+        .read_page(TEST_TIMEOUT)
+        .await
+        .unwrap();
+    assert!(primary.get_requests()[1].starts_with("FEED.READ 3 "));
+}
+
+#[tokio::test]
+async fn snapshot_checks_the_lag_of_its_own_connection_after_the_address_moves() {
+    let current = MockNode::start("follower", &[]).await;
+    let isolated = MockNode::start("follower", &[SNAPSHOT]).await;
+    isolated.set_info("run_id", "2");
+    isolated.set_info("lag_ms", "60000");
+    let client = connect(&[&current], SHORT_RETRY_TIMEOUT).await;
+    current.move_address(&isolated);
+    let error = client.open_snapshot().await.unwrap_err();
+    assert!(error.to_string().contains("lag of 60000 ms"), "{error}");
+}
+
+#[tokio::test]
+async fn database_of_a_minority_is_left_once_the_other_nodes_answer() {
+    for is_used in [false, true] {
+        let foreign = MockNode::start("primary", &vec![EMPTY_READ; 10_000]).await;
+        foreign.set_info("database_id", "other");
+        foreign.set_info("term", "9");
+        let first = MockNode::start(DISCONNECT, &[":4"]).await;
+        let second = MockNode::start(DISCONNECT, &[]).await;
+        let client = connect(&[&foreign, &first, &second], Duration::ZERO).await;
+        if is_used {
+            client.get::<Row>("t", "k").await.unwrap();
+        }
+        first.set_info("role", "primary");
+        second.set_info("role", "follower");
+        if !is_used {
+            assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
+            continue;
+        }
+        let error = loop {
+            match client.get::<Row>("t", "k").await {
+                Ok(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+                Err(error) => break error.to_string(),
+            }
+        };
+        assert!(
+            error.ends_with("as many listed nodes belong to database own"),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn term_without_a_primary_deposes_no_node() {
+    let primary = MockNode::start("primary", &[":4"]).await;
+    let candidate = MockNode::start("follower", &[]).await;
+    candidate.set_info("term", "2");
+    candidate.set_info("log_term", "1");
+    let client = connect(&[&primary, &candidate], SHORT_RETRY_TIMEOUT).await;
+    assert_eq!(client.commit(&build_transaction()).await.unwrap(), 4);
+}
+
+#[tokio::test]
+async fn reads_continue_on_the_primary_that_a_lost_follower_has_named() {
+    let primary = MockNode::start("primary", &[EMPTY_READ]).await;
+    let follower = MockNode::start("follower", &[]).await;
+    follower.set_info("primary_address", &primary.address);
+    let client = connect(&[&follower], TEST_TIMEOUT).await;
+    follower.set_info("role", DISCONNECT);
+    client.get::<Row>("t", "k").await.unwrap();
+}
+
+#[tokio::test]
+async fn read_outlasts_the_request_timeout_while_its_reply_arrives() {
+    let key = format!("k{PAUSE}").repeat(40);
+    let reply = format!("*2\r\n:9\r\n*1\r\n*3\r\n$40\r\n{key}\r\n:9\r\n*0");
+    let primary = MockNode::start("primary", &[&reply]).await;
+    let options = ClientOptions {
+        request_timeout: Duration::from_secs(3),
+        ..ClientOptions::default()
+    };
+    let client = Client::connect_with_options([&primary.address], options).await;
+    assert!(
+        client
+            .unwrap()
+            .get::<Row>("t", "k")
+            .await
+            .unwrap()
+            .is_some()
+    );
+}
+
+#[tokio::test]
+async fn client_outlives_the_runtime_of_a_pending_probe() {
+    let primary = MockNode::start("primary", &[]).await;
+    let node = primary.clone();
+    let client = tokio::task::spawn_blocking(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build();
+        runtime.unwrap().block_on(async {
+            let client = connect(&[&node], TEST_TIMEOUT).await;
+            client.find_primary().await.unwrap();
+            assert!(client.find_primary().now_or_never().is_none());
+            client
+        })
+    });
+    run_with_timeout(client.await.unwrap().find_primary()).await;
 }

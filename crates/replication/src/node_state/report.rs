@@ -97,6 +97,9 @@ impl NodeState {
             node_id: record.node_id,
             database_id: record.get_database_id(),
             term: record.term,
+            log_term: (shared.database.as_deref())
+                .and_then(|database| Some(database.get_epochs().last()?.term))
+                .unwrap_or(0),
             lag,
             primary_downtime: now.saturating_sub(shared.primary_down_since.unwrap_or(now)),
             primary_address: shared.get_primary_address(&self.options),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use serde_json::json;
 use waybill_client::{Change, Client, FeedTransaction, Row, Scan};
 
 use crate::harness::{
-    Connection, Load, Node, Proxy, assert_contains, build_command, generate_puts, run_command,
-    send_signal,
+    Connection, Disk, Load, Node, Output, Proxy, assert_contains, build_command,
+    generate_listen_address, generate_puts, run_command, send_signal, wait_until,
 };
 
 /// The tables that the changes so far produce.
@@ -413,4 +414,140 @@ fn partial_change_needs_consent_unless_the_table_logs_rows() {
     let lsn = connection.execute_for_number("TABLE.SETLOG u ROWS");
     connection.execute_for_number("COMMIT - INCR u a n 1");
     assert_contains(&read_page(&mut connection, &lsn.to_string()).1, &text);
+}
+
+const READER_COMMANDS: [&str; 2] = ["export t", "tail --after 0 --once"];
+
+fn run_on_nodes(command: &str, addresses: &str) -> Output {
+    run_command(&mut build_command(&format!(
+        "{command} --address {addresses}"
+    )))
+}
+
+#[test]
+fn export_and_tail_do_not_skip_their_check_after_a_failed_request() {
+    let primary = Node::create_primary("");
+    let proxy = Proxy::start(&primary.address);
+    for command in READER_COMMANDS {
+        proxy.cut_connections(&[0]);
+        let output = run_on_nodes(command, &proxy.address).expect_status(1);
+        assert_contains(&output.stderr, &proxy.address);
+        run_on_nodes(command, &proxy.address).expect_status(0);
+    }
+}
+
+#[test]
+fn export_and_tail_ignore_a_node_that_is_seeding() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let value: String = (0..100_000)
+        .map(|_| format!("{:x}", rand::random::<u64>()))
+        .collect();
+    connection.execute_for_number(&format!("COMMIT - PUT t a 1 s {value}"));
+    connection.execute_for_number("DB.CHECKPOINT");
+    let proxy = Proxy::start(&primary.address);
+    proxy.pause();
+    proxy.allow_bytes(100_000);
+    let mut seeding = Node::new(Disk::create_plain(), &format!("--follow {}", proxy.address));
+    seeding.spawn();
+    seeding.wait_for_info("state", "reseeding");
+    for command in READER_COMMANDS {
+        run_on_nodes(command, &format!("{},{}", primary.address, seeding.address)).expect_status(0);
+    }
+}
+
+#[test]
+fn export_refuses_a_primary_that_may_have_been_replaced() {
+    let primary = Node::create_primary("");
+    let mut follower = Node::create_follower(&primary.address);
+    follower.kill();
+    let mut connection = primary.connect();
+    wait_until("the lease ends", || {
+        connection.get_info_number("lag_ms") > 0
+    });
+    let output = run_on_nodes("export t", &primary.address).expect_status(1);
+    assert_contains(&output.stderr, "may have been replaced");
+    run_on_nodes("export t --allow-stale", &primary.address).expect_status(0);
+}
+
+#[test]
+fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
+    let primary = Node::create_primary("");
+    let silent = TcpListener::bind(generate_listen_address()).unwrap();
+    let arguments = format!("--no-vote --advertise {}", silent.local_addr().unwrap());
+    let _follower = Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments);
+    let address = primary.address.clone();
+    let tail = std::thread::spawn(move || run_on_nodes("tail --once", &address));
+
+    // The primary has answered, because only that answer names the silent address.
+    let request = silent.incoming().flatten().find(|stream| {
+        let name = BufReader::new(stream).lines().nth(2);
+        name.is_some_and(|name| name.is_ok_and(|name| name == "INFO"))
+    });
+    let lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+    drop((request, silent));
+
+    let lines = tail.join().unwrap().expect_status(0).parse_json_lines();
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["lsn"])), [lsn]);
+}
+
+#[test]
+fn tail_reports_its_position_although_its_table_is_idle() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let start_lsn = connection.execute_for_number("TABLE.CREATE idle n INT");
+    let lsn = connection.execute_for_number("COMMIT - PUT t a 0");
+    let command = format!("tail --once --table idle --after {start_lsn}");
+
+    let output = run_on_nodes(&command, &primary.address).expect_status(0);
+    assert_eq!(output.stdout, "");
+    assert_contains(&output.stderr, &format!("stopped at cursor {lsn}\n"));
+
+    let output = run_on_nodes(&format!("{command} --cursor-lines"), &primary.address);
+    assert_eq!(
+        output.parse_json_lines(),
+        [json!({"cursor": lsn.to_string(), "is_complete": true})]
+    );
+}
+
+#[test]
+fn tail_once_accepts_a_table_that_was_dropped_before_its_cursor() {
+    let primary = Node::create_primary("");
+    let lsn = primary.connect().execute_for_number("TABLE.DROP - t");
+    for (table, status) in [("t", 0), ("misspelled", 1)] {
+        let command = format!("tail --once --table {table} --after {lsn}");
+        run_on_nodes(&command, &primary.address).expect_status(status);
+    }
+}
+
+#[test]
+fn tail_once_prints_no_commit_that_follows_its_start() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let lsn = commit_large_import(&mut connection);
+    let arguments = format!("tail --once --after 0 --address {}", primary.address);
+    let mut tail = build_command(&arguments)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut output = BufReader::new(tail.stdout.take().unwrap());
+    output.fill_buf().unwrap();
+    commit_large_import(&mut connection);
+    assert_contains(
+        &output.lines().last().unwrap().unwrap(),
+        &format!(r#""lsn":{lsn},"#),
+    );
+    assert!(tail.wait().unwrap().success());
+}
+
+#[test]
+fn tail_fails_if_the_commit_inside_which_it_resumes_is_absent() {
+    let primary = Node::create_primary("");
+    let lsn = commit_large_import(&mut primary.connect());
+    let output = run_on_nodes(
+        &format!("tail --once --after {}:1", lsn - 1),
+        &primary.address,
+    );
+    assert_eq!((output.status, output.stdout.len()), (Some(1), 0));
+    assert_contains(&output.stderr, "is not in the log");
 }

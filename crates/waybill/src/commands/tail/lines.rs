@@ -24,6 +24,10 @@ pub struct LineWriter<'a, W> {
     /// The position after the waiting line, if there is one.
     pending_cursor: Option<Cursor>,
     is_between_transactions: bool,
+    /// The position after the last complete transaction, whether selected or not.
+    end_cursor: Cursor,
+    /// The cursor of the last line.
+    printed_cursor: Cursor,
 }
 
 impl<'a, W: Write> LineWriter<'a, W> {
@@ -37,11 +41,27 @@ impl<'a, W: Write> LineWriter<'a, W> {
             pending_line: Vec::new(),
             pending_cursor: None,
             is_between_transactions: true,
+            end_cursor: start,
+            printed_cursor: start,
         }
     }
 
     pub fn is_between_transactions(&self) -> bool {
         self.is_between_transactions
+    }
+
+    pub fn get_end_cursor(&self) -> Cursor {
+        self.end_cursor
+    }
+
+    /// Writes a line without a change, if unselected transactions follow the last line.
+    pub fn write_cursor_line(&mut self) -> io::Result<()> {
+        if self.end_cursor > self.printed_cursor {
+            self.printed_cursor = self.end_cursor;
+            let line = format!(r#"{{"cursor":"{}","is_complete":true}}"#, self.end_cursor);
+            self.output.write_all((line + "\n").as_bytes())?;
+        }
+        Ok(())
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -78,6 +98,7 @@ impl<'a, W: Write> LineWriter<'a, W> {
         self.is_between_transactions = transaction.is_complete;
         if transaction.is_complete {
             self.change_count = 0;
+            self.end_cursor = self.end_cursor.max(Cursor::after_transaction(lsn));
             if self.pending_cursor.take().is_some() {
                 self.write_pending_line(Cursor::after_transaction(lsn), true)?;
             }
@@ -86,6 +107,7 @@ impl<'a, W: Write> LineWriter<'a, W> {
     }
 
     fn write_pending_line(&mut self, cursor: Cursor, is_complete: bool) -> io::Result<()> {
+        self.printed_cursor = cursor;
         let line = &mut self.pending_line;
         writeln!(
             line,

@@ -3,15 +3,14 @@
 mod cursor;
 mod lines;
 
-use std::collections::HashSet;
-use std::io::{self, BufWriter};
+use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tokio::sync::{mpsc, oneshot, watch};
-use waybill_client::{Change, ChangeFeed, FeedPage};
+use waybill_client::{ChangeFeed, ErrorCode, FeedPage, Query, Snapshot};
 
 use self::cursor::Cursor;
 use self::lines::LineWriter;
@@ -24,6 +23,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
 /// The number of fetched pages that may wait for the output.
 const QUEUE_CAPACITY: usize = 2;
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
+const CURSOR_LINE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Options {
@@ -37,6 +37,9 @@ pub struct Options {
     /// Exit after the newest commit instead of waiting for more.
     #[arg(long)]
     once: bool,
+    /// While only other tables change, print a line that holds only a cursor every few seconds.
+    #[arg(long, requires = "tables")]
+    cursor_lines: bool,
     #[command(flatten)]
     nodes: ReaderOptions,
 }
@@ -51,33 +54,31 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         signals.wait_for_signal().await;
     };
     tokio::select! {
-        result = print_changes(&options, stop) => result.map(|()| ExitCode::SUCCESS),
+        result = print_changes(options, stop) => result.map(|()| ExitCode::SUCCESS),
         () = wait_for_signals => bail!("interrupted; pass the last line's cursor to --after"),
     }
 }
 
-async fn print_changes(options: &Options, mut stop: watch::Receiver<bool>) -> Result<()> {
-    let client = tokio::select! {
-        client = options.nodes.connect_client() => client?,
+async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
+    let (client, initial_lsn) = tokio::select! {
+        result = options.nodes.connect_with_initial_lsn() => result?,
         _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
     };
     let snapshot = client.open_snapshot().await?;
     let newest_lsn = snapshot.get_lsn();
-    let tables = snapshot.list_tables().await?;
-    snapshot.close().await?;
+    let table_check = check_tables(&snapshot, &options).await;
+    // After a failure, the node releases the snapshot at its timeout.
+    let _ = snapshot.close().await;
+    table_check?;
 
-    let start = (options.after).unwrap_or(Cursor::after_transaction(newest_lsn));
+    let start =
+        (options.after).unwrap_or(Cursor::after_transaction(initial_lsn.unwrap_or(newest_lsn)));
     // Waiting for the log to reach the cursor would skip every commit up to it.
     ensure!(
-        start.lsn <= client.get_session_lsn(),
+        start.lsn <= newest_lsn,
         "--after {start} is beyond the newest commit, at LSN {newest_lsn}; it may be a cursor of \
          another database"
     );
-    let mut unknown_tables = options.tables.clone();
-    unknown_tables.retain(|name| !tables.iter().any(|table| table.name == *name));
-    if !unknown_tables.is_empty() && !options.once {
-        tracing::warn!("the tables {unknown_tables:?} do not exist now");
-    }
 
     // The feed would start before a cursor's transaction, and miss that a promotion discarded it.
     client
@@ -86,24 +87,49 @@ async fn print_changes(options: &Options, mut stop: watch::Receiver<bool>) -> Re
         .await?;
     let feed = client.open_feed(start.get_feed_lsn());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
-    let fetcher = tokio::spawn(fetch_pages(
-        feed,
-        options.once.then_some(newest_lsn),
-        page_sender,
-    ));
+    let last_lsn = options.once.then_some(newest_lsn);
+    let fetcher = tokio::spawn(fetch_pages(feed, last_lsn, page_sender));
     let (outcome_sender, outcome) = oneshot::channel();
-    let tables = options.tables.clone();
     // The thread is detached, because it may be blocked on standard output.
     std::thread::spawn(move || {
-        outcome_sender.send(run_to_completion(print_pages(pages, &tables, start, stop)))
+        outcome_sender.send(run_to_completion(async {
+            let output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
+            let mut writer = LineWriter::new(output, &options.tables, start);
+            let outcome = print_pages(pages, &mut writer, &options, last_lsn, stop).await?;
+            if options.cursor_lines {
+                writer.write_cursor_line()?;
+            }
+            writer.flush()?;
+            // The cursor of the last line may be older than the retained log.
+            if !options.tables.is_empty() && writer.is_between_transactions() {
+                writeln!(
+                    io::stderr(),
+                    "stopped at cursor {}",
+                    writer.get_end_cursor()
+                )?;
+            }
+            Ok(outcome)
+        }))
     });
-    if let Outcome::PagesEnded { dropped_tables } = outcome.await?? {
-        fetcher.await??;
-        unknown_tables.retain(|name| !dropped_tables.contains(name));
+    match outcome.await?? {
+        Outcome::Stopped => Ok(()),
+        Outcome::PagesEnded => fetcher.await?,
+    }
+}
+
+/// Warns of each selected table that does not exist. With `--once`, fails if it never has.
+async fn check_tables(snapshot: &Snapshot, options: &Options) -> Result<()> {
+    for table in &options.tables {
+        let error = match snapshot.read(&[Query::get(table, "-")]).await {
+            Err(error) if error.get_code() == Some(ErrorCode::Invalid) => error,
+            Err(error) if error.get_code() != Some(ErrorCode::Corrupt) => return Err(error.into()),
+            _ => continue,
+        };
         ensure!(
-            unknown_tables.is_empty(),
-            "the tables {unknown_tables:?} did not exist at any commit that was read"
+            !options.once || error.to_string().ends_with("it was dropped"),
+            "the table {table:?} did not exist at any commit ({error})"
         );
+        tracing::warn!("the table {table:?} does not exist now");
     }
     Ok(())
 }
@@ -111,21 +137,17 @@ async fn print_changes(options: &Options, mut stop: watch::Receiver<bool>) -> Re
 /// Why printing has ended.
 enum Outcome {
     Stopped,
-    /// `dropped_tables` are those of `--table` that a printed change has dropped.
-    PagesEnded {
-        dropped_tables: HashSet<String>,
-    },
+    PagesEnded,
 }
 
 async fn print_pages(
     mut pages: mpsc::Receiver<FeedPage>,
-    tables: &[String],
-    start: Cursor,
+    writer: &mut LineWriter<'_, impl Write>,
+    options: &Options,
+    last_lsn: Option<u64>,
     mut stop: watch::Receiver<bool>,
 ) -> Result<Outcome> {
-    let output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
-    let mut writer = LineWriter::new(output, tables, start);
-    let mut dropped_tables = HashSet::new();
+    let mut cursor_line_time = Instant::now();
     loop {
         let can_stop = writer.is_between_transactions();
         let page = tokio::select! {
@@ -134,22 +156,26 @@ async fn print_pages(
             page = pages.recv() => page,
         };
         let Some(page) = page else {
-            return Ok(Outcome::PagesEnded { dropped_tables });
+            return Ok(Outcome::PagesEnded);
         };
         for transaction in page.decode_transactions() {
             let transaction = transaction?;
-            writer.write_transaction(&transaction)?;
-            if transaction.is_complete && *stop.borrow() {
-                writer.flush()?;
+            let cursor = writer.get_end_cursor();
+            ensure!(
+                cursor.get_feed_lsn() == cursor.lsn || transaction.lsn == cursor.lsn,
+                "the commit of cursor {cursor} is not in the log; a promotion may have discarded it"
+            );
+            if last_lsn.is_some_and(|last_lsn| transaction.lsn > last_lsn) {
                 return Ok(Outcome::Stopped);
             }
-            for change in transaction.changes {
-                if let Change::DropTable { table } = change
-                    && tables.contains(&table)
-                {
-                    dropped_tables.insert(table);
-                }
+            writer.write_transaction(&transaction)?;
+            if transaction.is_complete && *stop.borrow() {
+                return Ok(Outcome::Stopped);
             }
+        }
+        if options.cursor_lines && cursor_line_time.elapsed() >= CURSOR_LINE_INTERVAL {
+            writer.write_cursor_line()?;
+            cursor_line_time = Instant::now();
         }
         writer.flush()?;
     }

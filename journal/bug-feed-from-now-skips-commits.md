@@ -1,0 +1,18 @@
+# A feed from `NOW` skipped commits
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** The node paused during the feed's first request. The feed started 30 commits late, without an error, in
+both clients.
+
+**Cause.** Each hedge and retry sent `NOW` again, and the next node resolved it to its own, later LSN.
+
+**Fix.** `NOW` is resolved once, without a wait, on a node that is not isolated. Python does that in `open_feed`. Rust's
+`open_feed` cannot wait, so its first `read_page` does. If that answer takes over 100 ms, the feed starts at the highest
+LSN that the client knew before it asked.
+
+**Test.** `test_feed_from_now_begins_when_it_is_opened`, `feed_resolves_now_once_and_advances_its_session`,
+`feed_starts_at_a_known_lsn_if_now_is_resolved_late`.
+
+**Cost.** One more request. Python's `open_feed` can fail. A Rust feed that starts during a fault or on a slow link
+delivers some earlier commits, and a commit that races with its first request, by up to 100 ms, may precede the feed.
