@@ -1,5 +1,7 @@
 //! Inputs and fixtures that several fuzz targets share.
 
+mod commands;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::path::Path;
 use std::sync::Arc;
@@ -10,6 +12,8 @@ use waybill_engine::{Clock, Database, DatabaseOptions, EpochStart, Stage, create
 use waybill_faultfs::FaultFileSystem;
 use waybill_vfs::{StorageError, replace_file};
 use waybill_wal::{BatchBuilder, DatabaseId, FrameKind, LogOptions, MAX_PAYLOAD_BYTES};
+
+pub use commands::{run_command, split_phrase};
 
 pub const DATABASE_ID: DatabaseId = DatabaseId(1);
 pub const DATA_DIRECTORY: &str = "/data";

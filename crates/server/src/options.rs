@@ -14,6 +14,9 @@ use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::{HttpOptions, SecurityOptions};
 
 const MIN_TEST_MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+const MAX_MEMORY_LIMIT_BYTES: u64 = 1 << 50;
+/// No disk tells a larger size from this one, and a sum of a few cannot overflow.
+const MAX_SIZE_BYTES: u64 = 1 << 60;
 /// Five heartbeats.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -175,7 +178,9 @@ fn parse_size(text: &str) -> Result<u64, String> {
     if text != "0" && !text.ends_with(['B', 'b']) {
         return Err(EXPECTED.to_owned());
     }
-    parse_size::parse_size(text).map_err(|error| format!("{error}; {EXPECTED}"))
+    let size_bytes =
+        parse_size::parse_size(text).map_err(|error| format!("{error}; {EXPECTED}"))?;
+    Ok(size_bytes.min(MAX_SIZE_BYTES))
 }
 
 fn parse_nonzero_duration(text: &str) -> Result<Duration, String> {
@@ -195,8 +200,11 @@ fn parse_election_timeout(text: &str) -> Result<Duration, String> {
 
 fn parse_memory_limit<const MIN_BYTES: u64>(text: &str) -> Result<u64, String> {
     let size_bytes = parse_size(text)?;
-    match size_bytes >= MIN_BYTES {
+    match (MIN_BYTES..=MAX_MEMORY_LIMIT_BYTES).contains(&size_bytes) {
         true => Ok(size_bytes),
-        false => Err(format!("expected at least {}MiB", MIN_BYTES >> 20)),
+        false => Err(format!(
+            "expected at least {}MiB, and at most 1PiB",
+            MIN_BYTES >> 20
+        )),
     }
 }

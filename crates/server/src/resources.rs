@@ -82,8 +82,8 @@ impl DescriptorPlan {
         max_connections: usize,
         io_thread_count: usize,
     ) -> Result<Self, ServerError> {
-        let thread_descriptor_count = io_thread_count * DESCRIPTORS_PER_IO_THREAD;
-        let min_limit = MIN_DESCRIPTOR_LIMIT + thread_descriptor_count;
+        let thread_descriptor_count = io_thread_count.saturating_mul(DESCRIPTORS_PER_IO_THREAD);
+        let min_limit = MIN_DESCRIPTOR_LIMIT.saturating_add(thread_descriptor_count);
         if limit < min_limit {
             return Err(ServerError::DescriptorLimit { limit, min_limit });
         }

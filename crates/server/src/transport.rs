@@ -52,6 +52,7 @@ pub struct Transport {
     /// Whether replies may remain in the buffer of a TLS stream.
     needs_flush: bool,
     is_socket_full: bool,
+    is_authenticated: bool,
 }
 
 impl Transport {
@@ -78,6 +79,7 @@ impl Transport {
             overdraft_permit: None,
             needs_flush: false,
             is_socket_full: false,
+            is_authenticated: false,
         })
     }
 
@@ -85,8 +87,9 @@ impl Transport {
         self.stream
     }
 
-    /// Lifts the limit on the input of a TLS connection without a password.
+    /// Lifts the limit on the input of a connection without a password.
     pub fn mark_authenticated(&mut self) {
+        self.is_authenticated = true;
         if let Some(socket) = get_tls_socket(&mut *self.stream) {
             socket.remove_input_limit();
         }
@@ -122,7 +125,7 @@ impl Transport {
 
     /// Appends received bytes to `input`. Returns `false` at the end of the stream.
     pub async fn receive(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
-        let capacity = input.plan_capacity(self.is_memory_low());
+        let capacity = self.plan_input_capacity(input);
         if capacity > input.get_capacity() && is_large_input(capacity) {
             Box::pin(self.reserve_large_input(capacity)).await?;
             input.prepare_receive(capacity);
@@ -133,6 +136,10 @@ impl Transport {
             self.poll_receive(context, input)
         })
         .await
+    }
+
+    fn plan_input_capacity(&self, input: &InputBuffer) -> usize {
+        input.plan_capacity(self.is_memory_low() || !self.is_authenticated)
     }
 
     async fn reserve_large_input(&mut self, capacity: usize) -> io::Result<()> {
@@ -172,8 +179,7 @@ impl Transport {
         context: &mut Context<'_>,
         input: &mut InputBuffer,
     ) -> Poll<io::Result<bool>> {
-        let is_memory_low = self.is_memory_low();
-        let buffer = input.prepare_receive(input.plan_capacity(is_memory_low));
+        let buffer = input.prepare_receive(self.plan_input_capacity(input));
         let result = pin!(self.stream.read_buf(buffer)).poll(context)?;
         if let Some(socket) = get_tls_socket(&mut *self.stream) {
             self.tls_input_bytes += socket.take_received_length();

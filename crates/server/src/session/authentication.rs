@@ -16,7 +16,11 @@ impl Session<'_> {
         &self,
         mut request: Arguments<'a>,
     ) -> Result<Command<'a>, Error> {
-        let kind = request.take_command_kind()?;
+        let kind = match request.take_command_kind() {
+            // That error quotes the name, and so can be four times as long as the request.
+            Err(_) if !self.is_authenticated() => return Err(self.reject_role(Role::Read)),
+            result => result?,
+        };
         match kind {
             // `UnsupportedModes` must see these even if they are refused. They have no parser.
             CommandKind::BeginMulti

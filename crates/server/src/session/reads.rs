@@ -269,7 +269,11 @@ impl Session<'_> {
                 .await?
             {
                 Ok(Ok(view)) => view,
-                _ => return Err(reject_unreached_lsn(&database, lsn, DIGEST_LSN_TIMEOUT).into()),
+                _ => {
+                    // This fails if a later commit was published first.
+                    drop(database.request_view(lsn)?);
+                    return Err(reject_unreached_lsn(&database, lsn, DIGEST_LSN_TIMEOUT).into());
+                }
             },
         };
         let lsn = view.get_lsn();

@@ -1,12 +1,15 @@
 //! Passwords, roles, and the limits of a connection that has not authenticated.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use tempfile::tempdir;
 
 use crate::harness::{
     Connection, Disk, Node, PASSWORD_SUFFIX, Secrets, assert_contains, build_command,
-    generate_puts, run_command, run_in_directory, wait_until,
+    encode_commands, generate_puts, run_command, run_in_directory, wait_until,
 };
 
 /// Starts a primary that has the table `t` and all passwords, without TLS.
@@ -312,4 +315,21 @@ fn reload_that_blocks_on_a_file_stops_neither_accepts_nor_the_shutdown() {
     connect_as(&primary, "admin");
     primary.send_signal(rustix::process::Signal::TERM);
     assert_eq!(primary.wait_for_exit(), Some(0));
+}
+
+#[test]
+fn unauthenticated_connection_that_reads_no_reply_holds_at_most_4_kib() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "--auth-timeout 1h");
+    let mut observer = connect_as(&primary, "read");
+    let mut stream = TcpStream::connect(&primary.address).unwrap();
+    stream
+        .set_write_timeout(Some(Duration::from_millis(300)))
+        .unwrap();
+    let requests = encode_commands(&["NOSUCH"; 1000]);
+
+    while stream.write_all(&requests).is_ok() {}
+
+    assert!(observer.get_info_number("connection_buffer_bytes") <= 4096);
+    assert_contains(&primary.connect().execute("NOSUCH"), "NOAUTH");
 }

@@ -161,3 +161,18 @@ fn duration_that_overflows_is_a_usage_error() {
         }
     }
 }
+
+#[test]
+fn largest_counts_and_sizes_overflow_nothing() {
+    for option in ["--io-threads=18446744073709551615", "--memory-limit=15EiB"] {
+        run_command(&mut build_command(&format!(
+            "serve --data-dir absent --listen 127.0.0.1:0 {option}"
+        )))
+        .expect_status(2);
+    }
+    let mut node = Node::create_primary("--http-listen 127.0.0.1:0");
+    node.kill();
+    node.arguments += " --disk-reserve 15EiB";
+    node.start();
+    assert_eq!(node.fetch_metric("disk_reserve_bytes"), 2_f64.powi(60));
+}
