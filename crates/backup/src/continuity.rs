@@ -7,10 +7,11 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME, get_epoch_id};
-use waybill_replication::OfferedCheckpoint;
+use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
 use waybill_wal::Lsn;
 
 use crate::inventory::LogPath;
+use crate::session::UnsuitableNode;
 use crate::writer::Writer;
 use crate::{Repository, ignore_corruption};
 
@@ -22,27 +23,40 @@ use crate::{Repository, ignore_corruption};
 pub struct HistoryConflict(Lsn);
 
 /// Checks that the node which has sent `offered` instead of the frames after `lsn` either had the
-/// archived frame at `lsn`, or has discarded it in a promotion.
+/// archived frame at `lsn`, or has discarded it in a promotion and kept the frames before.
+/// `stream` has the log of that checkpoint.
 pub async fn check_continuity(
     writer: &Writer,
     lsn: Lsn,
     offered: &OfferedCheckpoint,
+    stream: &mut CopyStream,
     is_same_database: bool,
 ) -> Result<()> {
     let store_directory = Path::new(STORE_DIRECTORY_NAME);
     let pin = CheckpointPin::new(offered.checkpoint.clone(), store_directory)?;
     let epochs = pin.list_epochs(store_directory)?;
     let (earlier, later) = epochs.split_at(epochs.partition_point(|epoch| epoch.first_lsn <= lsn));
-    // The node retains every LSN from `replay_after`, apart from those that it has jumped over.
-    let is_discarded =
-        lsn >= pin.replay_after.lsn || later.first().is_some_and(|next| next.previous_lsn < lsn);
-    let archived_epoch_id = if is_discarded {
-        None
-    } else {
-        find_archived_epoch_id(writer, lsn).await?
-    };
-    let is_continuous = match archived_epoch_id {
-        Some(id) => earlier.last().is_some_and(|epoch| epoch.id == id),
+    // The node's last frame at or below `lsn`, and its epoch.
+    let mut kept_lsn = later
+        .first()
+        .map_or(pin.position.lsn, |next| next.previous_lsn)
+        .min(lsn);
+    let mut epoch_id = earlier.last().map(|epoch| epoch.id);
+    while pin.position.lsn < lsn && stream.get_position().lsn < lsn {
+        match stream.receive_event().await? {
+            CopyEvent::Heartbeat(heartbeat) => {
+                ensure!(heartbeat.is_serving, UnsuitableNode::NotServing)
+            }
+            CopyEvent::Frames(batch) => {
+                for frame in &batch.split_after(lsn).0.split_after(kept_lsn).1 {
+                    (kept_lsn, epoch_id) = (frame.lsn, get_epoch_id(&frame).or(epoch_id));
+                }
+            }
+            CopyEvent::FileChunk { .. } => {}
+        }
+    }
+    let is_continuous = match find_archived_epoch_id(writer, lsn, kept_lsn).await? {
+        Some(id) => epoch_id == Some(id),
         None => is_same_database,
     };
     ensure!(is_continuous, HistoryConflict(lsn));
@@ -67,8 +81,8 @@ pub async fn find_epoch_id_after(
     Ok(None)
 }
 
-/// Returns the last epoch at or below `lsn` of which the repository still knows.
-async fn find_archived_epoch_id(writer: &Writer, lsn: Lsn) -> Result<Option<u64>> {
+/// Returns the last epoch at or below `kept_lsn` that the repository knows in the history of `lsn`.
+async fn find_archived_epoch_id(writer: &Writer, lsn: Lsn, kept_lsn: Lsn) -> Result<Option<u64>> {
     let inventory = writer.load_planner().await?.inventory;
     let (repository, path) = (&writer.repository, inventory.trace_path(lsn));
     let (mut checkpoint_lsn, mut checkpoint_epoch_id) = (0, None);
@@ -77,10 +91,23 @@ async fn find_archived_epoch_id(writer: &Writer, lsn: Lsn) -> Result<Option<u64>
         if let Some(pin) = ignore_corruption(repository.read_checkpoint(&object).await)? {
             let epochs = pin.list_epochs(Path::new(STORE_DIRECTORY_NAME))?;
             checkpoint_lsn = object.position_lsn;
-            checkpoint_epoch_id = epochs.last().map(|epoch| epoch.id);
+            checkpoint_epoch_id = epochs
+                .iter()
+                .rfind(|epoch| epoch.first_lsn <= kept_lsn)
+                .map(|epoch| epoch.id);
             break;
         }
     }
+    let spans = path
+        .spans
+        .into_iter()
+        .filter(|(object, _)| object.first_lsn <= kept_lsn);
+    let path = LogPath {
+        spans: spans
+            .map(|(object, last_lsn)| (object, last_lsn.min(kept_lsn)))
+            .collect(),
+        end_lsn: kept_lsn,
+    };
     let logged = ignore_corruption(find_epoch_id_after(repository, &path, checkpoint_lsn).await)?;
     Ok(logged.flatten().or(checkpoint_epoch_id))
 }

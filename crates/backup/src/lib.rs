@@ -77,5 +77,8 @@ fn convert_to_unix_us(time: SystemTime) -> u64 {
 }
 
 fn format_unix_us(unix_time_us: u64) -> humantime::Rfc3339Timestamp {
+    /// RFC 3339 ends with the year 9999.
+    const MAX_TIME_US: u64 = 253_402_300_799_999_999;
+    let unix_time_us = unix_time_us.min(MAX_TIME_US);
     humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(unix_time_us))
 }

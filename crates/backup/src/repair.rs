@@ -9,7 +9,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, get_epoch_term};
 use waybill_replication::protocol::{CloseReason, CopyRequest};
 use waybill_replication::{CopyError, CopyEvent, CopyStream, Role, StoppedNode};
@@ -26,7 +26,8 @@ use crate::{Sources, ignore_corruption};
 pub struct RepairOptions {
     /// Discard a follower's data instead of repairing it.
     pub reseeds: bool,
-    /// Repair a primary whose witness is lost, although nothing proves where its log ended.
+    /// Repair a primary whose witness is lost, although nothing proves where its log ended, and
+    /// give up damaged log before the checkpoint that no node has.
     pub accepts_data_loss: bool,
 }
 
@@ -39,6 +40,8 @@ pub enum RepairReport {
     Repaired {
         /// The end of the new log.
         last_lsn: Lsn,
+        /// The new start of the log, if earlier frames were given up.
+        first_lsn: Option<Lsn>,
         /// The number of frames that came from other nodes.
         fetched_frame_count: usize,
         /// Whether the checkpoint came from another node.
@@ -56,6 +59,7 @@ impl fmt::Display for RepairReport {
             Self::Intact => return write!(formatter, "found no damage; nothing was changed"),
             Self::Repaired {
                 last_lsn,
+                first_lsn,
                 fetched_frame_count,
                 has_new_checkpoint,
                 damaged_directory,
@@ -69,6 +73,9 @@ impl fmt::Display for RepairReport {
                     formatter,
                     "repaired through LSN {last_lsn}: fetched {checkpoint}{fetched_frame_count} frames"
                 )?;
+                if let Some(lsn) = first_lsn {
+                    write!(formatter, ", and gave up the log before LSN {lsn}")?;
+                }
                 damaged_directory
             }
             Self::Discarded(damaged_directory) => {
@@ -109,6 +116,14 @@ pub async fn repair_node(
     if let Some(pin) = &own_checkpoint
         && ignore_corruption(verify_log(file_system, &log_directory, pin))?.is_some()
     {
+        LogScanner::open_after(
+            file_system,
+            &log_directory,
+            node.get_database_id(),
+            pin.replay_after,
+        )
+        .and_then(|mut scanner| scanner.verify_through(pin.position))
+        .context("the log and the checkpoint are intact, but one of them is not this node's")?;
         return Ok(RepairReport::Intact);
     }
     let has_witness = salvager.get_witnessed_position().is_some();
@@ -123,6 +138,8 @@ pub async fn repair_node(
         node: &node,
         salvager,
         fetched_frame_count: 0,
+        accepts_data_loss: options.accepts_data_loss,
+        first_lsn: None,
     };
     let has_new_checkpoint = own_checkpoint.is_none();
     let last_lsn = match repair.build_replacements(own_checkpoint).await {
@@ -140,6 +157,7 @@ pub async fn repair_node(
     };
     Ok(RepairReport::Repaired {
         last_lsn,
+        first_lsn: repair.first_lsn,
         fetched_frame_count: repair.fetched_frame_count,
         has_new_checkpoint,
         damaged_directory: node.switch_to_replacements(!has_witness)?,
@@ -180,6 +198,10 @@ fn verify_log(
 #[error("its log has no such frame")]
 struct EndOfLog;
 
+#[derive(Debug, thiserror::Error)]
+#[error("no node has the frame after LSN {0}")]
+struct MissingFrame(Lsn);
+
 /// The error of each source, with its address.
 #[derive(Debug, thiserror::Error)]
 struct SourceErrors(Vec<(String, anyhow::Error)>);
@@ -205,6 +227,8 @@ struct Repair<'a> {
     sources: &'a Sources,
     node: &'a StoppedNode,
     salvager: LogSalvager,
+    accepts_data_loss: bool,
+    first_lsn: Option<Lsn>,
     fetched_frame_count: usize,
 }
 
@@ -222,26 +246,63 @@ impl Repair<'_> {
                 .context("cannot replace the checkpoint")?,
         };
         // The log before the checkpoint only serves followers and the feed, so it may be given up.
-        let retained_start = self.salvager.get_start_position();
-        if let Some(start) = retained_start.filter(|start| start.lsn < pin.replay_after.lsn) {
-            match self.build_log(start, &pin).await {
-                Ok(last) => return Ok(last),
-                Err(error) => {
-                    tracing::warn!("{error:#}; trying without the log before the checkpoint")
-                }
+        let origin = LogPosition::origin(self.node.get_database_id());
+        let mut min_start_lsn = 0;
+        for (start_lsn, start) in self.salvager.list_start_positions()? {
+            if !(min_start_lsn..pin.replay_after.lsn).contains(&start_lsn) {
+                continue;
             }
-            self.file_system
-                .remove_directory(&self.node.get_replacement_log_directory())?;
+            self.first_lsn = (min_start_lsn > 0).then_some(start_lsn + 1);
+            let result =
+                match start.or((start_lsn == 0).then_some(origin)) {
+                    Some(start) => self.build_log(start, &pin).await,
+                    None => Err(anyhow!("the start of its segment is damaged")
+                        .context(MissingFrame(start_lsn))),
+                };
+            match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(&MissingFrame(lsn)) if lsn < pin.replay_after.lsn => min_start_lsn = lsn + 1,
+                _ => return result,
+            }
+            if !self.accepts_data_loss {
+                return result.context("--accept-data-loss gives up the damaged log before the checkpoint, and keeps all rows");
+            }
         }
+        self.first_lsn = (min_start_lsn > 0).then_some(pin.replay_after.lsn + 1);
         self.build_log(pin.replay_after, &pin).await
     }
 
-    /// Copies the node's own frames wherever they are intact, and fetches the others.
     async fn build_log(&mut self, start: LogPosition, pin: &CheckpointPin) -> Result<LogPosition> {
+        let error = match self.copy_frames(start, pin, None).await {
+            Ok(last) => return Ok(last),
+            Err(error) => error,
+        };
+        let (Some(&MissingFrame(lsn)), Some(_)) =
+            (error.downcast_ref(), self.salvager.get_witnessed_position())
+        else {
+            return Err(error);
+        };
+        // Frames that a rejoin has discarded stay in their segment, and look valid if the next is lost.
+        self.copy_frames(start, pin, Some(lsn.saturating_sub(1)))
+            .await
+            .or(Err(error))
+    }
+
+    /// Copies the node's own frames wherever they are intact, and fetches the others. In the segment
+    /// that continues after `distrusted_lsn`, it fetches all frames through that LSN and the next.
+    async fn copy_frames(
+        &mut self,
+        start: LogPosition,
+        pin: &CheckpointPin,
+        distrusted_lsn: Option<Lsn>,
+    ) -> Result<LogPosition> {
+        let directory = self.node.get_replacement_log_directory();
+        if self.file_system.exists(&directory)? {
+            self.file_system.remove_directory(&directory)?;
+        }
         let witnessed = self.salvager.get_witnessed_position();
         let mut log = LogCopy::create(
             self.file_system,
-            &self.node.get_replacement_log_directory(),
+            &directory,
             self.node.get_database_id(),
             start,
             [pin.replay_after, pin.position]
@@ -254,14 +315,17 @@ impl Repair<'_> {
         loop {
             let lsn = log.get_position().lsn;
             let batch = self.salvager.read_after(log.get_position())?;
-            if !batch.is_empty() {
+            let boundary_lsn = self.salvager.find_segment_boundary(lsn);
+            let is_distrusted = distrusted_lsn.is_some_and(|other| {
+                lsn <= other && self.salvager.find_segment_boundary(other) == boundary_lsn
+            });
+            if !batch.is_empty() && !is_distrusted {
                 log.append_batch(batch)?;
                 continue;
             }
             if witnessed.is_some_and(|witnessed| witnessed.lsn <= lsn) {
                 return Ok(log.finish()?);
             }
-            let boundary_lsn = self.salvager.find_segment_boundary(lsn);
             let end_lsn = (boundary_lsn
                 .into_iter()
                 .chain(witnessed.map(|position| position.lsn)))
@@ -273,7 +337,7 @@ impl Repair<'_> {
                 continue;
             };
             if end_lsn.is_some() {
-                return Err(errors).context(format!("no node has the frame after LSN {lsn}"));
+                return Err(errors).context(MissingFrame(lsn));
             }
             (errors.0).retain(|(address, error)| {
                 !is_end_of_log(error) && self.node.may_have_follower_at(address)

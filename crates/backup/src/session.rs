@@ -1,4 +1,4 @@
-//! Archives what one connection to one node delivers.
+//! Archives what one node delivers until an error or its next checkpoint.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ use crate::continuity::check_continuity;
 use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::log_upload::LogUpload;
 use crate::probe::start_probes;
-use crate::reporting::{REPORT_INTERVAL, report_backup};
+use crate::reporting::{REPORT_INTERVAL, report_backup, request_checkpoint};
 use crate::{BackupOptions, BackupReport, Sources};
 
 /// The time that a node has to answer before a continuous backup also asks the others.
@@ -134,13 +134,14 @@ impl Backup<'_> {
             || self.has_failed(address, FailureKind::Stale)
             || self.is_gap_pending();
         if let Some(lost) = self.archive.lost_position {
-            let (stream, offered) = self.open_stream(address, Some(lost), false).await?;
-            self.check_history(lost, &stream, offered.as_ref()).await?;
+            let (mut stream, offered) = self.open_stream(address, Some(lost), false).await?;
+            self.check_history(lost, &mut stream, offered.as_ref())
+                .await?;
         }
         let end = self.archive.end;
         let includes_checkpoint = self.is_checkpoint_due()?;
         let after = end.map(|end| end.position);
-        let (stream, mut offered) = self
+        let (mut stream, mut offered) = self
             .open_stream(address, after, includes_checkpoint)
             .await?;
         let start = stream.get_position();
@@ -149,7 +150,8 @@ impl Backup<'_> {
                 self.has_tried_other_nodes(address, FailureKind::LacksLog),
                 UnsuitableNode::LacksLog(after.lsn)
             );
-            self.check_history(after, &stream, offered.as_ref()).await?;
+            self.check_history(after, &mut stream, offered.as_ref())
+                .await?;
             self.archive.begin_gap().await?;
             tracing::warn!(
                 "no node's log continues after LSN {}; the backup has a gap up to a new checkpoint",
@@ -168,16 +170,22 @@ impl Backup<'_> {
             stream.release_checkpoint();
             self.last_checkpoint_time = Some(Instant::now());
         }
-        let (writer, spool_parent) = (&self.archive.writer, &self.options.spool_directory);
+        let (writer, spool_parent) = (self.archive.writer.clone(), &self.options.spool_directory);
         let checkpoint = match offered {
             Some(offered) => {
-                Some(CheckpointUpload::start(writer, &stream, offered, spool_parent).await?)
+                let (log_stream, _) = self.open_stream(address, Some(start), false).await?;
+                ensure!(
+                    log_stream.get_position() == start,
+                    UnsuitableNode::LacksLog(start.lsn)
+                );
+                let file_stream = std::mem::replace(&mut stream, log_stream);
+                Some(CheckpointUpload::start(&writer, file_stream, offered, spool_parent).await?)
             }
             None => None,
         };
         Ok(Session {
             stream,
-            log: LogUpload::new(writer.clone(), start),
+            log: LogUpload::new(writer, start),
             checkpoint,
             start_lsn,
             is_last_choice,
@@ -205,7 +213,7 @@ impl Backup<'_> {
     async fn check_history(
         &self,
         position: LogPosition,
-        stream: &CopyStream,
+        stream: &mut CopyStream,
         offered: Option<&OfferedCheckpoint>,
     ) -> Result<()> {
         let Some(offered) = offered.filter(|_| stream.get_position() != position) else {
@@ -216,6 +224,7 @@ impl Backup<'_> {
             &self.archive.writer,
             position.lsn,
             offered,
+            stream,
             is_same_database,
         )
         .await
@@ -225,6 +234,7 @@ impl Backup<'_> {
         let (mut quorum_lsn, mut first_quorum_lsn) = (0, None);
         let mut next_report_time = Instant::now();
         let mut freshness = Freshness::default();
+        let mut checkpoint_request = JoinSet::new();
         let is_continuous = self.options.is_continuous;
         loop {
             match session.stream.receive_event().await? {
@@ -243,14 +253,7 @@ impl Backup<'_> {
                     }
                 }
                 CopyEvent::Frames(batch) => session.log.push_frames(batch),
-                CopyEvent::FileChunk {
-                    file_index,
-                    offset,
-                    bytes,
-                } => match &mut session.checkpoint {
-                    Some(checkpoint) => checkpoint.write_chunk(file_index, offset, &bytes).await?,
-                    None => bail!("a chunk arrived that was not requested"),
-                },
+                CopyEvent::FileChunk { .. } => bail!("a chunk arrived that was not requested"),
             }
             (session.log.advance(quorum_lsn, self.options.log_interval)).await?;
             self.advance_end(session).await?;
@@ -283,8 +286,12 @@ impl Backup<'_> {
                 let (connector, lsn) = (self.sources.connector.clone(), session.log.archived.lsn);
                 tokio::spawn(report_backup(connector, address.to_owned(), lsn));
             }
-            if is_current && (!is_continuous || is_checkpoint_due) {
+            if is_current && (!is_continuous || checkpoint_request.try_join_next().is_some()) {
                 return Ok(());
+            }
+            if is_current && is_checkpoint_due && checkpoint_request.is_empty() {
+                let connector = self.sources.connector.clone();
+                checkpoint_request.spawn(request_checkpoint(connector, address.to_owned()));
             }
             if freshness.is_stale() && (is_continuous || required_lsn.is_none()) {
                 ensure!(
@@ -297,7 +304,6 @@ impl Backup<'_> {
 
     async fn finish_checkpoint(&mut self, session: &mut Session) -> Result<()> {
         let checkpoint = session.checkpoint.take().expect("it is complete");
-        session.stream.release_checkpoint();
         session.log.flush().await?;
         let (offer, new_bytes) = (checkpoint.offer, checkpoint.new_bytes);
         let lsn = checkpoint.write_manifest().await?;

@@ -24,7 +24,6 @@ pub struct LogSalvager {
     file_system: SharedFileSystem,
     /// The LSN before each segment according to its name, and its path.
     segments: Vec<(Lsn, PathBuf)>,
-    start: Option<LogPosition>,
     witness: Option<Witness>,
     /// The index of a segment, and its contents.
     loaded: Option<(usize, Vec<u8>)>,
@@ -39,12 +38,6 @@ impl LogSalvager {
             true => list_segments(&**file_system, directory)?,
             false => Vec::new(),
         };
-        let mut start = None;
-        if let Some(path) = paths.first() {
-            let file = (file_system.open(path, OpenMode::ReadDirect)).context("open", path)?;
-            let header = ignore_corruption(SegmentHeader::read(&*file, path))?;
-            start = header.map(|header| header.previous);
-        }
         let segments = paths.into_iter().filter_map(|path| {
             let first_lsn: Lsn = path.file_stem()?.to_str()?.parse().ok()?;
             Some((first_lsn.checked_sub(1)?, path))
@@ -53,7 +46,6 @@ impl LogSalvager {
         Ok(Self {
             file_system: file_system.clone(),
             segments: segments.collect(),
-            start,
             witness: witness
                 .and_then(|(witness, damage)| (!damage.has_lost_slot).then_some(witness)),
             loaded: None,
@@ -61,9 +53,23 @@ impl LogSalvager {
         })
     }
 
-    /// Returns the position before the first segment, unless its header is damaged.
-    pub fn get_start_position(&self) -> Option<LogPosition> {
-        self.start
+    /// Returns the LSN before each segment, and the position there unless damage has destroyed it.
+    pub fn list_start_positions(&mut self) -> Result<Vec<(Lsn, Option<LogPosition>)>> {
+        let mut positions = Vec::new();
+        for (lsn, path) in self.segments.clone() {
+            let file = (self.file_system.open(&path, OpenMode::Read)).context("open", &path)?;
+            let position = match ignore_corruption(SegmentHeader::read(&*file, &path))? {
+                Some(header) => Some(header.previous),
+                None => {
+                    // A frame that continues this checksum shows that it is intact.
+                    let checksum = SegmentHeader::peek_checksum(&*file).unwrap_or_default();
+                    let position = LogPosition { lsn, checksum };
+                    (!self.read_after(position)?.is_empty()).then_some(position)
+                }
+            };
+            positions.push((lsn, position));
+        }
+        Ok(positions)
     }
 
     /// Returns the position through which the log was durable, unless the witness is lost.

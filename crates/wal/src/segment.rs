@@ -82,6 +82,15 @@ impl SegmentHeader {
         FORMAT.seal(&contents)
     }
 
+    /// Returns the running checksum in the header of `file`, without verifying the header.
+    pub fn peek_checksum(file: &dyn File) -> std::io::Result<u64> {
+        // The magic, the version, the database id and the LSN precede it.
+        const OFFSET: u64 = 8 + 4 + 16 + 8;
+        let mut bytes = [0; 8];
+        file.read_exact_at(&mut bytes, OFFSET)?;
+        Ok(u64::from_le_bytes(bytes))
+    }
+
     /// Reads and verifies the header of the segment `file`, which is open at `path`.
     pub fn read(file: &dyn File, path: &Path) -> Result<Self> {
         let length = file.get_length().context("access", path)?;

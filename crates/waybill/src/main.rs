@@ -6,6 +6,7 @@ mod discovery;
 mod exit_status;
 mod freshness;
 mod logging;
+mod ownership;
 mod request;
 mod runtime;
 mod settings;

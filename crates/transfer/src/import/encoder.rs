@@ -222,7 +222,10 @@ impl<'a> RowEncoder<'a> {
             value_bytes <= MAX_MERGED_VALUE_BYTES || self.options.if_exists != IfExists::Merge,
             "the value has {value_bytes} bytes, the limit for merging is {MAX_MERGED_VALUE_BYTES}"
         );
-        row.size_bytes += value_bytes;
+        // Merges can add any number of short values to a row, and its export must import back.
+        if value_bytes > MAX_MERGED_VALUE_BYTES {
+            row.size_bytes += value_bytes;
+        }
         ensure!(
             row.size_bytes <= MAX_ROW_BYTES,
             "the row exceeds the limit of {MAX_ROW_BYTES} bytes"

@@ -133,7 +133,7 @@ fn assert_refused(columns: &[(&str, ColumnType)], file: &[u8], expected_start: &
 #[test]
 fn bad_row_names_its_line_and_column() {
     let long_key = format!("{},1,x", "k".repeat(4097));
-    let long_row = format!("b,1,{}", "x".repeat(4 << 20));
+    let long_row = format!("b,1,{}", "x".repeat((4 << 20) + 1));
     let unclosed_quote = format!("b,1,\"{}", "x".repeat(33 << 20));
     let cases: [(&[u8], _); _] = [
         (b"b,1.000,x", ", column 2 (scan_count): expected an integer"),
@@ -531,4 +531,10 @@ fn skipping_import_accepts_only_equal_duplicates() {
 #[test]
 fn refuses_an_empty_run_id() {
     assert!(Arguments::try_parse_from(["import", "t", "-", "--run-id", ""]).is_err());
+}
+
+#[test]
+fn mergeable_values_do_not_count_toward_the_row_limit() {
+    let file = format!("key,scan_count,city\na,1,{}\n", "x".repeat(4 << 20));
+    encode(&COLUMNS, file.as_bytes(), "").unwrap();
 }

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use waybill_backup::{BackupOptions, Repository, run_backup};
 
 use crate::discovery::AddressOptions;
+use crate::ownership::reject_other_owner;
 use crate::runtime::StopSignals;
 
 #[derive(Args)]
@@ -43,6 +44,7 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<ExitCode> {
     // The object store creates its files with the default mode.
     umask(Mode::RWXG | Mode::RWXO);
+    reject_other_owner(options.repository.as_ref(), "database")?;
     let sources = options.nodes.discover_sources().await?;
     let repository = Repository::create(&options.repository).await?;
     let settings = BackupOptions {

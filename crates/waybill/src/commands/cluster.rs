@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 
-use crate::exit_status::CORRUPTION;
+use crate::exit_status::{CORRUPTION, report_error};
 use crate::runtime::StopSignals;
 use crate::supervisor::{Cluster, ClusterSettings, SupervisedNode};
 use crate::table::print_table;
@@ -66,12 +66,16 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         () = signals.wait_for_signal() => Ok(()),
     };
     let has_corruption = cluster.stop().await;
-    result?;
-    Ok(ExitCode::from(if has_corruption { CORRUPTION } else { 0 }))
+    let status = result.map_or_else(|error| report_error(&error), |()| ExitCode::SUCCESS);
+    Ok(if has_corruption {
+        CORRUPTION.into()
+    } else {
+        status
+    })
 }
 
 /// Announces the nodes, and returns only if none is left to supervise.
-async fn watch_cluster(cluster: &Cluster) -> io::Result<()> {
+async fn watch_cluster(cluster: &Cluster) -> Result<()> {
     let format_row = |node: &SupervisedNode| {
         let pid = node.get_pid().map_or("-".to_owned(), |pid| pid.to_string());
         let log_path = node.log_path.display().to_string();
@@ -79,7 +83,7 @@ async fn watch_cluster(cluster: &Cluster) -> io::Result<()> {
     };
     let rows: Vec<_> = cluster.get_nodes().iter().map(format_row).collect();
     print_table(["NODE", "ADDRESS", "PID", "LOG"], &rows)?;
-    cluster.wait_until_serving().await;
+    cluster.wait_until_serving().await?;
     if !cluster.get_primary().has_halted() {
         writeln!(io::stdout(), "cluster is ready; Ctrl-C stops it")?;
     }

@@ -268,7 +268,7 @@ impl Demo<'_> {
 
     async fn wait_for_cluster(&self) -> Result<()> {
         let result = timeout(STEP_TIMEOUT, self.cluster.wait_until_serving()).await;
-        result.with_context(|| format!("the nodes are not serving after {STEP_TIMEOUT:?}"))
+        result.with_context(|| format!("the nodes are not serving after {STEP_TIMEOUT:?}"))?
     }
 
     /// Runs `read` on each node, once that node has applied `min_lsn`.

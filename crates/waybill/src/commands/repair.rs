@@ -11,6 +11,7 @@ use waybill_backup::{RepairOptions, repair_node};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
 use crate::discovery::AddressOptions;
+use crate::ownership::reject_other_owner;
 
 #[derive(Args)]
 pub struct Options {
@@ -20,7 +21,8 @@ pub struct Options {
     /// Set a follower's data aside, so that it seeds itself at its next start.
     #[arg(long)]
     reseed: bool,
-    /// Repair a primary whose witness is lost, although nothing proves where its log ended.
+    /// Repair a primary whose witness is lost, although nothing proves where its log ended, and
+    /// give up damaged log before the checkpoint that no node has.
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]
@@ -28,6 +30,7 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<ExitCode> {
+    reject_other_owner(&options.data_directory, "node")?;
     let sources = options.nodes.discover_sources().await?;
     let settings = RepairOptions {
         reseeds: options.reseed,

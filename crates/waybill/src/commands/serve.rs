@@ -6,6 +6,7 @@ use anyhow::Result;
 pub use waybill_server::ServeOptions as Options;
 
 use crate::logging;
+use crate::ownership::reject_other_owner;
 
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
@@ -17,6 +18,7 @@ const PURGE_DELAY_MS: std::ffi::c_long = 3_600_000;
 pub fn run(options: Options) -> Result<ExitCode> {
     // SAFETY: options are not synchronized, and no other thread has been started yet.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+    reject_other_owner(&options.data_dir, "node")?;
     logging::start_writer_thread()?;
     waybill_server::run_server(options, release_free_heap)?;
     logging::wait_for_queued_lines();

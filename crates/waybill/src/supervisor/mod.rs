@@ -12,13 +12,13 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use waybill_bench::Topology;
 use waybill_client::Connector;
-use waybill_replication::read_database_id;
+use waybill_replication::{Role, StoppedNode, read_database_id};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 
 pub use self::node::SupervisedNode;
@@ -28,6 +28,8 @@ use crate::commands::init::create_database;
 use crate::request::fetch_info;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Nodes that do not serve, and make no progress for this long, wait for a node or the operator.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PRIMARY_NAME: &str = "primary";
 const FOLLOWER_NAME_PREFIX: &str = "follower-";
 
@@ -50,6 +52,8 @@ pub struct Cluster {
     nodes: Vec<SupervisedNode>,
     /// Whether a follower reported corruption before it listened, and so is not in `nodes`.
     has_halted_follower: bool,
+    /// Whether the directory holds more followers than were started.
+    has_omitted_follower: bool,
     connector: Connector,
 }
 
@@ -85,7 +89,9 @@ impl Cluster {
                 inherits_settings: settings.inherits_settings,
             }
         };
-        let primary_command = build_command(PRIMARY_NAME.to_owned(), 0);
+        let get_follower_directory =
+            |index: u16| (settings.directory).join(format!("{FOLLOWER_NAME_PREFIX}{index}"));
+        let mut primary_command = build_command(PRIMARY_NAME.to_owned(), 0);
         let connector = match settings.inherits_settings {
             true => primary_command.parse_options()?.security.load_connector()?,
             false => Connector::default(),
@@ -94,9 +100,22 @@ impl Cluster {
         if !primary_command.data_directory.exists() && !has_followers(&settings.directory)? {
             create_database(&primary_command.data_directory)?;
         }
+        let is_promoted = |&index: &u16| {
+            StoppedNode::open(&file_system, &get_follower_directory(index))
+                .is_ok_and(|node| node.get_role() == Role::Primary)
+        };
+        // The first node starts before its successor, whose port must therefore be known.
+        if !primary_command.data_directory.exists()
+            && base_port != 0
+            && let Some(index) = (1..=follower_count).find(is_promoted)
+        {
+            (primary_command.arguments)
+                .push(format!("--follow=127.0.0.1:{}", base_port + index).into());
+        }
         let mut cluster = Self {
             nodes: vec![SupervisedNode::start(primary_command).await?],
             has_halted_follower: false,
+            has_omitted_follower: get_follower_directory(follower_count.saturating_add(1)).exists(),
             connector,
         };
         for index in 1..=follower_count {
@@ -135,21 +154,55 @@ impl Cluster {
         }
     }
 
-    /// Waits until each node has either served or halted on corruption.
-    pub async fn wait_until_serving(&self) {
-        for node in &self.nodes {
-            let mut has_warned = false;
-            while !node.has_halted() {
-                match fetch_info(&node.address, &self.connector).await {
-                    Ok(info) if info.is_serving() => break,
-                    Err(error) if !std::mem::replace(&mut has_warned, true) => {
-                        tracing::warn!(node = node.name, %error, "waiting for the node");
+    /// Waits until each node has either served or halted on corruption. Fails if the others are
+    /// stalled while a node is not running, because they may wait for it forever.
+    pub async fn wait_until_serving(&self) -> Result<()> {
+        let mut nodes: Vec<_> = self.nodes.iter().collect();
+        let (mut last_lsns, mut progress_time) = (Vec::new(), Instant::now());
+        loop {
+            let (mut lsns, mut reasons) = (Vec::new(), Vec::new());
+            for node in std::mem::take(&mut nodes) {
+                let reason = match fetch_info(&node.address, &self.connector).await {
+                    _ if node.has_halted() => continue,
+                    Ok(info) if info.is_serving() => continue,
+                    Ok(info) => {
+                        let [state, progress, lsn] = ["state", "progress", "durable_lsn"]
+                            .map(|name| info.get(name).unwrap_or_default());
+                        if ["recovering", "reseeding"].contains(&state) {
+                            progress_time = Instant::now();
+                        }
+                        lsns.push(lsn.to_owned());
+                        format!("{state}, {progress}")
                     }
-                    _ => {}
-                }
-                tokio::time::sleep(POLL_INTERVAL).await;
+                    Err(error) => error.to_string(),
+                };
+                reasons.push(format!("{}: {reason}", node.name));
+                nodes.push(node);
             }
+            if nodes.is_empty() {
+                return Ok(());
+            } else if lsns != last_lsns {
+                (last_lsns, progress_time) = (lsns, Instant::now());
+            } else if progress_time.elapsed() >= STALL_TIMEOUT {
+                self.report_stall(&reasons.join("; "))?;
+                progress_time = Instant::now();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn report_stall(&self, reasons: &str) -> Result<()> {
+        ensure!(
+            !self.has_halted_follower && !self.nodes.iter().any(SupervisedNode::has_halted),
+            "the cluster cannot start without the node that halted on corruption; run `waybill \
+             repair` on its directory, for a follower with --reseed ({reasons})"
+        );
+        ensure!(
+            !self.has_omitted_follower,
+            "the cluster cannot start without all followers in its directory; raise --followers ({reasons})"
+        );
+        tracing::warn!("waiting for {reasons}");
+        Ok(())
     }
 
     /// Waits until every node has halted on corruption.

@@ -10,7 +10,7 @@ use std::fs;
 use std::time::SystemTime;
 
 use crate::harness::{
-    Load, Node, Repository, assert_contains, build_command, check_repeatedly, flip_bit,
+    Disk, Load, Node, Repository, assert_contains, build_command, check_repeatedly, flip_bit,
     run_command, wait_until,
 };
 
@@ -144,6 +144,11 @@ fn restore_to_time_stops_before_first_later_commit() {
     }
     repository.assert_refuses(&before_backup, 1, "the log of that time is not archived");
     repository.assert_refuses(&format_now(), 1, "no archived commit is later");
+    repository.assert_refuses(
+        "--time 9999-12-31T23:59:59-05:00",
+        1,
+        "no archived commit is later",
+    );
 }
 
 #[test]
@@ -404,4 +409,46 @@ fn lsn_between_commit_and_position_of_oldest_checkpoint_restores() {
     repository.back_up(&primary, "");
     assert_eq!(repository.list_ranges()[0].0, lsn);
     repository.assert_restores(&(lsn + 1, digest));
+}
+
+#[test]
+fn continuous_backup_requests_checkpoints_of_quiet_node() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let archiver = repository.start_backup(&format!(
+        "--continuous --checkpoint-interval 100ms --keep-checkpoints 1 --address {}",
+        primary.address
+    ));
+    let lsn = primary.connect().put_rows("a/", 1);
+    wait_until("a restore needs no log", || {
+        repository.list_ranges() == [(lsn, lsn)]
+    });
+    archiver.stop();
+}
+
+#[test]
+fn log_is_archived_while_table_uploads_are_blocked() {
+    let Some(spool) = Disk::mount_faulty() else {
+        return;
+    };
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    repository.back_up(&primary, "");
+    let mut connection = primary.connect();
+    for index in 0..8 {
+        connection.execute_for_number(&format!("TABLE.CREATE t{index} n INT"));
+        connection.execute_for_number(&format!("COMMIT - PUT t{index} k 0"));
+    }
+    connection.execute_for_number("DB.CHECKPOINT");
+    let directory = spool.get_data_directory();
+    fs::create_dir_all(&directory).unwrap();
+    let mut command = repository.build_command(&format!(
+        "backup --continuous --log-level error --address {} --spool-dir {}",
+        primary.address,
+        directory.display()
+    ));
+    // The hold is dropped first, because a process cannot exit inside a held sync.
+    let _guards = (
+        spool.get_file_system().hold_syncs(".sst"),
+        waybill_testkit::Process::spawn(&mut command).unwrap(),
+    );
+    repository.wait_for_lsn(connection.put_rows("a/", 1));
 }

@@ -1,11 +1,14 @@
 //! `init`, `serve`, `cluster`, `status` and `verify`.
 
+use std::process::Stdio;
+
 use rustix::process::Signal;
 use tempfile::tempdir;
+use waybill_testkit::Process;
 
 use crate::harness::{
-    Load, Node, TestCluster, build_command, dump_frames, is_running, run_command, run_in_directory,
-    send_signal, wait_until,
+    Load, Node, TestCluster, assert_contains, build_command, dump_frames, is_running, report_skip,
+    run_command, run_in_directory, send_signal, wait_until,
 };
 
 #[test]
@@ -168,4 +171,106 @@ fn verify_passes_under_load_with_a_relay() {
         let output = run_command(&mut build_command(&arguments)).expect_status(0);
         assert!(output.stdout.contains("3 nodes are identical"));
     }
+}
+
+/// Returns the exit status and standard error of a `cluster` that must end by itself.
+fn run_stalled_cluster(
+    directory: &std::path::Path,
+    follower_count: usize,
+) -> crate::harness::Output {
+    let mut command = build_command(&format!(
+        "cluster --base-port 0 --followers {follower_count} --data-dir"
+    ));
+    command
+        .arg(directory)
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped());
+    let mut cluster = command.spawn().unwrap();
+    wait_until("the cluster exits", || {
+        cluster.try_wait().unwrap().is_some()
+    });
+    cluster.wait_with_output().unwrap().into()
+}
+
+#[tokio::test]
+async fn cluster_fails_if_its_primary_waits_for_a_follower_that_is_not_running() {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    cluster.create_table("t").await;
+    cluster.run_client_command("verify").expect_status(0);
+    drop(cluster);
+    assert_contains(
+        &run_stalled_cluster(directory.path(), 0)
+            .expect_status(1)
+            .stderr,
+        "raise --followers",
+    );
+    let follower_directory = directory.path().join("follower-1");
+    dump_frames(&follower_directory)[0].flip_bit();
+    assert_contains(
+        &run_stalled_cluster(directory.path(), 1)
+            .expect_status(3)
+            .stderr,
+        "--reseed",
+    );
+}
+
+#[test]
+fn root_is_refused_among_the_files_of_another_user() {
+    let directory = tempdir().unwrap();
+    for name in ["node", "database"] {
+        let path = directory.path().join(name);
+        std::fs::write(&path, "").unwrap();
+        if let Err(error) = std::os::unix::fs::chown(path, Some(54_321), None) {
+            return report_skip(format_args!("it needs root: {error}"));
+        }
+    }
+    for arguments in [
+        "repair --address 127.0.0.1:0 --data-dir",
+        "serve --listen 127.0.0.1:0 --data-dir",
+        "backup --address 127.0.0.1:0 --repository",
+    ] {
+        let output = run_command(build_command(arguments).arg(directory.path()));
+        assert_contains(&output.expect_status(1).stderr, "belong to user 54321");
+    }
+}
+
+#[test]
+fn cluster_seeds_its_first_node_after_a_promotion() {
+    let directory = tempdir().unwrap();
+    // Below the ephemeral ports, which other tests take at any time.
+    let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut ports = std::iter::repeat_with(|| rand::random_range(20_000..30_000));
+    let base_port = ports.find(|&port| (port..port + 3).all(is_free)).unwrap();
+    let run_on_successor = |arguments: &str| {
+        run_command(&mut build_command(&format!(
+            "{arguments} --address 127.0.0.1:{}",
+            base_port + 1
+        )))
+    };
+    let start_cluster = || {
+        let mut command = build_command(&format!(
+            "cluster --followers 2 --base-port {base_port} --data-dir"
+        ));
+        let cluster = Process::spawn(command.arg(directory.path()).stdout(Stdio::null())).unwrap();
+        wait_until("both followers vote", || {
+            run_on_successor("member list")
+                .stdout
+                .matches("connected")
+                .count()
+                == 2
+        });
+        cluster
+    };
+    let mut cluster = start_cluster();
+    wait_until("the follower is promoted", || {
+        run_on_successor("promote").status == Some(0)
+    });
+    wait_until("all nodes serve", || {
+        run_on_successor("status").stdout.matches("serving").count() == 3
+    });
+    cluster.send_signal(Signal::TERM).unwrap();
+    cluster.wait_for_exit().unwrap();
+    std::fs::remove_dir_all(directory.path().join("primary")).unwrap();
+    start_cluster();
 }

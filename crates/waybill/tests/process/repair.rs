@@ -345,3 +345,57 @@ fn former_primary_with_uncommitted_frames_is_repaired() {
     former.start();
     former.assert_same_data(&successor);
 }
+
+#[test]
+fn log_before_checkpoint_is_given_up_only_with_consent() {
+    let (mut primary, mut follower) = create_pair();
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    primary.kill();
+    follower.kill();
+    let frames = primary.dump_frames();
+    flip_bit(&frames[0].path, 20);
+    run_repair(&primary, &follower, "").expect_status(0);
+    assert_eq!(primary.dump_frames().len(), frames.len());
+
+    primary.dump_frames()[0].flip_bit();
+    let output = run_repair(&primary, &follower, "").expect_status(1);
+    assert_contains(
+        &output.stderr,
+        "--accept-data-loss gives up the damaged log",
+    );
+    let output = run_repair(&primary, &follower, "--accept-data-loss").expect_status(0);
+    assert_contains(&output.stdout, "gave up the log before LSN");
+    follower.spawn();
+    primary.start();
+    follower.assert_same_data(&primary);
+}
+
+#[test]
+fn discarded_frames_before_lost_segment_are_not_salvaged() {
+    let (mut former, [successor, _follower]) = depose_with_uncommitted_frames();
+    former.start();
+    for _ in 0..50 {
+        successor.connect().put_rows("later/", 1);
+    }
+    former.assert_same_data(&successor);
+    former.kill();
+    fs::remove_file(former.disk.list_files("wal", ".wal").last().unwrap()).unwrap();
+    run_repair(&former, &successor, "").expect_status(0);
+    former.start();
+    former.assert_same_data(&successor);
+}
+
+#[test]
+fn store_of_another_database_is_not_reported_as_intact() {
+    let mut nodes = [(); 2].map(|()| Node::create_primary(""));
+    nodes.iter_mut().for_each(Node::kill);
+    let [own, other] = nodes
+        .each_ref()
+        .map(|node| node.disk.get_data_directory().join("store"));
+    fs::remove_dir_all(&own).unwrap();
+    fs::rename(other, own).unwrap();
+    assert_contains(
+        &run_repair(&nodes[0], &nodes[1], "").expect_status(3).stderr,
+        "not this node's",
+    );
+}

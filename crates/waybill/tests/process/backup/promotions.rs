@@ -56,7 +56,8 @@ fn interrupted_backup_of_new_history_keeps_earlier_end() {
     let digest = repository.restore("").connect().get_digest();
     let proxy = Proxy::start(&node.address);
     proxy.pause();
-    proxy.allow_bytes(1_500_000);
+    // The 4.1 MB of kept log are first read once, to compare the histories.
+    proxy.allow_bytes(5_700_000);
     let archiver = repository.start_backup(&format!(
         "--continuous --keep-checkpoints 1 --log-interval 0s --no-discovery --address {}",
         proxy.address
@@ -85,4 +86,35 @@ fn uncommitted_frames_of_former_primary_are_no_fork() {
     let output = repository.run_backup(&former, "").expect_status(1);
     assert!(!output.stderr.contains("forked"), "{}", output.stderr);
     assert_contains(&output.stderr, "retrying");
+}
+
+#[test]
+fn forked_history_is_refused_also_behind_jump() {
+    for has_checkpoint in [false, true] {
+        let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+        primary.kill();
+        let mut fork = Node::new(
+            primary.disk.copy_to_plain_disk(),
+            "--trust-copied-directory",
+        );
+        primary.start();
+        for _ in 0..50 {
+            primary.connect().put_rows("a/", 1);
+        }
+        repository.back_up(&primary, "");
+        fork.start();
+        let follower = Node::create_follower(&fork.address);
+        fork.kill();
+        follower
+            .connect()
+            .execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+        assert!(follower.connect().put_rows("b/", 1) > 1 << 40);
+        if has_checkpoint {
+            follower.connect().execute_for_number("DB.CHECKPOINT");
+        }
+        assert_contains(
+            &repository.run_backup(&follower, "").expect_status(1).stderr,
+            "forked history",
+        );
+    }
 }
