@@ -71,8 +71,8 @@ struct Injector<'a> {
     recorder: &'a Recorder,
     index: usize,
     random: SmallRng,
-    /// An earlier state of the node's disk, and whether it is a block-level copy.
-    old_image: Option<(Image, bool)>,
+    /// An earlier state of the node's disk.
+    old_image: Option<Image>,
 }
 
 /// Injects faults for `duration`, and adds them to `counts`. All of them have ended on return.
@@ -223,9 +223,6 @@ impl Injector<'_> {
                 return damage_stream(node.get_proxy(), kind == FlipStreamBit, random);
             }
             WipeFollower => {
-                // A block-level image of an earlier node id makes a restart of the primary wait for the operator.
-                self.old_image
-                    .take_if(|(_, is_block_level)| *is_block_level);
                 node.crash(false)?;
                 node.disk
                     .replace_image(node.disk.create_empty_image(random.random())?)?;
@@ -236,11 +233,9 @@ impl Injector<'_> {
                 let is_block_level = random.random() && node.disk.get_file_system().is_some();
                 let copy = node.disk.copy_image(is_block_level)?;
                 // The first time only saves the image that the next time restores.
-                let Some((image, keeps_node_id)) = self.old_image.replace((copy, is_block_level))
-                else {
+                let Some(image) = self.old_image.replace(copy) else {
                     return node.start().map(|()| false);
                 };
-                self.old_image.take_if(|_| is_block_level && !keeps_node_id);
                 node.disk.replace_image(image)?;
                 node.start()?;
             }

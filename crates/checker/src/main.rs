@@ -9,6 +9,7 @@ mod connection;
 mod faults;
 mod history;
 mod load;
+mod operator;
 mod resp;
 mod run;
 mod scenarios;

@@ -12,7 +12,7 @@ use waybill_engine::Database;
 use waybill_vfs::StorageError;
 use waybill_wal::{DatabaseId, LogPosition};
 
-use crate::failover::{Event, QuorumTracker};
+use crate::failover::{Event, QuorumTracker, format_loss_advice, get_log_rank};
 use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
 use crate::protocol::{
@@ -81,19 +81,19 @@ fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
 /// Returns for whom `follower` waits, unless an earlier follower has stored a set that names it.
 /// A synchronous primary needs no set while a member can vote, as its old disk must be elected.
 fn describe_announcement_wait(
-    database: &Database,
+    needs_votes: bool,
     record: &NodeRecord,
     follower: &Peer,
 ) -> Option<String> {
-    let needs_set = !database.is_synchronous() || record.is_standalone;
+    let needs_set = !needs_votes || record.is_standalone;
     (needs_set && record.followers.unannounced_ids.contains(&follower.node_id)).then(|| {
         let members = record.followers.list_announced();
         let addresses: Vec<&str> = members.map(|peer| &*peer.address).collect();
         format!(
             "the primary accepts a new follower once one of {} has recorded it, so that an old \
-             disk of the primary cannot overlook it; run `waybill member remove --lost` for those \
-             whose disks never run again",
-            addresses.join(", ")
+             disk of the primary cannot overlook it{}",
+            addresses.join(", "),
+            format_loss_advice(record.followers.list_announced())
         )
     })
 }
@@ -112,10 +112,14 @@ impl NodeState {
         {
             return reject(&reason);
         }
-        for peer in
-            (hello.descendants.iter()).filter(|peer| record.followers.contains(peer.node_id))
+        for peer in (hello.descendants.iter().chain([follower]))
+            .filter(|peer| record.followers.contains(peer.node_id))
         {
             self.record_announcement(peer);
+        }
+        if self.has_lost_promotion(&record, hello) {
+            self.record_announcement(follower);
+            self.post_event(Event::LostPromotion(hello.followers.clone()));
         }
         let is_clone = follower.node_id == record.node_id && hello.process.id != self.process.id;
         let (lineage, is_fetch) = (self.get_lineage(), hello.purpose == Purpose::Fetch);
@@ -214,7 +218,10 @@ impl NodeState {
             }
         };
         let wait = self.update_startup_check(|check| {
-            check.record_report(follower, hello.process, &hello.followers);
+            // The sender of a probe still receives frames on another connection.
+            if hello.purpose != Purpose::Probe {
+                check.record_report(follower, hello.process, &hello.followers);
+            }
             check.describe_wait()
         });
         if let Some(wait) = wait {
@@ -230,29 +237,13 @@ impl NodeState {
             }
         }
         if role == Role::Primary && hello.purpose != Purpose::Probe {
-            let set = &self.get_record().followers;
-            let is_former_member =
-                hello.followers.contains(follower.node_id) && !set.contains(follower.node_id);
-            // As a member, it would be taken for the replacement of the absent one with its address.
-            if is_former_member
-                && !source.database.is_synchronous()
-                && set
-                    .list_announced()
-                    .any(|peer| peer.address == follower.address)
-                && (self.list_descendants().iter()).all(|peer| peer.address != follower.address)
-            {
-                return postpone(
-                    "another follower had this address, and may hold the last commits; start it, or \
-                     run `waybill member remove --lost` if its disk never runs again",
-                );
-            }
             self.update_record(|record| {
                 if record.role == Role::Primary {
                     record.add_follower(follower);
                 }
             })?;
             if let Some(wait) =
-                describe_announcement_wait(&source.database, &self.get_record(), follower)
+                describe_announcement_wait(self.needs_votes(), &self.get_record(), follower)
             {
                 return postpone(&wait);
             }
@@ -261,6 +252,18 @@ impl NodeState {
             source,
             resume_after,
         })
+    }
+
+    /// Returns whether `hello` shows that this follower has led a term of which its log has no frame.
+    fn has_lost_promotion(&self, record: &NodeRecord, hello: &Hello) -> bool {
+        let (Some(history), Some(database)) = (&hello.history, self.get_database()) else {
+            return false;
+        };
+        let term = hello.followers.term;
+        record.role == Role::Follower
+            && hello.followers.primary_id == Some(record.node_id)
+            && history.epoch.is_some_and(|epoch| epoch.term == term)
+            && term > get_log_rank(&database).term
     }
 
     /// Accepts a backup or a repair in any state in which the node has a log. A repair verifies what

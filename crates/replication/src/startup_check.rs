@@ -7,11 +7,12 @@
 //! A promoted node that restarts with a new `--follow` value cannot tell either whether its peers
 //! have moved or the operator points it at its successor. It asks that node for its term.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use waybill_engine::Database;
 
+use crate::failover::format_loss_advice;
 use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
 use crate::protocol::{FollowerSet, MemberState, Process, find_epoch_end};
@@ -27,15 +28,12 @@ pub(crate) struct StartupCheck {
     followers: FollowerSet,
     /// The followers that hold no frame that the primary lacks, and their sets.
     reports: BTreeMap<NodeId, (Peer, Process, FollowerSet)>,
-    /// The addresses at which a node without the database has answered.
-    lost_addresses: BTreeSet<String>,
-    /// The addresses that have answered or refused a call. No process is paused there.
-    probed_addresses: BTreeSet<String>,
-    /// Whether the members of `followers` were all removed and had stopped.
-    is_standalone: bool,
-    /// Whether this disk is known to be a copy. A lost follower may then have been the only
-    /// one that knew of a later member, so its replacement does not answer for it.
-    is_copy: bool,
+    /// The members that the operator has declared lost.
+    lost_ids: Vec<NodeId>,
+    /// The members for which the earlier release that wrote this disk did not wait.
+    retired_ids: Vec<NodeId>,
+    /// Lets running followers that this disk does not know connect, unless a member has reported.
+    earliest_end_time: Duration,
     /// Whether no follower has confirmed a directory that is known to be a copy, and so may have
     /// been taken before the first follower connected.
     is_unconfirmed_copy: bool,
@@ -53,19 +51,27 @@ impl StartupCheck {
     pub fn record_report(&mut self, peer: &Peer, process: Process, followers: &FollowerSet) {
         self.reports
             .insert(peer.node_id, (peer.clone(), process, followers.clone()));
-        self.is_unconfirmed_copy &= followers.primary_id != Some(self.node_id);
+        self.is_unconfirmed_copy &=
+            followers.primary_id != Some(self.node_id) && !self.followers.contains(peer.node_id);
         self.adopt_followers(followers);
     }
 
     fn adopt_followers(&mut self, followers: &FollowerSet) {
         if followers.primary_id == Some(self.node_id) && self.followers.adopt_if_later(followers) {
-            self.is_standalone = false;
+            self.retired_ids.clear();
         }
     }
 
-    /// Records that the node at `address` holds no frame. It may follow a relay, and never report.
-    pub fn record_lost_disk(&mut self, address: &str) {
-        self.lost_addresses.insert(address.to_owned());
+    pub fn record_lost_member(&mut self, node_id: NodeId) {
+        self.lost_ids.push(node_id);
+    }
+
+    pub fn list_members(&self) -> Vec<Peer> {
+        self.followers.peers.clone()
+    }
+
+    pub fn list_reported_ids(&self) -> Vec<NodeId> {
+        self.reports.keys().copied().collect()
     }
 
     /// Returns the address that must answer before any follower is asked.
@@ -78,43 +84,30 @@ impl StartupCheck {
         self.previous_address.is_some()
     }
 
-    /// Returns the followers that have not reported. One that has lost its disk has a new node id,
-    /// and is recognized by its address. One that has moved may have left its address to a later
-    /// member, so that address must answer or refuse connections.
-    fn list_unreported(&self) -> Vec<Peer> {
-        let is_replaced = |member: &Peer| {
-            let mut replacements = self.reports.values().filter(|(peer, _, set)| {
-                peer.address == member.address && !self.followers.has_moved(peer, set)
-            });
-            match self.is_copy {
-                true => replacements.any(|(peer, ..)| self.followers.contains(peer.node_id)),
-                false => {
-                    replacements.next().is_some() || self.lost_addresses.contains(&member.address)
-                }
-            }
+    fn list_awaited_members(&self) -> Vec<Peer> {
+        // A member gets frames only after an announced one has stored it.
+        let may_hold_frames = |node_id| {
+            self.followers.list_announced().any(|member| {
+                (self.reports.get(&member.node_id)).is_none_or(|(.., set)| set.contains(node_id))
+            })
         };
-        let has_reported = |member: &Peer| match self.reports.get(&member.node_id) {
-            Some((peer, ..)) => peer == member || self.probed_addresses.contains(&member.address),
-            None => self.is_standalone || is_replaced(member),
-        };
-        let members = self.followers.peers.iter();
-        members
-            .filter(|peer| !has_reported(peer))
-            .cloned()
-            .collect()
-    }
-
-    /// Returns the members that have not reported from their addresses. An unreported one may be there.
-    pub fn list_unconfirmed(&self) -> Vec<Peer> {
-        let mut members = self.followers.peers.clone();
-        members.retain(|member| self.reports.values().all(|(peer, ..)| peer != member));
+        let mut members = self.list_members();
+        members.retain(|Peer { node_id, .. }| {
+            !(self.reports.contains_key(node_id)
+                || self.lost_ids.contains(node_id)
+                || self.retired_ids.contains(node_id))
+                && may_hold_frames(*node_id)
+        });
         members
     }
 
     fn has_passed(&self, now: Duration) -> bool {
+        let has_member_report =
+            (self.reports.keys()).any(|&node_id| self.followers.contains(node_id));
         let is_confirmed = self.previous_address.is_none()
             && !self.is_unconfirmed_copy
-            && self.list_unreported().is_empty();
+            && self.list_awaited_members().is_empty()
+            && (has_member_report || now >= self.earliest_end_time);
         self.new_upstream.is_none()
             && (is_confirmed || self.deadline.is_some_and(|deadline| now >= deadline))
     }
@@ -132,19 +125,25 @@ impl StartupCheck {
                  stopped; start that node, or restart this one without --follow if it has no successor"
             );
         }
-        if self.is_unconfirmed_copy {
-            return format!(
+        let members = self.list_awaited_members();
+        match (members.is_empty(), self.is_unconfirmed_copy) {
+            (true, true) => format!(
                 "waiting for a follower to confirm this copied data directory, which knows none; \
                  {OVERRIDE_ADVICE}"
-            );
+            ),
+            (true, false) => {
+                "waiting briefly for followers that this disk does not know".to_owned()
+            }
+            (false, _) => {
+                let addresses: Vec<&str> = members.iter().map(|peer| &*peer.address).collect();
+                format!(
+                    "waiting for the positions of followers {}, which may hold commits that this \
+                     disk lacks{}; {OVERRIDE_ADVICE}",
+                    addresses.join(", "),
+                    format_loss_advice(&members)
+                )
+            }
         }
-        let unreported = self.list_unreported();
-        let addresses: Vec<&str> = unreported.iter().map(|peer| &*peer.address).collect();
-        format!(
-            "waiting for the positions of followers {}, which may hold commits that this disk \
-             lacks; {OVERRIDE_ADVICE}",
-            addresses.join(", ")
-        )
     }
 }
 
@@ -159,16 +158,18 @@ impl NodeState {
             let create_result = || {
                 (
                     check.followers.clone(),
-                    check.list_unreported(),
+                    check.list_awaited_members(),
                     reports.collect(),
                 )
             };
             check.has_passed(now).then(create_result)
         })??;
         // The operator has declared the directory current, so no later restart waits for those either.
+        let mut node_ids = self.get_lost_ids();
+        node_ids.extend(unreported.iter().map(|peer| peer.node_id));
         self.stage_record(|record| {
+            record.is_standalone &= record.followers == followers;
             record.followers = followers;
-            let node_ids: Vec<_> = unreported.iter().map(|peer| peer.node_id).collect();
             record.update_followers(|set| set.remove_members(&node_ids));
         });
         Some(reports)
@@ -198,15 +199,17 @@ impl NodeState {
         let memberships = self.get_memberships();
         let logged =
             (memberships.last()).and_then(|last| last.membership.find_voter(record.node_id));
+        let member_ids = record.followers.peers.iter().map(|peer| peer.node_id);
         StartupCheck {
             node_id: record.node_id,
             followers: record.followers.clone(),
             reports: BTreeMap::new(),
-            lost_addresses: BTreeSet::new(),
-            probed_addresses: [self.options.advertise_address.clone()].into(),
-            is_standalone: record.is_standalone,
-            is_copy: record.may_be_outdated && !record.has_refused_service,
-            is_unconfirmed_copy: record.may_be_outdated && !has_followers,
+            lost_ids: self.get_lost_ids(),
+            retired_ids: member_ids.filter(|_| record.is_standalone).collect(),
+            // A database that has never had a primary has no membership.
+            earliest_end_time: now + timings.fallback_delay * u32::from(logged.is_some()),
+            is_unconfirmed_copy: record.may_be_outdated
+                && !(has_followers && record.has_refused_service),
             previous_address: (logged.map(|peer| peer.address.clone()))
                 .filter(|address| has_followers && *address != self.options.advertise_address),
             new_upstream: self.get_new_upstream(&record).map(str::to_owned),
@@ -214,7 +217,8 @@ impl NodeState {
         }
     }
 
-    /// Takes the answer of a follower as its report, if its log is a prefix of that of `database`.
+    /// Takes the answer to [`Action::ConfirmPosition`](crate::protocol::Action::ConfirmPosition) as
+    /// a report, if the follower's log is a prefix of that of `database`.
     pub(crate) fn record_startup_answer(&self, database: &Database, state: &MemberState) {
         let end_lsn = find_epoch_end(&database.get_epochs(), state.epoch_id)
             .map(|end_lsn| end_lsn.min(database.get_appended_position().lsn));
@@ -233,7 +237,6 @@ impl NodeState {
             check
                 .previous_address
                 .take_if(|previous| previous == address);
-            check.probed_addresses.insert(address.to_owned());
         });
     }
 

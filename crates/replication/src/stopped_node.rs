@@ -156,14 +156,16 @@ impl StoppedNode {
     }
 
     /// Makes a follower seed itself at its next start, under a new node id, so that no quorum counts
-    /// on the frames that it had. Returns where the old files are kept.
+    /// on the frames that it had. The only follower keeps its id: each quorum has the primary, and
+    /// no other follower could record a new one. Returns where the old files are kept.
     pub fn discard_database(mut self) -> Result<PathBuf, StorageError> {
         assert_eq!(
             self.record.role,
             Role::Follower,
             "a primary never seeds itself"
         );
-        self.record.may_be_outdated = true;
+        let follower_ids = self.record.followers.peers.iter().map(|peer| peer.node_id);
+        self.record.may_be_outdated |= follower_ids.ne([self.record.node_id]);
         self.write_contents(Contents::Empty)?;
         let damaged_directory = find_damaged_directory(&*self.file_system, &self.directory)?;
         let file_system = &*self.file_system;

@@ -11,14 +11,14 @@ use tokio::sync::oneshot;
 use waybill_wal::Lsn;
 
 use crate::failover::{
-    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, LeaderStep, Survey,
-    Takeover, get_log_rank,
+    AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, LeaderStep,
+    StartedCall, Survey, Takeover, get_log_rank,
 };
 use crate::follower::Follower;
-use crate::protocol::{Action, Channel, CloseReason, MemberState, Message, ReportedRole};
+use crate::protocol::{Action, Channel, FollowerSet, LogRank, MemberState, Message, ReportedRole};
 use crate::wait_log::WaitLog;
 use crate::{
-    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, Role, SeedJob,
+    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, ProcessId, Role, SeedJob,
     SeedJobResult,
 };
 
@@ -62,6 +62,8 @@ pub struct Supervisor {
     role_state: RoleState,
     wait_log: WaitLog,
     next_file_check_at: Duration,
+    /// A process of the primary that had started before the current connection was opened.
+    confirmed_process_id: Option<ProcessId>,
 }
 
 enum RoleState {
@@ -91,6 +93,7 @@ impl Supervisor {
             role_state,
             wait_log: WaitLog::default(),
             next_file_check_at: now,
+            confirmed_process_id: None,
         }
     }
 
@@ -108,6 +111,7 @@ impl Supervisor {
                 Event::Request(action, reply) => self.handle_request(now, action, reply),
                 Event::Term(peer, term) => self.handle_primary(now, &peer, term),
                 Event::FollowerAhead(peer, lsn) => self.handle_follower_ahead(now, peer, lsn),
+                Event::LostPromotion(followers) => self.handle_lost_promotion(now, &followers),
                 Event::PrimaryExit { term } => self.handle_primary_exit(now, term),
             }
         }
@@ -162,14 +166,8 @@ impl Supervisor {
                 let call = self.survey.record_result(now, call_number, &result);
                 let may_be_original = match &result {
                     Ok(Message::Response(state)) => {
-                        self.handle_answer(now, call.started_at, state);
+                        self.handle_answer(now, &call, state);
                         self.is_twin(state) && state.role != ReportedRole::Follower
-                    }
-                    Ok(Message::Close(CloseReason::MissingDatabase(_))) => {
-                        self.node
-                            .update_startup_check(|check| check.record_lost_disk(&call.address));
-                        self.node.drop_lost_follower(&call.address);
-                        false
                     }
                     Ok(_) => false,
                     Err(error) => error.kind() == io::ErrorKind::TimedOut,
@@ -270,7 +268,7 @@ impl Supervisor {
         state.peer.node_id == self.node.get_record().node_id && state.process != self.node.process
     }
 
-    fn handle_answer(&mut self, now: Duration, sent_at: Duration, state: &MemberState) {
+    fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         self.node.record_addresses(state);
         // The ballot of a switchover is on its way, and a node that has entered its term cannot vote.
         let awaits_ballot = state.role == ReportedRole::Follower
@@ -281,7 +279,7 @@ impl Supervisor {
         let RoleState::Lead(leader) = &mut self.role_state else {
             return self.node.advance_quorum_lsn_from_peer(state);
         };
-        leader.handle_answer(now, sent_at, state);
+        leader.handle_answer(now, call, state);
         if state.role == ReportedRole::Follower || state.term < self.node.get_record().term {
             self.node.adopt_new_upstream();
         }
@@ -330,6 +328,42 @@ impl Supervisor {
         }
     }
 
+    /// Makes a node whose disk precedes its own promotion leave the deposed primary, and search
+    /// among `followers` for the log of its term.
+    fn handle_lost_promotion(&mut self, now: Duration, followers: &FollowerSet) {
+        let record = self.node.get_record();
+        if matches!(self.role_state, RoleState::Follow(_))
+            && followers.primary_id == Some(record.node_id)
+            && (record.term, record.resumption.is_some()) < (followers.term, true)
+        {
+            tracing::warn!(
+                term = followers.term,
+                "this disk precedes the promotion of this node"
+            );
+            self.node.enter_lost_term(followers);
+            self.start_primary_search(now);
+        }
+    }
+
+    /// Returns a state whose log no earlier process of the primary `process_id` can extend.
+    fn confirm_position(&mut self, now: Duration, process_id: ProcessId) -> MemberState {
+        // A clone must not interrupt the stream from its original. It ignores such an answer.
+        let mut state = self.node.describe_member(now);
+        if !state.has_live_primary && self.confirmed_process_id != Some(process_id) {
+            self.confirmed_process_id = Some(process_id);
+            self.follower.close_link(None);
+        }
+        if self.node.get_record().get_database_id().is_none() {
+            // Its term may be that of another database.
+            (state.term, state.log) = (0, Some(LogRank { term: 0, lsn: 0 }));
+        }
+        // A seed can hold frames that the log lacks.
+        if self.follower.is_seeding() && !self.follower.are_received_frames_durable() {
+            state.log = None;
+        }
+        state
+    }
+
     /// Handles a request from the primary of `term`. A follower on an old disk may know neither
     /// that node nor any current address, even if it has entered that term.
     fn handle_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
@@ -372,6 +406,9 @@ impl Supervisor {
                 return leader.pause_writes(now, reply);
             }
             (Action::PauseWrites, _) => return,
+            (Action::ConfirmPosition(process_id), _) => {
+                return drop(reply.send(self.confirm_position(now, process_id)));
+            }
             (Action::StoreFollowers(followers), _) => self.node.try_update_record(|record| {
                 if record.role == Role::Follower && followers.contains(record.node_id) {
                     record.followers.adopt_if_later(&followers);
@@ -433,6 +470,11 @@ impl Supervisor {
             }
             (command, RoleState::Lead(leader)) => {
                 return leader.change_membership(now, &command, reply);
+            }
+            (AdminCommand::RemoveLostNode(name), RoleState::Follow(detector))
+                if let Some(running_ids) = detector.get_ids_without_primary() =>
+            {
+                self.node.declare_member_lost(&name, running_ids)
             }
             _ => Err(AdminError::NotPrimary(
                 self.node.get_status(now).primary_address,

@@ -48,8 +48,9 @@ pub struct ServeOptions {
     /// Let a restarted follower serve reads before it has caught up
     #[arg(long, requires = "follow")]
     pub allow_stale_reads: bool,
-    /// Declare the data directory current, so that this start waits for no node to confirm it. An
-    /// old disk then loses commits, so pass it only once
+    /// Declare the data directory current, so that a primary waits for no node to confirm it, and a
+    /// follower may catch up with any serving voter. An old disk then loses commits, so pass it
+    /// only once
     #[arg(long)]
     pub trust_copied_directory: bool,
     /// Memory of the process, without the page cache; at least 512MiB [default: 7/8 of the memory of

@@ -19,6 +19,8 @@ use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings};
 const MACHINE_WEIGHT: usize = 4;
 /// The simulated time within which a cluster without faults must make the awaited progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the operator lets a cluster wait before it declares the nodes lost that are gone.
+const DECLARATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The number of steps between two evaluations of an awaited condition.
 const POLL_INTERVAL_STEPS: u64 = 50;
 
@@ -71,7 +73,12 @@ impl Cluster {
         mut condition: impl FnMut(&Self) -> bool,
     ) -> Result {
         let deadline = self.world.get_time() + PROGRESS_TIMEOUT;
+        let mut next_declaration_at = self.world.get_time() + DECLARATION_INTERVAL;
         while !condition(self) {
+            if self.world.get_time() >= next_declaration_at {
+                next_declaration_at += DECLARATION_INTERVAL;
+                self.declare_lost_nodes();
+            }
             ensure!(
                 self.world.get_time() < deadline,
                 Progress,

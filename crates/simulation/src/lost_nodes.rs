@@ -3,9 +3,11 @@
 //! The rules are those of `docs/failover.md`. They are applied to the ids, addresses and logs of the
 //! nodes, and share no code with the nodes' own counts.
 
+use std::collections::BTreeSet;
+
 use waybill_engine::{Membership, Peer};
 use waybill_replication::protocol::MemberState;
-use waybill_replication::{NodeStatus, State};
+use waybill_replication::{AdminCommand, NodeStatus, State};
 
 use crate::Cluster;
 use crate::node::Machine;
@@ -53,16 +55,39 @@ impl Nodes {
         let newest = (sets.filter(|set| set.primary_id == Some(primary.peer.node_id)))
             .max_by_key(|set| set.get_rank());
         let is_awaited = status.state == State::WaitingForFollowers || status.followers.is_empty();
-        newest.filter(|_| is_awaited).is_some_and(|set| {
-            let has_moved = |state: &MemberState| set.has_moved(&state.peer, &state.followers);
-            (set.peers.iter()).any(|peer| {
-                self.is_lost(peer) && self.find_occupant(&peer.address).is_none_or(has_moved)
-            })
-        })
+        is_awaited && newest.is_some_and(|set| set.peers.iter().any(|peer| self.is_lost(peer)))
     }
 }
 
+/// Returns the node ids for which `message` advises `member remove --lost`.
+fn parse_awaited_ids(message: &str) -> impl Iterator<Item = &str> {
+    let (_, advice) = message.split_once("--lost").unwrap_or_default();
+    let words = advice.split(|character: char| !character.is_ascii_hexdigit());
+    words.filter(|word| word.len() == 16)
+}
+
 impl Cluster {
+    /// Declares each node lost that another one says it waits for, and that no longer exists.
+    pub(crate) fn declare_lost_nodes(&mut self) {
+        let statuses = self.machines.iter().map(Machine::get_status);
+        let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        let messages = (statuses.iter()).flat_map(|status| [&status.progress, &status.last_error]);
+        let mut node_ids: BTreeSet<&str> = (messages.flatten())
+            .flat_map(|message| parse_awaited_ids(message))
+            .collect();
+        for status in &statuses {
+            node_ids.remove(&*status.node_id.to_string());
+        }
+        for node_id in node_ids {
+            (self.world).record_event("nodes declared lost", format_args!("{node_id}"));
+            for index in 0..self.machines.len() {
+                self.submit_command(index, AdminCommand::RemoveLostNode(node_id.to_owned()));
+            }
+        }
+    }
+
     /// Returns whether only an override lets the cluster go on.
     pub(crate) fn awaits_lost_node(&self) -> bool {
         let states = self.machines.iter().map(Machine::describe_member);

@@ -159,7 +159,7 @@ impl Cluster {
         }
     }
 
-    fn submit_command(&mut self, index: NodeIndex, command: AdminCommand) {
+    pub(crate) fn submit_command(&mut self, index: NodeIndex, command: AdminCommand) {
         if let Some(node) = self.machines[index].get_node() {
             self.world.record_event(
                 "operator commands",

@@ -10,6 +10,7 @@ use super::FOLLOWER_COUNT;
 use crate::cluster::Topology;
 use crate::faults::{FaultCounts, inject_faults};
 use crate::load::choose_item;
+use crate::operator::run_with_operator;
 use crate::run::RunArguments;
 
 /// Runs rounds with consecutive seeds until at least `fault_count` faults took effect.
@@ -38,8 +39,8 @@ pub fn run_scenario(
             Topology::Star,
             &serve_arguments,
             |cluster, directory| {
-                arguments
-                    .check_under_load(
+                run_with_operator(&cluster.addresses, || {
+                    arguments.check_under_load(
                         cluster,
                         directory,
                         arguments.load.get_options(),
@@ -47,7 +48,8 @@ pub fn run_scenario(
                             inject_faults(cluster, recorder, seed, round_duration, &mut counts)
                         },
                     )
-                    .map(drop)
+                })
+                .map(drop)
             },
         )?;
         println!(

@@ -72,6 +72,13 @@ impl NodeState {
         peers.chain(followers).cloned().collect()
     }
 
+    /// Returns [`Self::list_members`] and the newest known set of followers.
+    pub(super) fn list_known_peers(&self) -> Vec<Peer> {
+        let followers = self.update_startup_check(|check| check.list_members());
+        let followers = followers.unwrap_or_else(|| self.get_record().followers.peers.clone());
+        [self.list_members(), followers].concat()
+    }
+
     /// Returns each address at which a voter, the last known primary or a candidate may listen.
     pub(crate) fn list_member_addresses(&self) -> BTreeSet<String> {
         self.list_addresses(self.list_members())
@@ -109,14 +116,14 @@ impl NodeState {
 
     /// Notes the address that `sender` has given for itself.
     pub(crate) fn record_announcement(&self, sender: &Peer) {
-        let members = self.list_members();
+        let members = self.list_known_peers();
         let announced = &mut self.shared.lock().moved_peers.announced;
         update_address(announced, &members, sender);
     }
 
     /// Notes the addresses in the answer of a peer.
     pub(crate) fn record_addresses(&self, answer: &MemberState) {
-        let members = self.list_members();
+        let members = self.list_known_peers();
         let mut shared = self.shared.lock();
         shared.candidates.insert_votes(&answer.votes);
         let moved_peers = &mut shared.moved_peers;

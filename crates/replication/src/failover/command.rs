@@ -3,7 +3,7 @@
 use tokio::sync::oneshot;
 use waybill_wal::Lsn;
 
-use crate::protocol::{Action, MemberState};
+use crate::protocol::{Action, FollowerSet, MemberState};
 use crate::{NodeState, Peer};
 
 /// Bounds the events of a supervisor that is busy with its disk. Further ones are dropped.
@@ -38,7 +38,7 @@ pub struct PromoteOptions {
 pub struct LoggedChange {
     /// The term of the primary.
     pub term: u64,
-    /// The LSN of the epoch frame or membership frame.
+    /// The LSN of the epoch frame or membership frame, or 0 for a loss that the next epoch logs.
     pub lsn: Lsn,
     /// Whether acknowledged commits may have been discarded.
     pub may_lose_commits: bool,
@@ -72,6 +72,8 @@ pub(crate) enum Event {
     Term(Peer, u64),
     /// This follower holds frames through this LSN that the starting primary lacks.
     FollowerAhead(Peer, Lsn),
+    /// A follower holds this set and frames of a term that this node has led, but its disk lacks.
+    LostPromotion(FollowerSet),
     /// The process of this term's primary has probably ended.
     PrimaryExit {
         term: u64,
@@ -88,6 +90,10 @@ impl NodeState {
 
     pub(crate) fn post_event(&self, event: Event) {
         let mut events = self.events.lock();
+        // A starting primary repeats this request for as long as this node recovers.
+        events.retain(|event| {
+            !matches!(event, Event::Request(Action::ConfirmPosition(_), reply) if reply.is_closed())
+        });
         if events.len() < MAX_EVENT_COUNT {
             events.push_back(event);
         }

@@ -7,17 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::LoggedMembership;
 use waybill_wal::Lsn;
 
+use super::format_loss_advice;
 use super::proof::describe_restarts;
-use super::quorum::{Support, Tally};
+use super::quorum::{Standing, Support, Tally};
 use super::survey::Survey;
 use crate::follower::Follower;
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Action, MemberState, ReportedRole};
-use crate::{NodeState, Peer};
+use crate::{NodeId, NodeState, Peer};
 
 pub(crate) struct FailureDetector {
     node: Arc<NodeState>,
@@ -35,6 +35,8 @@ pub(crate) struct FailureDetector {
     electable_since: Option<Duration>,
     /// The follower that has shown that the disk of this former primary is old, and its last LSN.
     ahead_follower: Option<(Peer, Lsn)>,
+    /// The nodes that have answered the last survey, if none of them is the primary.
+    ids_without_primary: Option<Vec<NodeId>>,
 }
 
 /// How a follower is to become the primary.
@@ -58,6 +60,7 @@ impl FailureDetector {
             primary_missing_since: None,
             electable_since: None,
             ahead_follower: None,
+            ids_without_primary: None,
         }
     }
 
@@ -71,6 +74,10 @@ impl FailureDetector {
 
     pub fn get_deadline(&self) -> Duration {
         self.next_poll_at
+    }
+
+    pub fn get_ids_without_primary(&self) -> Option<&[NodeId]> {
+        self.ids_without_primary.as_deref()
     }
 
     /// Returns how this node should become the primary, if it should.
@@ -99,6 +106,7 @@ impl FailureDetector {
                     self.next_poll_at = survey.get_due_time();
                 } else {
                     (self.searching_since, self.electable_since) = (None, None);
+                    self.ids_without_primary = None;
                     self.record_primary_outage(now, false);
                     self.node.set_wait_reason(None);
                     self.node.adopt_logged_address();
@@ -119,6 +127,10 @@ impl FailureDetector {
             return None;
         }
         self.is_surveying = false;
+        let is_primary =
+            |state: &MemberState| state.role != ReportedRole::Follower && state.term >= own.term;
+        self.ids_without_primary = (!answers.iter().any(is_primary))
+            .then(|| answers.iter().map(|state| state.peer.node_id).collect());
         match primary {
             Some(primary) => {
                 self.primary_missing_since = None;
@@ -198,7 +210,7 @@ impl FailureDetector {
             .map(|state| &state.peer))
         .or_else(|| {
             let (peer, lsn) = self.ahead_follower.as_ref()?;
-            (*lsn > own_lsn).then_some(peer)
+            (*lsn > own_lsn && !self.node.get_lost_ids().contains(&peer.node_id)).then_some(peer)
         });
         let Some(source) = source else {
             return follower
@@ -336,7 +348,7 @@ impl FailureDetector {
             memberships: &memberships,
             log_term: own.log?.term,
             supporters: &supporters,
-            empty_addresses: &[],
+            lost_ids: &self.node.get_lost_ids(),
         };
         let node_id = own.peer.node_id;
         // A primary that answers is replaced only if it cannot commit and its successor could.
@@ -347,7 +359,7 @@ impl FailureDetector {
         let is_synchronous = self.node.shared.lock().is_synchronous();
         let has_quorum = primary.is_some_and(|primary| primary.has_live_primary);
         self.node.set_wait_reason(
-            (is_synchronous && !has_quorum).then(|| describe_wait(own, survey, &memberships)),
+            (is_synchronous && !has_quorum).then(|| describe_wait(own, survey, &support)),
         );
         self.record_primary_outage(now, !has_quorum && support.is_majority_of(membership));
         // A membership too small to commit precedes the first enrollment, and one that is
@@ -390,14 +402,19 @@ impl FailureDetector {
 }
 
 /// Returns for whom a synchronous cluster without a working primary waits.
-fn describe_wait(own: &MemberState, survey: &Survey, memberships: &[LoggedMembership]) -> String {
+fn describe_wait(own: &MemberState, survey: &Survey, support: &Support<'_>) -> String {
     let states = survey.get_answers().iter().chain([own]);
     let answers = states.map(|state| (&state.peer, state.process));
     // The oldest membership that is in force has the most restarted voters.
-    let tally = Tally::new(&memberships[0].membership, answers);
+    let tally = Tally::new(
+        &support.memberships[0].membership,
+        answers,
+        support.lost_ids,
+    );
     format!(
-        "waiting for enough voters to have a primary that can commit (absent: {}){}",
+        "waiting for enough voters to have a primary that can commit (absent: {}){}{}",
         survey.describe_addresses(&tally.list_missing_addresses()),
-        describe_restarts(&tally)
+        describe_restarts(&tally),
+        format_loss_advice(tally.list_voters(Standing::Absent))
     )
 }

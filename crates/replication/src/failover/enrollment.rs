@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use waybill_engine::{Membership, NodeId, Peer};
 
 use super::AdminCommand;
+use super::lost_members::{find_lost_member, find_member, has_name};
 use super::quorum::{Standing, Tally, find_standing};
 use crate::protocol::Process;
 
@@ -65,7 +66,10 @@ pub fn plan_enrollment(
                     // A clone must not move its running original.
                     _ => other.peer == *voter && peer != voter,
                 };
-                if voter.node_id != next.primary_id && !followers.iter().any(is_present) {
+                if voter.node_id != next.primary_id
+                    && !followers.iter().any(is_present)
+                    && (standing != Standing::Replaced || can_replace_voter(current, followers))
+                {
                     set_voter(&mut next, peer, followers);
                 }
             }
@@ -77,6 +81,16 @@ pub fn plan_enrollment(
         confirm_processes(&mut next, followers);
     }
     (next != *current && can_commit(&next, followers)).then_some(next)
+}
+
+/// Returns whether enough voters would learn of a replacement. The replaced voter may only have
+/// moved, and must not elect an old disk of the primary, or be promoted while the lease lasts.
+fn can_replace_voter(membership: &Membership, followers: &[LiveFollower]) -> bool {
+    match membership.is_synchronous() {
+        // The change commits only once they have synced it.
+        true => membership.voters.len() > 2,
+        false => 2 * count_live_voters(membership, followers) + 1 >= membership.voters.len(),
+    }
 }
 
 /// Returns the membership with the present addresses of `descendants`, if a voter among them has
@@ -104,6 +118,7 @@ pub fn set_voter(membership: &mut Membership, peer: &Peer, followers: &[LiveFoll
     let index = voters.iter().position(is_replaced).unwrap_or(voters.len());
     voters.retain(|voter| !is_replaced(voter));
     voters.insert(index, peer.clone());
+    (membership.removed_ids).retain(|&node_id| node_id != peer.node_id);
 }
 
 /// Names a live process for each voter whose named process is not live. Only a synchronous
@@ -127,16 +142,14 @@ pub fn confirm_processes(membership: &mut Membership, followers: &[LiveFollower]
     membership.process_ids = process_ids;
 }
 
-/// Returns the membership that `command` asks for, or why it is refused. A removal may also name a
-/// member of `follower_set` that has no vote. The removed node is the last of `removed_ids`.
+/// Returns the membership that `command` asks for, or why it is refused. A removal may also name one
+/// of `members` that has no vote. The removed node is the last of `removed_ids`.
 pub fn plan_command(
     current: &Membership,
     command: &AdminCommand,
     followers: &[LiveFollower],
-    follower_set: &[Peer],
+    members: &[Peer],
 ) -> Result<Membership, String> {
-    let has_name =
-        |peer: &Peer, name: &str| peer.address == name || peer.node_id.to_string() == name;
     let is_loss = matches!(command, AdminCommand::RemoveLostNode(_));
     let mut next = current.clone();
     match command {
@@ -173,17 +186,21 @@ pub fn plan_command(
             next.voters.push(peer.clone());
         }
         AdminCommand::RemoveVoter(name) | AdminCommand::RemoveLostNode(name) => {
-            let mut peers = current.voters.iter().chain(follower_set);
-            let node_id = (peers.find(|peer| has_name(peer, name)))
-                .ok_or_else(|| format!("{name} is not a voter or a known follower"))?
-                .node_id;
+            let members = [&current.voters, members].concat();
+            let node_id = match is_loss {
+                true => find_lost_member(&members, name, |node_id| is_live(followers, node_id))?,
+                false => find_member(&members, name)?,
+            };
             if node_id == current.primary_id {
                 return Err(format!("{name} is the primary; promote another node first"));
             }
-            if is_loss && is_live(followers, node_id) {
-                return Err(format!(
-                    "{name} is streaming from this primary, so it is not lost"
-                ));
+            let is_replacement = |follower: &&LiveFollower| {
+                let standing = find_standing(current, &follower.peer, follower.process);
+                matches!(standing, Some((index, Standing::Replaced)) if current.voters[index].node_id == node_id)
+            };
+            let mut ready_followers = followers.iter().filter(|follower| follower.is_ready);
+            if is_loss && let Some(follower) = ready_followers.find(is_replacement) {
+                set_voter(&mut next, &follower.peer, followers);
             }
             next.voters.retain(|voter| voter.node_id != node_id);
             next.removed_ids.retain(|&removed_id| removed_id != node_id);
@@ -241,7 +258,7 @@ fn can_commit(membership: &Membership, followers: &[LiveFollower]) -> bool {
             },
         )
     });
-    Tally::new(membership, voters.chain(primary)).has_count(membership.sync_follower_count + 1)
+    Tally::new(membership, voters.chain(primary), &[]).has_count(membership.sync_follower_count + 1)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@
 //!
 //! An absent follower leaves the set, so that it blocks no later restart. That needs another
 //! follower which holds all its frames, and which will tell an old disk of later members. So
-//! the last member stays, also without a vote, until its disk is replaced or declared lost.
+//! the last member stays, also without a vote, until the operator declares its disk lost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +17,7 @@ use waybill_engine::Database;
 use waybill_wal::Lsn;
 
 use super::tracker::FollowerProgress;
-use crate::node_file::NodeRecord;
-use crate::{NodeId, NodeState, Peer, Role};
+use crate::{NodeId, NodeState, Peer};
 
 /// The members that have no connection: since when, and the last LSN that each may hold.
 #[derive(Default)]
@@ -40,21 +39,17 @@ impl AbsentFollowers {
         }
         let (record, connected) = (node.get_record(), node.list_descendants());
         let is_connected = |node_id| connected.iter().any(|peer| peer.node_id == node_id);
-        let memberships = database.get_memberships();
-        let removed_ids = (memberships.last()).map_or(&[][..], |last| &last.membership.removed_ids);
         let durable_lsn = database.get_log().get_durable_position().lsn;
         let timeout = node.options.timings.election_timeout;
         let previous = std::mem::take(&mut self.0);
         let mut dropped_ids = Vec::new();
-        for Peer { node_id, address } in &record.followers.peers {
+        for Peer { node_id, .. } in &record.followers.peers {
             if is_connected(*node_id) || record.followers.unannounced_ids.contains(node_id) {
                 continue;
             }
             let (since, lsn) = *previous.get(node_id).unwrap_or(&(now, durable_lsn));
             let is_covered = live.iter().any(|other| other.report.durable_lsn >= lsn);
-            let is_replaced = (connected.iter())
-                .any(|peer| peer.address == *address && record.followers.peers.contains(peer));
-            if is_replaced || (is_covered && now >= since + timeout) {
+            if is_covered && now >= since + timeout {
                 dropped_ids.push(*node_id);
             } else {
                 self.0.insert(*node_id, (since, lsn));
@@ -75,14 +70,6 @@ impl AbsentFollowers {
                 missing.iter().for_each(|peer| record.add_follower(peer));
             });
         }
-        let is_standalone = |record: &NodeRecord| {
-            !record.followers.peers.is_empty()
-                && (record.followers.list_announced())
-                    .all(|peer| removed_ids.contains(&peer.node_id) && !is_connected(peer.node_id))
-        };
-        if record.is_standalone != is_standalone(&record) {
-            node.try_update_record(|record| record.is_standalone = is_standalone(record));
-        }
     }
 }
 
@@ -96,23 +83,4 @@ pub(super) fn announce_followers(node: &NodeState, follower: &Peer, version: u64
             record.update_followers(|set| set.unannounced_ids.clear());
         }
     });
-}
-
-impl NodeState {
-    /// Drops the member at `address`, where a new node has answered, if new members wait for it.
-    /// That node may itself wait for one of them as its relay.
-    pub(crate) fn drop_lost_follower(&self, address: &str) {
-        let is_connected = (self.list_descendants().iter()).any(|peer| peer.address == address);
-        self.try_update_record(|record| {
-            if record.role == Role::Primary
-                && !record.followers.unannounced_ids.is_empty()
-                && !is_connected
-            {
-                let lost = (record.followers.list_announced()).find(|peer| peer.address == address);
-                if let Some(lost) = lost.cloned() {
-                    record.update_followers(|set| set.remove_members(&[lost.node_id]));
-                }
-            }
-        });
-    }
 }

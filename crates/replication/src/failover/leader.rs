@@ -15,9 +15,10 @@ use super::enrollment::{
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
 use super::handover::{Handover, ResignationCause};
+use super::lost_members::format_loss_advice;
 use super::proof::describe_restarts;
-use super::quorum::Tally;
-use super::survey::Survey;
+use super::quorum::{Standing, Tally};
+use super::survey::{StartedCall, Survey};
 use super::{AdminCommand, AdminError, AdminReply, JUMP_LENGTH, LoggedChange, QuorumTracker};
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
@@ -85,7 +86,8 @@ impl NodeState {
         membership
     }
 
-    /// Returns the membership of an epoch frame, which names the `processes` of the voters.
+    /// Returns the membership of an epoch frame, which names the `processes` of the voters, and no
+    /// voter that is declared lost.
     pub(super) fn create_epoch_membership(
         &self,
         database: &Database,
@@ -104,6 +106,10 @@ impl NodeState {
             is_clone: false,
         };
         let followers: Vec<_> = processes.into_iter().map(create_follower).collect();
+        let lost_ids = self.get_lost_ids();
+        membership.voters.retain(|&Peer { node_id, .. }| {
+            !lost_ids.contains(&node_id) || is_live(&followers, node_id)
+        });
         confirm_processes(&mut membership, &followers);
         membership
     }
@@ -142,6 +148,7 @@ impl Leader {
                 epoch.term,
                 lsn,
             ));
+            tracker.record_lost_voters(&shared.lost_ids);
             shared.phase = Phase::WaitingForQuorum {
                 is_readable: shared.phase.is_readable(),
             };
@@ -212,7 +219,11 @@ impl Leader {
     /// Asks the absent nodes for their terms, and the followers to store a set with new members.
     fn start_survey(&self, now: Duration, survey: &mut Survey) {
         let (record, mut addresses) = (self.node.get_record(), self.list_survey_addresses());
-        let action = if self.tracker.is_none() || record.followers.unannounced_ids.is_empty() {
+        let needs_positions =
+            (self.node).update_startup_check(|check| check.get_awaited_address().is_none());
+        let action = if needs_positions == Some(true) {
+            Action::ConfirmPosition(self.node.process.id)
+        } else if self.tracker.is_none() || record.followers.unannounced_ids.is_empty() {
             Action::Describe
         } else {
             addresses.extend(self.node.list_addresses(record.followers.peers.clone()));
@@ -242,23 +253,22 @@ impl Leader {
         self.start_epoch(now, &epoch, None);
     }
 
-    /// Takes the answer to a request that was sent at `sent_at`.
-    pub fn handle_answer(&mut self, now: Duration, sent_at: Duration, state: &MemberState) {
+    /// Takes the answer to `call`.
+    pub fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
+        let sent_at = call.started_at;
         (self.handover.disk_probe).record_answer(now, sent_at, state.peer.node_id);
         match &self.tracker {
-            None => self.node.record_startup_answer(&self.database, state),
+            None if call.confirms_position => {
+                self.node.record_startup_answer(&self.database, state)
+            }
             Some(tracker) if state.term <= tracker.term => {
                 tracker.record_answer(state.peer.node_id, sent_at, state.applied_lsn);
                 let record = self.node.get_record();
                 if state.followers == record.followers {
                     announce_followers(&self.node, &state.peer, state.followers.version);
                 }
-                let node_id = state.peer.node_id;
-                if !(record.followers.contains(node_id) || state.followers.contains(node_id)) {
-                    self.node.drop_lost_follower(&state.peer.address);
-                }
             }
-            Some(_) => {}
+            _ => {}
         }
     }
 
@@ -273,7 +283,7 @@ impl Leader {
         let (memberships, own_peer) = (self.database.get_memberships(), self.node.get_peer());
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
         let answers = answers.chain([(&own_peer, self.node.process)]);
-        let tally = Tally::new(&memberships.first()?.membership, answers);
+        let tally = Tally::new(&memberships.first()?.membership, answers, &[]);
         let absent = survey.describe_addresses(&tally.list_missing_addresses());
         let newest = &memberships.last()?.membership;
         Some(if newest.sync_follower_count >= newest.voters.len() {
@@ -285,13 +295,15 @@ impl Leader {
             )
         } else if self.database.is_synchronous() {
             format!(
-                "commits wait for more voters (absent: {absent}){}",
-                describe_restarts(&tally)
+                "commits wait for more voters (absent: {absent}){}{}",
+                describe_restarts(&tally),
+                format_loss_advice(tally.list_voters(Standing::Absent))
             )
         } else {
             format!(
                 "MAXLAG is refused until more voters answer, as they may have promoted another \
-                 node (absent: {absent}); run `waybill member remove` for those that are lost"
+                 node (absent: {absent}){}",
+                format_loss_advice(tally.list_voters(Standing::Absent))
             )
         })
     }
@@ -310,7 +322,8 @@ impl Leader {
         let startup_addresses = self.node.update_startup_check(|check| {
             (
                 check.get_awaited_address().map(str::to_owned),
-                check.list_unconfirmed(),
+                // One that has reported may know where another has moved.
+                check.list_members(),
             )
         });
         let mut peers = match startup_addresses {
@@ -336,6 +349,12 @@ impl Leader {
 
     /// Logs the membership that `command` asks for, and replies once it is committed.
     pub fn change_membership(&mut self, now: Duration, command: &AdminCommand, reply: AdminReply) {
+        if let AdminCommand::RemoveLostNode(name) = command
+            && let Some(node_ids) =
+                (self.node).update_startup_check(|check| check.list_reported_ids())
+        {
+            return drop(reply.send(self.node.declare_member_lost(name, &node_ids)));
+        }
         self.refresh_follower_states(now);
         match self.log_change(command) {
             Ok(change) => self.await_change(now, change, reply),
@@ -362,7 +381,7 @@ impl Leader {
             &self.node.create_membership(&self.database),
             command,
             &self.followers,
-            &self.node.get_record().followers.peers,
+            &self.node.list_removable_members(),
         )?;
         let removed_id = membership.removed_ids.last().copied();
         match command {
@@ -377,6 +396,7 @@ impl Leader {
                     record.update_followers(|set| set.remove_members(removed_id.as_slice()));
                 });
                 result.map_err(|error| error.to_string())?;
+                tracker.record_lost_voters(removed_id.as_slice());
             }
             _ => {}
         }
@@ -467,6 +487,7 @@ impl Leader {
                     "serving as the primary"
                 );
                 shared.phase = Phase::Serving;
+                shared.end_election();
             }
             shared.halt.is_none()
         })

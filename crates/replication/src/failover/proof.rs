@@ -21,13 +21,13 @@ impl Proof {
         &self,
         database: &Database,
         supporters: &[&MemberState],
-        empty_addresses: &[String],
+        lost_ids: &[NodeId],
     ) -> bool {
         let support = Support {
             memberships: &database.get_memberships(),
             log_term: get_log_rank(database).term,
             supporters,
-            empty_addresses,
+            lost_ids,
         };
         match self {
             Self::Lossless => support.is_lossless(),

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::protocol::{Action, Channel, CloseReason, MemberState, Message, PROTOCOL_VERSIONS};
+use crate::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
 use crate::{NodeState, Role};
 
 /// One message and its answer, on a connection of their own.
@@ -76,8 +76,6 @@ pub(crate) struct Survey {
     latencies: BTreeMap<String, Latency>,
     /// Why the last call to each address of the current round has failed.
     errors: BTreeMap<String, String>,
-    /// The addresses whose last answer was that the node has no database.
-    empty_addresses: BTreeSet<String>,
     /// The address of a process that is exiting, until a call to it has ended.
     exiting_address: Option<String>,
 }
@@ -85,6 +83,7 @@ pub(crate) struct Survey {
 pub(crate) struct StartedCall {
     pub address: String,
     pub started_at: Duration,
+    pub confirms_position: bool,
     is_description: bool,
 }
 
@@ -109,7 +108,6 @@ impl Survey {
             answers: Vec::new(),
             latencies: BTreeMap::new(),
             errors: BTreeMap::new(),
-            empty_addresses: BTreeSet::new(),
             exiting_address: None,
         }
     }
@@ -121,6 +119,7 @@ impl Survey {
         self.answers.clear();
         self.errors.retain(|address, _| addresses.contains(address));
         let is_description = matches!(action, Action::Describe);
+        let confirms_position = matches!(action, Action::ConfirmPosition(_));
         let Some(request) = self.node.create_request(action) else {
             return;
         };
@@ -130,6 +129,7 @@ impl Survey {
             let call = StartedCall {
                 address,
                 started_at: now,
+                confirms_position,
                 is_description,
             };
             self.unfinished.insert(self.next_call_number, call);
@@ -155,12 +155,8 @@ impl Survey {
         result: &io::Result<Message>,
     ) -> StartedCall {
         let call = (self.unfinished.remove(&call_number)).expect("a call finishes once");
-        self.empty_addresses.remove(&call.address);
         self.exiting_address
             .take_if(|address| *address == call.address);
-        if let Ok(Message::Close(CloseReason::MissingDatabase(_))) = result {
-            self.empty_addresses.insert(call.address.clone());
-        }
         let error = match result {
             Ok(Message::Response(state)) => {
                 self.errors.remove(&call.address);
@@ -213,10 +209,6 @@ impl Survey {
             .map(describe)
             .collect::<Vec<_>>()
             .join(", ")
-    }
-
-    pub fn list_empty_addresses(&self) -> Vec<String> {
-        self.empty_addresses.iter().cloned().collect()
     }
 
     pub fn get_answers(&self) -> &[MemberState] {

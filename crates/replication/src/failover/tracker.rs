@@ -32,6 +32,8 @@ struct Progress {
     /// When the last heartbeat was sent that a committing set of voters has answered.
     confirmed_at: Option<Timestamp>,
     lease: Lease,
+    /// The voters of earlier memberships that the operator has declared lost.
+    lost_ids: Vec<NodeId>,
     /// Whether a follower has connected, left, changed its offer to vote or stored another
     /// follower set since the last refresh.
     has_follower_changed: bool,
@@ -72,6 +74,7 @@ impl QuorumTracker {
             followers: BTreeMap::new(),
             confirmed_at: None,
             lease: Lease::new(&newest.membership),
+            lost_ids: Vec::new(),
             has_follower_changed: false,
         };
         Self {
@@ -147,6 +150,13 @@ impl QuorumTracker {
         }
     }
 
+    /// Lets commits do without `node_ids`, which the newest membership has removed as lost.
+    pub fn record_lost_voters(&self, node_ids: &[NodeId]) {
+        if let Some(progress) = &mut *self.progress.lock() {
+            progress.lost_ids.extend(node_ids);
+        }
+    }
+
     /// Logs `membership`, and returns its LSN.
     pub fn log_membership(&self, membership: &Membership) -> Lsn {
         // Held meanwhile, so that no lag is computed from fewer voters than the log names.
@@ -154,6 +164,7 @@ impl QuorumTracker {
         let lsn = self.database.append_membership(membership);
         if let Some(progress) = &mut *progress {
             progress.lease.change_voters(membership, lsn);
+            (progress.lost_ids).retain(|&node_id| membership.find_voter(node_id).is_none());
             // Otherwise the lag would be unknown until the next report of a new voter.
             for FollowerProgress { peer, report, .. } in progress.followers.values() {
                 if let Some(time) = report.heartbeat_time {
@@ -312,7 +323,11 @@ impl QuorumTracker {
             ))
         });
         let own = (&self.peer, self.process, own_value);
-        find_quorum_value(memberships, values.chain([own]).collect())
+        find_quorum_value(
+            memberships,
+            values.chain([own]).collect(),
+            &progress.lost_ids,
+        )
     }
 }
 

@@ -9,9 +9,10 @@ use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
 use super::LEASE_DURATION;
+use crate::lag::LagTracker;
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
-use crate::protocol::{Ballot, LogRank, MemberState, ReportedRole, Vote};
+use crate::protocol::{Ballot, FollowerSet, LogRank, MemberState, ReportedRole, Vote};
 use crate::{NodeState, Role};
 
 /// How far a promotion that may discard commits jumps. A lost primary would need a month at
@@ -224,6 +225,20 @@ impl NodeState {
     pub(crate) fn step_down_to_fetch(&self, now: Duration) {
         self.step_down(now);
         self.set_resumption(Some(Resumption::LostFrames));
+    }
+
+    /// Stops the reads of a follower that has made `followers` as the primary of a term which its
+    /// disk lacks. In that term, it confirms no deposed primary.
+    pub(crate) fn enter_lost_term(&self, followers: &FollowerSet) {
+        self.update_shared(|shared| {
+            (shared.phase, shared.lag) = (Phase::LOADING, LagTracker::default());
+        });
+        self.stage_record(|record| {
+            (record.term, record.follows_primary) = (followers.term, true);
+            record.followers.adopt_if_later(followers);
+        });
+        self.set_resumption(Some(Resumption::LostFrames));
+        self.try_update_record(|_| {});
     }
 
     /// Makes a follower that is the primary in its log start as that primary again.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_engine::Epoch;
+use waybill_wal::LogPosition;
 
 use crate::directory::remove_seed_directories;
 use crate::failover::Rejoin;
@@ -41,6 +42,8 @@ pub(crate) struct Follower {
     diverged_from: Option<Vec<Epoch>>,
     /// See [`Hello::adopted_epoch_id`](crate::protocol::Hello::adopted_epoch_id).
     adopted_epoch_id: Option<u64>,
+    /// The last frame that was saved for `adopted_epoch_id`. A seed must replace no later one.
+    saved_position: Option<LogPosition>,
     has_seen_stored_damage: bool,
     failure: Option<NodeError>,
 }
@@ -64,6 +67,7 @@ impl Follower {
             next_probe_at: Some(Duration::ZERO),
             diverged_from: None,
             adopted_epoch_id: None,
+            saved_position: None,
             has_seen_stored_damage: false,
             failure: None,
         }
@@ -233,6 +237,9 @@ impl Follower {
             Some(seed) => Purpose::ContinueSeed(seed.get_spool_range()),
             None => Purpose::Stream,
         };
+        if self.saved_position != self.get_appended_position() {
+            self.adopted_epoch_id = None;
+        }
         let hello = create_hello(&self.node, now, purpose, self.adopted_epoch_id);
         let is_preferred = self.selector.is_on_preferred_upstream();
         let receiver = Receiver::new(
@@ -293,6 +300,10 @@ impl Follower {
             })
     }
 
+    fn get_appended_position(&self) -> Option<LogPosition> {
+        (self.node.get_database()).map(|database| database.get_appended_position())
+    }
+
     fn rejoin_history(&mut self, now: Duration) {
         let epochs = self
             .diverged_from
@@ -300,7 +311,10 @@ impl Follower {
             .expect("an upstream has sent its epochs");
         match self.node.rejoin_history(&epochs) {
             Ok(Rejoin::Rewound) => self.selector.set_next_attempt_time(now),
-            Ok(Rejoin::RequiresSeed { epoch_id }) => self.adopted_epoch_id = Some(epoch_id),
+            Ok(Rejoin::RequiresSeed { epoch_id }) => {
+                self.adopted_epoch_id = Some(epoch_id);
+                self.saved_position = self.get_appended_position();
+            }
             Ok(Rejoin::Refused(reason)) => self.record_error(reason, Some(Unavailable::Refused)),
             Ok(Rejoin::Postponed(error)) => {
                 self.selector
@@ -349,7 +363,8 @@ impl Follower {
         }
     }
 
-    fn close_link(&mut self, close_reason: Option<CloseReason>) {
+    /// Closes the connection. The next one goes to the same target.
+    pub fn close_link(&mut self, close_reason: Option<CloseReason>) {
         self.link = match std::mem::replace(&mut self.link, Link::Disconnected) {
             Link::Connected(receiver) => {
                 let mut channel = receiver.channel;

@@ -65,11 +65,12 @@ pub(crate) struct NodeRecord {
     /// Whether there is evidence that the directory is old: it is a copy, or a follower has shown
     /// other frames. The node then votes only under a new node id.
     pub may_be_outdated: bool,
-    /// Whether a follower has halted this primary since it last served. Emptying that follower then
-    /// accepts the loss of its frames.
+    /// Whether a follower has halted this primary since it last served. Declaring that follower lost
+    /// then accepts the loss of its frames.
     pub has_refused_service: bool,
     pub followers: FollowerSet,
-    /// Whether each announced member was removed and has disconnected. A restart waits for none.
+    /// Whether an earlier release has retired all announced members, and none has connected since.
+    /// A restart waits for none. This release only clears it.
     pub is_standalone: bool,
     /// The configured upstream of a follower when it learned `fallbacks`.
     pub upstream_address: Option<String>,

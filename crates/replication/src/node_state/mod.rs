@@ -23,7 +23,7 @@ use waybill_wal::DatabaseId;
 
 use crate::directory::{self, DirectoryLock};
 use crate::failover::Event;
-use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord, Resumption};
+use crate::node_file::{Contents, NodeRecord, Resumption};
 use crate::protocol::Process;
 use crate::revocable_file_system::RevocableFileSystem;
 use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable};
@@ -218,8 +218,8 @@ impl NodeState {
         }
     }
 
-    /// Returns the direct and cascaded followers. Of those with one address only the newest counts,
-    /// as the connection of an ended process can stay open.
+    /// Returns the direct and cascaded followers. The connection of an ended process can stay open,
+    /// so one that has been silent since a newer one took its address does not count.
     pub(crate) fn list_descendants(&self) -> Vec<Peer> {
         let (node_id, shared) = (self.get_record().node_id, self.shared.lock());
         let followers = (shared.followers.iter())
@@ -229,7 +229,7 @@ impl NodeState {
         let direct = followers.map(|follower| &follower.peer);
         let peers: BTreeMap<_, _> = (cascaded.chain(direct))
             .filter(|peer| peer.node_id != node_id)
-            .map(|peer| (&peer.address, peer))
+            .map(|peer| ((&peer.address, peer.node_id), peer))
             .collect();
         peers.into_values().cloned().collect()
     }
@@ -278,16 +278,19 @@ impl NodeState {
         }
     }
 
-    /// Writes the node file again if it was deleted from beside its database, because nothing else
-    /// can restore it.
+    /// Writes the node file again if it was deleted or damaged beside its database, because nothing
+    /// else can restore it.
     pub(crate) fn restore_deleted_node_file(&self) {
-        let exists = |name| {
-            self.file_system
-                .exists(&self.options.data_directory.join(name))
-                .ok()
-        };
-        if exists(NODE_FILE_NAME) == Some(false) && exists(LOG_DIRECTORY_NAME) == Some(true) {
-            tracing::warn!("the node file was deleted; writing it again");
+        let (file_system, directory) = (&*self.file_system, &self.options.data_directory);
+        let is_lost = NodeRecord::read(file_system, directory)
+            .map_or_else(|error| error.is_corruption(), |record| record.is_none());
+        if is_lost
+            && matches!(
+                file_system.exists(&directory.join(LOG_DIRECTORY_NAME)),
+                Ok(true)
+            )
+        {
+            tracing::warn!("the node file was deleted or damaged; writing it again");
             *self.written_record.lock() = None;
             self.try_update_record(|_| {});
         }

@@ -13,7 +13,7 @@ use crate::failover::{Candidates, MovedPeers, QuorumTracker};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
 use crate::startup_check::StartupCheck;
-use crate::{FollowerStatus, NodeOptions, Peer, Role, SeedProgress, Unavailable};
+use crate::{FollowerStatus, NodeId, NodeOptions, Peer, Role, SeedProgress, Unavailable};
 
 pub(crate) struct Shared {
     pub database: Option<Arc<Database>>,
@@ -53,6 +53,8 @@ pub(crate) struct Shared {
     pub ancestors: Vec<Peer>,
     pub moved_peers: MovedPeers,
     pub candidates: Candidates,
+    /// The members that the operator has declared lost while no primary could log that.
+    pub lost_ids: Vec<NodeId>,
     pub lag: LagTracker,
     pub upstream_address: Option<String>,
     /// Why a follower is not connected.
@@ -132,6 +134,7 @@ impl Shared {
             },
             moved_peers: MovedPeers::default(),
             candidates: Candidates::default(),
+            lost_ids: Vec::new(),
             lag: LagTracker::default(),
             upstream_address: None,
             connection_error: None,
@@ -177,6 +180,11 @@ impl Shared {
         self.superseded_at
             .retain(|&id, time| id != sender_id || *time >= reported_at);
         self.followers.insert(sender_id, status);
+    }
+
+    /// Forgets what was needed only until a primary serves.
+    pub fn end_election(&mut self) {
+        self.lost_ids.clear();
     }
 
     /// Forgets what belongs to the previous role.

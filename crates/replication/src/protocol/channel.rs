@@ -22,8 +22,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Message;
 
-/// The protocol versions that this release supports.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=2;
+/// The protocol versions that this release supports. Version 3 only adds messages.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=3;
 
 const HEADER_BYTES: usize = 20;
 const MAX_BODY_BYTES: usize = 4 << 20;

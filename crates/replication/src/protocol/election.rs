@@ -38,6 +38,9 @@ pub enum Action {
     },
     /// Keep the connection open after the answer, so that its end shows the exit of the process.
     WatchExit,
+    /// Close any connection that may still deliver frames of an earlier process of the starting
+    /// primary, whose process is given. Since protocol version 3.
+    ConfirmPosition(ProcessId),
 }
 
 /// A candidate's request for votes.

@@ -44,36 +44,27 @@ impl FollowerSet {
 
     /// Adds `follower` as an unannounced member, or updates its address.
     pub(crate) fn insert_member(&mut self, follower: &Peer) {
-        let mut peers = self.peers.iter();
-        let Some(index) = peers.position(|peer| peer.node_id == follower.node_id) else {
-            self.unannounced_ids.push(follower.node_id);
-            self.peers.push(follower.clone());
-            return self.announce_replacements();
-        };
-        // A member that had the new address gets the previous one, and so is not replaced.
-        let previous_address = self.peers[index].address.clone();
-        for peer in (self.peers.iter_mut()).filter(|peer| peer.address == follower.address) {
-            peer.address.clone_from(&previous_address);
+        match (self.peers.iter_mut()).find(|peer| peer.node_id == follower.node_id) {
+            Some(member) => member.clone_from(follower),
+            None => {
+                self.unannounced_ids.push(follower.node_id);
+                self.peers.push(follower.clone());
+                self.announce_first_members();
+            }
         }
-        self.peers[index].clone_from(follower);
     }
 
     pub(crate) fn remove_members(&mut self, node_ids: &[NodeId]) {
         self.peers.retain(|peer| !node_ids.contains(&peer.node_id));
         self.unannounced_ids
             .retain(|node_id| !node_ids.contains(node_id));
-        self.announce_replacements();
+        self.announce_first_members();
     }
 
-    /// Announces the new members once they have taken the address of each earlier one, because no
-    /// disk is left that could record them.
-    fn announce_replacements(&mut self) {
-        let (announced, unannounced): (Vec<Peer>, Vec<Peer>) =
-            (self.peers.iter().cloned()).partition(|peer| self.is_announced(peer.node_id));
-        let is_replaced =
-            |member: &Peer| (unannounced.iter()).any(|peer| peer.address == member.address);
-        if announced.iter().all(is_replaced) {
-            (self.peers, self.unannounced_ids) = (unannounced, Vec::new());
+    /// Announces the new members if there is no earlier one that could record them.
+    fn announce_first_members(&mut self) {
+        if self.list_announced().next().is_none() {
+            self.unannounced_ids.clear();
         }
     }
 
@@ -84,12 +75,5 @@ impl FollowerSet {
             self.clone_from(other);
         }
         is_later
-    }
-
-    /// Returns whether `peer`, which has stored `peer_set`, was a follower before it took its present
-    /// address. Unlike a new node, it does not show that the disk which had that address is lost.
-    pub fn has_moved(&self, peer: &Peer, peer_set: &Self) -> bool {
-        !self.peers.contains(peer)
-            && (self.contains(peer.node_id) || peer_set.contains(peer.node_id))
     }
 }

@@ -459,6 +459,9 @@ impl Receiver {
         shared.lease_granted_at = now;
         if heartbeat.has_quorum {
             shared.primary_contact_at = Some(now);
+            if heartbeat.is_serving {
+                shared.end_election();
+            }
         }
         if let Some(mark) = heartbeat.mark {
             let applied_lsn = shared.get_applied_lsn();

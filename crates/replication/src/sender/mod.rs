@@ -252,6 +252,11 @@ impl Sender {
             ) => {
                 self.channel.output.negotiate_version(max_protocol_version);
                 let record = self.node.get_record();
+                // A follower is a member from before its first seed.
+                if let (None, Action::ConfirmPosition(_)) = (record.get_database_id(), &action) {
+                    self.start_answer(now, action);
+                    return Ok(());
+                }
                 if record.get_database_id() != Some(database_id) {
                     return Err(Failure::Close(CloseReason::MissingDatabase(database_id)));
                 }

@@ -164,6 +164,7 @@ fn old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term
     wait_for_direct_followers(&mut cluster, &indexes);
 
     cluster.restart_node(PRIMARY, Some(copy));
+    cluster.declare_predecessor_lost(successor, PRIMARY);
     assert_eq!(wait_for_direct_followers(&mut cluster, &indexes), successor);
     assert_eq!(cluster.get_status(successor).term, 2);
 }
@@ -190,6 +191,8 @@ fn removed_follower_at_the_address_of_a_lost_voter_replaces_it() {
     cluster.machines[2].options.advertise_address = "1".to_owned();
     cluster.restart_node(2, None);
     cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+    cluster.assert_node_waits(2, "member remove --lost");
+    cluster.declare_lost(PRIMARY, 1);
     cluster.wait_for_convergence(2);
 }
 

@@ -160,6 +160,20 @@ impl Cluster {
         result.unwrap()
     }
 
+    /// Tells the node at `index` that the disk of the member with `address` never runs again.
+    #[track_caller]
+    pub fn declare_lost(&mut self, index: usize, address: usize) {
+        let command = AdminCommand::RemoveLostNode(address.to_string());
+        self.run_admin_command(index, command).unwrap();
+    }
+
+    /// Waits until the node at `index` is postponed, and declares its previous node id lost.
+    #[track_caller]
+    pub fn declare_predecessor_lost(&mut self, primary_index: usize, index: usize) {
+        self.wait_until(|cluster| cluster.get_last_error(index).contains("remove --lost"));
+        self.declare_lost(primary_index, index);
+    }
+
     /// Runs the cluster until the node has answered a request in the name of `sender`.
     pub fn call_node(&mut self, index: usize, sender: Peer, action: Action) -> MemberState {
         let mut caller = Channel::for_upstream();

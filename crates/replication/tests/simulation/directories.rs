@@ -46,6 +46,7 @@ fn power_loss_at_every_step_of_first_start_needs_no_repair() {
         let disk = FaultFileSystem::with_seed(step_index);
         disk.fail_from_step(step_index);
         cluster.crash_node(follower);
+        cluster.declare_lost(PRIMARY, follower);
         cluster.machines[follower].disk = disk.clone();
         if cluster.start_node(follower).is_ok() {
             cluster.wait_until(|_| disk.get_injected_failure_count() > 0);

@@ -285,6 +285,8 @@ fn empty_or_copied_disk_does_not_serve_from_a_stale_asynchronous_follower() {
 
         cluster.machines[stale].link.is_silent = false;
         cluster.start_node(PRIMARY).unwrap();
+        cluster.assert_node_waits(PRIMARY, "member remove --lost");
+        cluster.declare_lost(PRIMARY, replaced);
         cluster.wait_for_convergence(replaced);
         cluster.wait_for_state(replaced, State::Serving);
     }
@@ -323,6 +325,7 @@ fn deposed_copy_of_a_primary_does_not_serve_from_a_stale_asynchronous_follower()
     );
 
     cluster.start_node(successor).unwrap();
+    cluster.declare_predecessor_lost(successor, PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
     assert!(cluster.get_database(PRIMARY).get_applied_lsn() >= shown_lsn);
 }
@@ -360,6 +363,7 @@ fn copy_of_a_primary_from_before_its_first_follower_waits_for_the_call_of_a_succ
     });
     let timings = cluster.machines[successor].options.timings;
     assert!(elapsed < 2 * timings.fallback_delay, "{elapsed:?}");
+    cluster.declare_predecessor_lost(successor, PRIMARY);
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, successor));
 }
 

@@ -1,6 +1,5 @@
 //! Followers join, stop, move and are removed at random. Then the primary's disk is rolled back.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -19,14 +18,12 @@ const MAX_NODE_COUNT: usize = 5;
 struct History {
     cluster: Cluster,
     random: StdRng,
-    /// Disks of the primary from times at which a follower was streaming.
+    /// Disks of the primary from after each step.
     backups: Vec<FaultFileSystem>,
     /// Row `index` is the only row of commit `index`.
     commit_count: usize,
     has_removals: bool,
     has_synchronous_commits: bool,
-    /// Any other node would declare the disk that had its new address lost, which is a second fault.
-    movable_indexes: BTreeSet<usize>,
 }
 
 impl History {
@@ -53,9 +50,7 @@ impl History {
                 let count = self.random.random_range(0..2);
                 self.submit_command(AdminCommand::SetSyncFollowerCount(count));
             }
-            10 if self.movable_indexes.is_superset(&[index, other].into()) => {
-                self.exchange_command_lines(index, other)
-            }
+            10 => self.exchange_command_lines(index, other),
             11 => self.cluster.restart_node(PRIMARY, None),
             _ => self.cluster.restart_node(index, None),
         }
@@ -66,17 +61,8 @@ impl History {
         }
         let duration_ms = [10, 40, 150, 400, 1500].choose(&mut self.random).unwrap();
         self.cluster.run_for(Duration::from_millis(*duration_ms));
-        if !self.cluster.get_status(PRIMARY).followers.is_empty() {
-            self.backups
-                .push(self.cluster.machines[PRIMARY].disk.clone_disk());
-        }
-    }
-
-    fn is_movable(&self, index: usize) -> bool {
-        let status = self.cluster.get_status(index);
-        let is_voter = (status.membership)
-            .is_some_and(|membership| membership.find_voter(status.node_id).is_some());
-        !self.has_synchronous_commits || (is_voter && !self.has_removals)
+        self.backups
+            .push(self.cluster.machines[PRIMARY].disk.clone_disk());
     }
 
     fn submit_command(&self, command: AdminCommand) {
@@ -114,17 +100,12 @@ fn check_rollback(seed: u64) {
         commit_count: 0,
         has_removals: seed % 3 != 1,
         has_synchronous_commits: seed % 3 != 2,
-        movable_indexes: BTreeSet::new(),
     };
     let mut shown_commit = None;
     for _ in 0..history.random.random_range(4..24) {
         history.run_step();
         for index in 1..history.cluster.machines.len() {
-            let commit = history.find_last_commit(index);
-            if commit.is_some() && history.is_movable(index) {
-                history.movable_indexes.insert(index);
-            }
-            shown_commit = shown_commit.max(commit);
+            shown_commit = shown_commit.max(history.find_last_commit(index));
         }
     }
     let mut indexes: Vec<usize> = (1..history.cluster.machines.len()).collect();

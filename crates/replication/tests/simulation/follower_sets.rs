@@ -6,7 +6,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, AdminResult, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::create_cluster;
+use crate::failover::{PROMOTE, create_cluster};
 use crate::support::get_digest;
 
 const FOLLOWER: usize = 1;
@@ -89,16 +89,12 @@ fn removed_follower_records_its_successor() {
 }
 
 #[test]
-fn removed_follower_that_has_stopped_blocks_no_restart_but_still_a_successor() {
+fn removed_follower_that_has_stopped_is_awaited_until_it_is_declared_lost() {
     for sync_follower_count in [0, 1] {
         let mut cluster = create_cluster(1, 0);
         remove_follower(&mut cluster, AdminCommand::RemoveVoter).unwrap();
         cluster.crash_node(FOLLOWER);
-        for _ in 0..2 {
-            cluster.run_for(ABSENCE_TIME);
-            cluster.restart_node(PRIMARY, None);
-            cluster.wait_for_state(PRIMARY, State::Serving);
-        }
+        cluster.run_for(ABSENCE_TIME);
         cluster.machines[PRIMARY].options.sync_follower_count = Some(sync_follower_count);
         cluster.restart_node(PRIMARY, None);
         let successor = cluster.start_follower(PRIMARY);
@@ -106,6 +102,51 @@ fn removed_follower_that_has_stopped_blocks_no_restart_but_still_a_successor() {
         remove_follower(&mut cluster, AdminCommand::RemoveLostNode).unwrap();
         cluster.wait_for_convergence(successor);
     }
+}
+
+#[test]
+fn disk_that_was_saved_while_a_removed_follower_was_down_waits_for_it() {
+    for new_primaries in [&[][..], &[FOLLOWER, PRIMARY]] {
+        let mut cluster = create_cluster(1, 0);
+        remove_follower(&mut cluster, AdminCommand::RemoveVoter).unwrap();
+        for &index in new_primaries {
+            cluster.run_for(ABSENCE_TIME);
+            cluster.run_admin_command(index, PROMOTE).unwrap();
+            assert_eq!(
+                cluster.get_status(index).membership.unwrap().removed_ids,
+                []
+            );
+        }
+        cluster.run_for(ABSENCE_TIME);
+        cluster.crash_node(FOLLOWER);
+        cluster.run_for(ABSENCE_TIME);
+        let backup = cluster.machines[PRIMARY].disk.clone_disk();
+        cluster.start_node(FOLLOWER).unwrap();
+        assert_rollback_awaits(&mut cluster, backup, FOLLOWER, &[]);
+    }
+}
+
+#[test]
+fn first_voter_of_a_synchronous_primary_waits_until_a_follower_has_recorded_it() {
+    let mut cluster = Cluster::new();
+    let reader = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[reader].options.declines_vote = true;
+    cluster.start_node(reader).unwrap();
+    cluster.wait_for_convergence(reader);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.machines[PRIMARY].options.sync_follower_count = Some(1);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.crash_node(reader);
+    let voter = cluster.start_follower(PRIMARY);
+    assert_follower_is_postponed(&mut cluster, voter, "once one of 1 has recorded it");
+
+    cluster.start_node(reader).unwrap();
+    cluster.wait_for_convergence(voter);
+    cluster.crash_node(voter);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.start_follower(PRIMARY);
+    cluster.assert_node_waits(PRIMARY, " at 2)");
 }
 
 #[test]
@@ -133,7 +174,11 @@ fn replacement_at_the_address_of_a_follower_waits_for_another_follower() {
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.crash_node(OTHER_FOLLOWER);
     let replacement = start_replacement(&mut cluster);
-    assert_follower_is_postponed(&mut cluster, replacement, "once one of 2 has recorded it");
+    assert_follower_is_postponed(
+        &mut cluster,
+        replacement,
+        "once one of 1, 2 has recorded it",
+    );
 
     cluster.start_node(OTHER_FOLLOWER).unwrap();
     cluster.wait_for_convergence(replacement);
@@ -147,11 +192,15 @@ fn replacement_at_the_address_of_a_follower_waits_for_another_follower() {
 }
 
 #[test]
-fn replacing_the_disks_of_all_followers_needs_no_operator() {
+fn replacements_of_all_followers_wait_until_those_are_declared_lost() {
     for follower_count in 1..=3 {
         let mut cluster = create_cluster(follower_count, 0);
         for index in 1..=follower_count {
             cluster.restart_node(index, Some(FaultFileSystem::with_seed(index as u64)));
+        }
+        for index in 1..=follower_count {
+            assert_follower_is_postponed(&mut cluster, index, "member remove --lost");
+            cluster.declare_lost(PRIMARY, index);
         }
         for index in 1..=follower_count {
             cluster.wait_for_convergence(index);
@@ -224,69 +273,173 @@ fn followers_that_advertise_one_address_can_restart() {
     let mut cluster = create_cluster(1, 0);
     let other = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
     set_address(&mut cluster, other, "1");
-    cluster.crash_node(FOLLOWER);
     for index in [other, FOLLOWER, other] {
         cluster.restart_node(index, None);
         cluster.run_for(ABSENCE_TIME);
         cluster.wait_for_convergence(index);
     }
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.crash_node(other);
+    assert_rollback_awaits(&mut cluster, backup, FOLLOWER, &[other]);
 }
 
 #[test]
-fn follower_that_is_rolled_back_to_an_earlier_node_id_blocks_a_restart_until_it_is_emptied() {
+fn follower_that_is_rolled_back_to_an_earlier_node_id_does_not_answer_for_its_later_one() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[FOLLOWER].disk.clone_disk();
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
+    let node_id = cluster.get_status(FOLLOWER).node_id;
     cluster.restart_node(FOLLOWER, Some(backup));
     cluster.restart_node(PRIMARY, None);
-    cluster.assert_node_waits(PRIMARY, "followers 1,");
-    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(8)));
+    cluster.assert_node_waits(PRIMARY, &format!("({node_id} at 1)"));
+    cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
 }
 
 #[test]
-fn moved_follower_does_not_hide_a_frozen_replacement_at_its_previous_address() {
-    let mut cluster = create_cluster(1, 0);
-    let backup = cluster.machines[PRIMARY].disk.clone_disk();
-    let replacement = start_replacement(&mut cluster);
-    cluster.commit_rows("acknowledged", 5, 10);
-    cluster.wait_for_convergence(replacement);
-    let digest = get_digest(&cluster.get_database(PRIMARY));
-    cluster.machines[replacement].is_frozen = true;
-    cluster.restart_node(PRIMARY, Some(backup));
-    cluster.start_node(FOLLOWER).unwrap();
-    cluster.assert_node_waits(PRIMARY, "followers 1,");
-
-    cluster.machines[replacement].is_frozen = false;
-    assert_eq!(cluster.wait_for_primary(), PRIMARY);
-    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+fn new_node_at_the_address_of_the_only_follower_shows_no_commit_that_an_old_disk_could_lose() {
+    for sync_follower_count in [0, 1] {
+        let mut cluster = create_cluster(1, sync_follower_count);
+        let expected = cluster.get_status(PRIMARY).membership;
+        let replacement = start_replacement(&mut cluster);
+        cluster.assert_node_waits(replacement, "");
+        assert_eq!(cluster.get_status(PRIMARY).membership, expected);
+        cluster.declare_lost(PRIMARY, FOLLOWER);
+        cluster.wait_for_convergence(replacement);
+    }
 }
 
 #[test]
-fn moved_follower_learns_of_its_replacement_while_it_waits_for_that() {
+fn moved_follower_records_the_new_node_at_its_previous_address() {
+    for is_frozen in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        let backup = cluster.machines[PRIMARY].disk.clone_disk();
+        let replacement = start_replacement(&mut cluster);
+        cluster.start_node(FOLLOWER).unwrap();
+        cluster.wait_for_convergence(replacement);
+        cluster.crash_node(FOLLOWER);
+        cluster.commit_rows("acknowledged", 5, 10);
+        cluster.wait_for_convergence(replacement);
+        let digest = get_digest(&cluster.get_database(PRIMARY));
+        cluster.machines[replacement].is_frozen = true;
+        cluster.machines[replacement].is_listening = is_frozen;
+        cluster.restart_node(PRIMARY, Some(backup));
+        cluster.start_node(FOLLOWER).unwrap();
+        cluster.assert_node_waits(PRIMARY, "followers 1,");
+
+        cluster.machines[replacement].is_frozen = false;
+        cluster.machines[replacement].is_listening = true;
+        assert_eq!(cluster.wait_for_primary(), PRIMARY);
+        assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+    }
+}
+
+#[test]
+fn empty_node_at_the_previous_address_of_a_follower_confirms_no_old_disk() {
     let mut cluster = create_cluster(1, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
-    let replacement = start_replacement(&mut cluster);
-    cluster.wait_for_convergence(replacement);
-    cluster.crash_node(replacement);
-    cluster.start_node(FOLLOWER).unwrap();
+    set_address(&mut cluster, FOLLOWER, "moved");
+    cluster.restart_node(FOLLOWER, None);
+    let empty_node = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    set_address(&mut cluster, empty_node, "1");
+    assert_rollback_awaits(&mut cluster, backup, FOLLOWER, &[empty_node]);
+}
+
+#[test]
+fn new_node_at_the_previous_address_of_a_voter_elects_no_old_disk() {
+    let mut cluster = create_cluster(2, 1);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.set_reachable(OTHER_FOLLOWER, false);
+    cluster.log_command("COMMIT - DELETE parcels acknowledged");
     cluster.run_for(ABSENCE_TIME);
+    cluster.wait_for_convergence(FOLLOWER);
+    let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
-    cluster.assert_node_waits(PRIMARY, "followers 1,");
+    start_replacement(&mut cluster);
+    cluster.set_reachable(OTHER_FOLLOWER, true);
+    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster
+        .run_admin_command(OTHER_FOLLOWER, PROMOTE)
+        .unwrap_err();
+
+    cluster.start_node(FOLLOWER).unwrap();
+    let primary = cluster.wait_for_primary();
+    assert_eq!(cluster.get_database(primary).get_view().get_lsn(), lsn);
 }
 
 #[test]
-fn empty_disk_of_the_only_follower_confirms_a_restart_but_no_copy() {
-    let mut cluster = create_cluster(1, 0);
-    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
-    cluster.restart_node(PRIMARY, None);
-    cluster.wait_for_convergence(FOLLOWER);
+fn voter_that_is_declared_lost_blocks_no_election_or_commit() {
+    // (followers, the node that restarts, the node that gets the declaration)
+    for (follower_count, restarted, index) in [
+        (1, PRIMARY, PRIMARY),
+        (2, PRIMARY, PRIMARY),
+        (2, PRIMARY, OTHER_FOLLOWER),
+        (2, OTHER_FOLLOWER, PRIMARY),
+    ] {
+        let mut cluster = create_cluster(follower_count, 1);
+        let node_id = cluster.get_status(FOLLOWER).node_id;
+        cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+        cluster.restart_node(restarted, None);
+        cluster.assert_node_waits(restarted, &format!("({node_id} at 1)"));
+        cluster.declare_lost(index, FOLLOWER);
+        let primary = cluster.wait_for_primary();
+        cluster.run_for(ABSENCE_TIME);
+        let membership = cluster.get_status(primary).membership.unwrap();
+        assert_eq!(membership.voters.len(), follower_count + 1);
+        assert_eq!(membership.find_voter(node_id), None);
+    }
+}
 
-    let copy = cluster.machines[PRIMARY].disk.copy_disk();
-    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(8)));
-    cluster.restart_node(PRIMARY, Some(copy));
-    cluster.assert_node_waits(PRIMARY, "--trust-copied-directory");
+#[test]
+fn empty_disk_does_not_answer_for_the_only_follower_that_knew_a_later_one() {
+    for back_up in [FaultFileSystem::clone_disk, FaultFileSystem::copy_disk] {
+        let mut cluster = create_cluster(1, 0);
+        let backup = back_up(&cluster.machines[PRIMARY].disk);
+        // Only the second follower learns of the third.
+        for index in [FOLLOWER, OTHER_FOLLOWER] {
+            let successor = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+            cluster.machines[successor].options.declines_vote = true;
+            cluster.start_node(successor).unwrap();
+            cluster.wait_for_convergence(successor);
+            cluster.crash_node(index);
+        }
+        cluster.crash_node(3);
+        cluster.restart_node(PRIMARY, Some(backup));
+        cluster.start_node(FOLLOWER).unwrap();
+        cluster.restart_node(OTHER_FOLLOWER, Some(FaultFileSystem::with_seed(8)));
+        cluster.assert_node_waits(PRIMARY, "followers 2,");
+    }
+}
+
+#[test]
+fn loss_of_the_only_follower_confirms_a_restart_but_no_copy() {
+    for is_copy in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        let copy = is_copy.then(|| cluster.machines[PRIMARY].disk.copy_disk());
+        cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+        cluster.restart_node(PRIMARY, copy);
+        cluster.assert_node_waits(PRIMARY, "member remove --lost");
+        cluster.declare_lost(PRIMARY, FOLLOWER);
+        if is_copy {
+            cluster.assert_node_waits(PRIMARY, "--trust-copied-directory");
+        } else {
+            cluster.wait_for_convergence(FOLLOWER);
+            cluster.restart_node(PRIMARY, None);
+            cluster.wait_for_state(PRIMARY, State::Serving);
+        }
+    }
+}
+
+#[test]
+fn follower_that_has_answered_a_starting_primary_cannot_be_declared_lost() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(OTHER_FOLLOWER);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(ABSENCE_TIME);
+    let error = remove_follower(&mut cluster, AdminCommand::RemoveLostNode).unwrap_err();
+    assert!(error.to_string().contains("is not lost"), "{error}");
 }
 
 #[test]

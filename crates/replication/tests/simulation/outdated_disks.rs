@@ -6,8 +6,8 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, State, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
-use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
-use crate::support::{format_put, get_digest};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
+use crate::support::{format_put, get_digest, submit_command};
 
 const FOLLOWER: usize = 1;
 
@@ -92,7 +92,7 @@ fn new_follower_gets_no_frame_until_an_earlier_follower_has_recorded_it() {
 }
 
 #[test]
-fn emptied_relay_does_not_wait_for_its_emptied_leaf() {
+fn emptied_relay_waits_until_its_emptied_leaf_is_declared_lost() {
     let mut cluster = Cluster::new();
     cluster.add_follower(PRIMARY);
     let leaf = cluster.add_follower(FOLLOWER);
@@ -100,6 +100,9 @@ fn emptied_relay_does_not_wait_for_its_emptied_leaf() {
     cluster.run_for(Duration::from_secs(2));
     cluster.restart_node(leaf, Some(FaultFileSystem::with_seed(7)));
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(8)));
+    cluster.assert_node_waits(FOLLOWER, "waiting for an upstream");
+    cluster.declare_lost(PRIMARY, leaf);
+    cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_convergence(FOLLOWER);
     cluster.wait_for_convergence(leaf);
 }
@@ -211,6 +214,8 @@ fn asynchronous_copy_of_a_primary_that_became_synchronous_joins_the_election() {
     cluster.run_for(Duration::from_secs(1));
     cluster.restart_node(PRIMARY, Some(copy));
     (1..=2).for_each(|index| cluster.restart_node(index, None));
+    cluster.assert_node_waits(FOLLOWER, "member remove --lost");
+    cluster.declare_lost(FOLLOWER, PRIMARY);
     assert_ne!(cluster.wait_for_primary(), PRIMARY);
 }
 
@@ -224,17 +229,22 @@ fn primary_that_is_rolled_back_to_before_its_first_seed_joins_the_election() {
     cluster.run_for(Duration::from_secs(1));
     cluster.restart_node(successor, Some(backup));
     cluster.restart_node(FOLLOWER, None);
+    cluster.assert_node_waits(FOLLOWER, "member remove --lost");
+    cluster.declare_lost(FOLLOWER, successor);
     cluster.wait_for_primary();
 }
 
 #[test]
-fn emptied_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_primary() {
+fn lost_voter_does_not_prevent_a_lossless_promotion_after_a_restart_of_the_primary() {
     let mut cluster = create_cluster(2, 0);
     // Without an upstream, the node stays empty.
     cluster.machines[2].options.follow = Some("stopped".to_owned());
     cluster.restart_node(2, Some(FaultFileSystem::with_seed(7)));
     cluster.machines[PRIMARY].options.follow = Some(FOLLOWER.to_string());
     cluster.restart_node(PRIMARY, None);
+    cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap_err();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.declare_lost(FOLLOWER, 2);
     let change = cluster.run_admin_command(FOLLOWER, PROMOTE).unwrap();
     assert!(!change.may_lose_commits);
 }
@@ -263,7 +273,7 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
 }
 
 #[test]
-fn refusal_survives_restart_until_follower_is_replaced() {
+fn refusal_survives_restart_until_follower_is_declared_lost() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.wait_for_state(PRIMARY, State::Halted);
@@ -276,6 +286,8 @@ fn refusal_survives_restart_until_follower_is_replaced() {
     );
 
     cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_state(PRIMARY, State::Serving);
     cluster.wait_for_convergence(FOLLOWER);
 }
@@ -337,4 +349,55 @@ fn follower_that_leaves_a_halt_answers_reads_but_is_not_serving_until_it_has_cau
         cluster.get_status(FOLLOWER).state == State::Serving
     });
     assert!(cluster.get_database(FOLLOWER).get_applied_lsn() >= acknowledged_lsn);
+}
+
+#[test]
+fn delayed_frames_do_not_fork_a_follower_that_has_confirmed_a_rolled_back_primary() {
+    let mut cluster = create_cluster(1, 0);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.machines[FOLLOWER].link.bytes_per_tick = Some(0);
+    cluster.commit_rows("before", 2, 10);
+    cluster.run_for(Duration::from_millis(100));
+    // The follower's connection outlives the process.
+    cluster.machines[PRIMARY].crash();
+    cluster.machines[PRIMARY].disk = backup;
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    cluster.commit_rows("after", 1, 10);
+    cluster.machines[FOLLOWER].link.bytes_per_tick = None;
+    cluster.wait_for_convergence(FOLLOWER);
+}
+
+#[test]
+fn successor_that_is_rolled_back_to_before_its_promotion_confirms_no_deposed_primary() {
+    let (mut cluster, successor) = (create_cluster(1, 0), FOLLOWER);
+    let backup = cluster.machines[successor].disk.clone_disk();
+    cluster.crash_node(PRIMARY);
+    cluster.run_admin_command(successor, FORCE_PROMOTE).unwrap();
+    let follower = cluster.start_follower(successor);
+    let command = format!("COMMIT - {}", format_put("acknowledged", 10));
+    drop(submit_command(&cluster.get_database(successor), &command));
+    cluster.wait_until(|cluster| has_same_data(cluster, follower, successor));
+    let digest = get_digest(&cluster.get_database(follower));
+
+    cluster.restart_node(successor, Some(backup));
+    assert_eq!(cluster.wait_for_primary(), successor);
+    assert_eq!(get_digest(&cluster.get_database(successor)), digest);
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.wait_until(|cluster| {
+        assert!(cluster.get_node(PRIMARY).get_writable().is_err());
+        has_same_data(cluster, PRIMARY, successor)
+    });
+}
+
+#[test]
+fn running_follower_reveals_a_rollback_to_before_the_first_follower() {
+    let mut cluster = Cluster::new();
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.commit_rows("acknowledged", 5, 10);
+    cluster.add_follower(PRIMARY);
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+    cluster.restart_node(PRIMARY, Some(backup));
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }

@@ -165,6 +165,8 @@ fn seed_survives_cut_or_bit_flip_at_every_byte() {
     cluster.commit_rows("checkpointed", 2, 10);
     cluster.take_checkpoint(PRIMARY);
     cluster.commit_rows("logged", 1, 10);
+    // Records the new node id of each empty disk.
+    cluster.add_follower(PRIMARY);
     let follower = cluster.add_follower(PRIMARY);
     let byte_count = cluster.machines[follower].link.delivered_bytes;
     // Each empty disk would otherwise add a membership frame to all later seeds.

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use waybill_client::{Command, Connector, Info};
+use waybill_client::{Command, Info};
 
-use crate::discovery::AddressOptions;
+use crate::discovery::{AddressOptions, DiscoveredNode};
 use crate::request::{execute_cluster_command, fetch_info};
 use crate::table::print_table;
 
@@ -27,7 +27,8 @@ enum Action {
     Remove {
         #[command(flatten)]
         options: NodeOptions,
-        /// Declare that the node's disk never runs again, so that no new follower waits for it.
+        /// Declare that the node's disk never runs again, so that no restart, election or new
+        /// follower waits for it.
         #[arg(long)]
         lost: bool,
     },
@@ -58,14 +59,28 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
     };
     let connector = nodes.load_connector()?;
-    let (address, mut info) = find_newest_node(&nodes, &connector).await?;
+    let nodes = nodes.discover_database(&connector).await?;
+    let running_nodes = nodes.iter().filter(|node| node.info.is_ok());
+    let addresses: Vec<String> = running_nodes.map(|node| node.address.clone()).collect();
+    let (address, mut info) = find_newest_node(nodes)?;
     if let Some((name, argument)) = change {
         let mut command = Command::new(name);
         command.add(argument);
         if is_lost {
             command.add("LOST");
         }
-        execute_cluster_command(&address, &connector, &command).await?;
+        let mut result = execute_cluster_command(&address, &connector, &command).await;
+        // Without a primary, any voter may be the one that can win the election.
+        if is_lost && !info.is_primary() {
+            for other_address in addresses.iter().filter(|other| **other != address) {
+                if let Ok(reply) =
+                    execute_cluster_command(other_address, &connector, &command).await
+                {
+                    result = Ok(reply);
+                }
+            }
+        }
+        result?;
         info = fetch_info(&address, &connector).await?;
     }
     print_voters(&info)?;
@@ -73,10 +88,11 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 }
 
 /// Returns the primary of the highest term, or else a follower in that term.
-async fn find_newest_node(nodes: &AddressOptions, connector: &Connector) -> Result<(String, Info)> {
+fn find_newest_node(nodes: Vec<DiscoveredNode>) -> Result<(String, Info)> {
     let get_rank = |info: &Info| (info.get_u64("term"), info.is_primary());
-    let nodes = nodes.discover_database(connector).await?.into_iter();
-    let newest = nodes.max_by_key(|node| node.info.as_ref().ok().map(get_rank));
+    let newest = nodes
+        .into_iter()
+        .max_by_key(|node| node.info.as_ref().ok().map(get_rank));
     let newest = newest.expect("--address has at least one value");
     Ok((newest.address, newest.info.context("no node answers")?))
 }

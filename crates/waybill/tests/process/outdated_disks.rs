@@ -87,6 +87,9 @@ fn check_all_follower_images(primary_image: Image) {
             current: current_follower,
         };
         let expected = primary.connect().execute(READ);
+        let node_id = follower.connect().get_info("node_id");
+        // A running primary would stop waiting for the absent follower.
+        primary.kill();
         follower_snapshots.install_image(&mut follower, follower_image);
         primary_snapshots.install_image(&mut primary, primary_image);
 
@@ -116,6 +119,19 @@ fn check_all_follower_images(primary_image: Image) {
             primary.spawn();
         }
 
+        if matches!(follower_image, Image::Copied | Image::Empty) {
+            wait_until("the primary names the follower that it waits for", || {
+                primary.connect().get_info("progress").contains(&node_id)
+            });
+            check_repeatedly(|| {
+                check_read(&follower, &expected);
+                assert!(!check_read(&primary, &expected));
+            });
+            wait_until("the follower is declared lost", || {
+                let command = format!("CLUSTER.REMOVE {node_id} LOST");
+                primary.connect().execute(&command) == "0"
+            });
+        }
         for node in [&follower, &intact_follower, &primary] {
             wait_until("the node answers", || check_read(node, &expected));
         }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use waybill_faultfs::generate_filler;
 
-use crate::harness::{Disk, Node, Proxy, assert_contains, check_repeatedly, flip_bit};
+use crate::harness::{Disk, Node, Proxy, assert_contains, check_repeatedly, flip_bit, wait_until};
 
 const ROW_COUNT: usize = 500;
 
@@ -154,4 +154,18 @@ fn damaged_log_stops_stream_on_both_sides_and_both_keep_serving() {
         assert_eq!(writer.count_rows("damaged/"), 1);
         assert_contains(&writer.get_info("last_error"), "corruption");
     });
+}
+
+#[test]
+fn running_node_rewrites_its_damaged_node_file() {
+    let mut primary = Node::create_primary("");
+    let path = primary.disk.get_data_directory().join("node");
+    let read_magic = || std::fs::read(&path).unwrap()[..8].to_vec();
+    let magic = read_magic();
+
+    flip_bit(&path, 1);
+
+    wait_until("the node file is rewritten", || read_magic() == magic);
+    primary.kill();
+    primary.start();
 }

@@ -113,9 +113,7 @@ impl Campaign {
             stage: Stage::Waiting { start_time: now },
             request: None,
         };
-        campaign.stage = campaign
-            .plan_attempt(now, supporters, Vec::new(), follower)
-            .ok()?;
+        campaign.stage = campaign.plan_attempt(now, supporters, follower).ok()?;
         tracing::warn!("no primary is available; starting an election");
         Some(campaign)
     }
@@ -191,12 +189,7 @@ impl Campaign {
                 }
                 match addresses.len() > *address_count {
                     true => start_survey(now, addresses, survey),
-                    false => self.plan_attempt(
-                        now,
-                        survey.get_answers(),
-                        survey.list_empty_addresses(),
-                        follower,
-                    )?,
+                    false => self.plan_attempt(now, survey.get_answers(), follower)?,
                 }
             }
             Stage::Fetching { plan, target, .. } if own_rank >= *target => {
@@ -251,7 +244,7 @@ impl Campaign {
                 if !plan.proof.is_met_by(
                     &database,
                     &plan.supporters.iter().collect::<Vec<_>>(),
-                    &plan.empty_addresses,
+                    &self.node.get_lost_ids(),
                 ) =>
             {
                 return Err(AttemptError::Transient(
@@ -325,7 +318,7 @@ impl Campaign {
         let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
         if !plan
             .proof
-            .is_met_by(database, &supporters, &plan.empty_addresses)
+            .is_met_by(database, &supporters, &self.node.get_lost_ids())
         {
             return Err(AttemptError::Transient(format!(
                 "term {} got only {} votes",

@@ -24,8 +24,6 @@ pub(super) struct Plan {
     pub primary: Option<Peer>,
     /// The nodes whose votes are expected, including the candidate.
     pub supporters: Vec<MemberState>,
-    /// See [`Support::empty_addresses`].
-    pub empty_addresses: Vec<String>,
 }
 
 impl Campaign {
@@ -34,7 +32,6 @@ impl Campaign {
         &mut self,
         now: Duration,
         answers: &[MemberState],
-        empty_addresses: Vec<String>,
         follower: &mut Follower,
     ) -> Result<Stage, AttemptError> {
         let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
@@ -88,7 +85,7 @@ impl Campaign {
             memberships: &memberships,
             log_term: target.term,
             supporters: &supporters,
-            empty_addresses: &empty_addresses,
+            lost_ids: &self.node.get_lost_ids(),
         };
         let sync_follower_count = memberships
             .last()
@@ -119,7 +116,6 @@ impl Campaign {
             jump_lsn,
             primary: primary.map(|state| state.peer.clone()),
             supporters: supporters.into_iter().cloned().collect(),
-            empty_addresses,
         };
         Ok(Stage::Fetching {
             plan,

@@ -13,14 +13,17 @@ use std::cmp::Reverse;
 
 use waybill_engine::{LoggedMembership, Membership, NodeId, Peer};
 
-use crate::protocol::{FollowerSet, MemberState, Process};
+use crate::protocol::{MemberState, Process};
 
 /// How far a process can answer for a voter, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Absent,
-    /// A node that is no voter has the voter's address, so the voter's disk is lost.
+    /// A node that is no voter has the voter's address, and may enroll in its place. It answers for
+    /// nothing, as the voter may have moved.
     Replaced,
+    /// The operator has declared that the voter's disk never runs again.
+    Lost,
     /// The process has the voter's node id, but the membership names another one.
     Restarted,
     Confirmed,
@@ -55,10 +58,15 @@ impl<'a> Tally<'a> {
     pub fn new<'b>(
         membership: &'a Membership,
         answers: impl IntoIterator<Item = (&'b Peer, Process)>,
+        lost_ids: &[NodeId],
     ) -> Self {
+        let get_standing = |voter: &Peer| match lost_ids.contains(&voter.node_id) {
+            true => Standing::Lost,
+            false => Standing::Absent,
+        };
         let mut tally = Self {
             membership,
-            standings: vec![Standing::Absent; membership.voters.len()],
+            standings: membership.voters.iter().map(get_standing).collect(),
         };
         for (peer, process) in answers {
             tally.add_answer(peer, process);
@@ -67,16 +75,10 @@ impl<'a> Tally<'a> {
     }
 
     fn add_answer(&mut self, peer: &Peer, process: Process) {
-        if let Some((index, standing)) = find_standing(self.membership, peer, process) {
+        if let Some((index, standing)) = find_standing(self.membership, peer, process)
+            && standing != Standing::Replaced
+        {
             self.standings[index] = self.standings[index].max(standing);
-        }
-    }
-
-    fn add_empty_nodes(&mut self, addresses: &[String]) {
-        for (voter, standing) in self.membership.voters.iter().zip(&mut self.standings) {
-            if addresses.contains(&voter.address) {
-                *standing = Standing::Replaced.max(*standing);
-            }
         }
     }
 
@@ -88,28 +90,32 @@ impl<'a> Tally<'a> {
             || (self.is_complete() && self.standings.len() >= required_count)
     }
 
-    /// Returns whether all voters have answered, or all others and the replacement of one.
+    /// Returns whether all voters have answered, or all but one that is declared lost.
     pub fn is_complete(&self) -> bool {
         self.count_voters(Standing::Confirmed) + self.count_unconfirmed() == self.standings.len()
-            && self.standings != [Standing::Replaced]
+            && self.standings != [Standing::Lost]
+    }
+
+    /// Returns the voters that have `standing`.
+    pub fn list_voters(&self, standing: Standing) -> impl Iterator<Item = &'a Peer> {
+        let voters = self.membership.voters.iter().zip(&self.standings);
+        voters.filter_map(move |(peer, other)| (*other == standing).then_some(peer))
     }
 
     /// Returns the addresses of the voters that have `standing`.
     pub fn list_addresses(&self, standing: Standing) -> Vec<&'a str> {
-        let voters = self.membership.voters.iter().zip(&self.standings);
-        let matches = voters.filter(|(_, other)| **other == standing);
-        matches.map(|(peer, _)| peer.address.as_str()).collect()
+        let voters = self.list_voters(standing);
+        voters.map(|peer| peer.address.as_str()).collect()
     }
 
     /// Returns the addresses of the voters whose node ids have not answered.
     pub fn list_missing_addresses(&self) -> Vec<&'a str> {
-        ([Standing::Absent, Standing::Replaced].map(|standing| self.list_addresses(standing)))
-            .concat()
+        ([Standing::Absent, Standing::Lost].map(|standing| self.list_addresses(standing))).concat()
     }
 
-    /// A replacement is known to lack the voter's data, so it can only be the one that is left out.
+    /// A lost voter has no data, so it can only be the one that is left out.
     fn count_unconfirmed(&self) -> usize {
-        self.count_voters(Standing::Restarted) + self.count_voters(Standing::Replaced).min(1)
+        self.count_voters(Standing::Restarted) + self.count_voters(Standing::Lost).min(1)
     }
 
     fn count_voters(&self, standing: Standing) -> usize {
@@ -138,13 +144,14 @@ fn get_blocking_size(earlier: &Membership, newest: &Membership) -> usize {
 pub fn find_quorum_value<T: Ord + Copy>(
     memberships: &[LoggedMembership],
     mut values: Vec<(&Peer, Process, T)>,
+    lost_ids: &[NodeId],
 ) -> Option<T> {
     values.sort_unstable_by_key(|(.., value)| Reverse(*value));
     let (newest, earlier) = memberships.split_last()?;
     let newest = &newest.membership;
     let find_value =
         |membership, required_count, min_copy_count, values: &[(&Peer, Process, T)]| {
-            let mut tally = Tally::new(membership, []);
+            let mut tally = Tally::new(membership, [], lost_ids);
             values.iter().find_map(|&(peer, process, value)| {
                 tally.add_answer(peer, process);
                 let copy_count = tally.count_voters(Standing::Confirmed)
@@ -176,8 +183,8 @@ pub struct Support<'a> {
     pub log_term: u64,
     /// The supporters, including the candidate.
     pub supporters: &'a [&'a MemberState],
-    /// The addresses of nodes without a database, which cannot vote and hold no frame.
-    pub empty_addresses: &'a [String],
+    /// The members that the operator has declared lost.
+    pub lost_ids: &'a [NodeId],
 }
 
 impl Support<'_> {
@@ -196,16 +203,12 @@ impl Support<'_> {
                 self.is_majority_of(membership)
             }
         };
-        let is_unanimous = |membership: &Membership| {
-            let mut tally = self.create_tally(membership);
-            tally.add_empty_nodes(self.empty_addresses);
-            tally.is_complete()
-        };
+        let is_unanimous = |membership: &Membership| self.create_tally(membership).is_complete();
         self.holds_in_each(intersects_commits)
             || match self.get_standing_of_primaries() {
                 Standing::Confirmed => self.holds_in_each(names_all_primaries),
                 Standing::Restarted => self.holds_in_each(is_unanimous),
-                Standing::Absent | Standing::Replaced => false,
+                Standing::Absent | Standing::Replaced | Standing::Lost => false,
             }
     }
 
@@ -233,6 +236,7 @@ impl Support<'_> {
         Tally::new(
             membership,
             answers.map(|state| (&state.peer, state.process)),
+            self.lost_ids,
         )
     }
 
@@ -275,18 +279,9 @@ impl Support<'_> {
             .max_by_key(|set| set.get_rank());
         (self.memberships.iter()).any(|logged| logged.membership.is_synchronous())
             || newest.is_none_or(|set| {
-                set.peers
-                    .iter()
-                    .all(|peer| self.includes_follower(set, peer))
-            })
-    }
-
-    /// A follower that has lost its disk is recognized by its address.
-    fn includes_follower(&self, set: &FollowerSet, peer: &Peer) -> bool {
-        self.includes(peer.node_id)
-            || self.empty_addresses.contains(&peer.address)
-            || (self.supporters.iter()).any(|state| {
-                state.peer.address == peer.address && !set.has_moved(&state.peer, &state.followers)
+                set.peers.iter().all(|peer| {
+                    self.includes(peer.node_id) || self.lost_ids.contains(&peer.node_id)
+                })
             })
     }
 

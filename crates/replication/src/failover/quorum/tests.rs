@@ -77,7 +77,7 @@ fn list_winning_sets(memberships: &[LoggedMembership], wins: fn(&Support) -> boo
     let has_won = |mask: &u64| {
         let states: Vec<_> = list_indexes(*mask).map(create_state).collect();
         wins(&Support {
-            empty_addresses: &[],
+            lost_ids: &[],
             memberships,
             log_term: 1,
             supporters: &states.iter().collect::<Vec<_>>(),
@@ -86,9 +86,13 @@ fn list_winning_sets(memberships: &[LoggedMembership], wins: fn(&Support) -> boo
     (0..1 << CLUSTER_SIZE).filter(has_won).collect()
 }
 
-fn is_committing(memberships: &[LoggedMembership], states: &[MemberState]) -> bool {
+fn is_committing(
+    memberships: &[LoggedMembership],
+    states: &[MemberState],
+    lost_ids: &[NodeId],
+) -> bool {
     let values = states.iter().map(|state| (&state.peer, state.process, ()));
-    find_quorum_value(memberships, values.collect()).is_some()
+    find_quorum_value(memberships, values.collect(), lost_ids).is_some()
 }
 
 /// Each set includes the primary, which has every frame.
@@ -97,6 +101,7 @@ fn list_committing_sets(memberships: &[LoggedMembership]) -> Vec<u64> {
         is_committing(
             memberships,
             &list_indexes(*mask).map(create_state).collect::<Vec<_>>(),
+            &[],
         )
     };
     (1..1 << CLUSTER_SIZE).step_by(2).filter(commits).collect()
@@ -152,7 +157,7 @@ fn vote_for_absent_candidate_voids_the_proof_by_the_primary() {
     let (primary, mut follower) = (create_state(0), create_state(1));
     assert!(
         Support {
-            empty_addresses: &[],
+            lost_ids: &[],
             memberships,
             log_term: 1,
             supporters: &[&primary, &follower]
@@ -166,7 +171,7 @@ fn vote_for_absent_candidate_voids_the_proof_by_the_primary() {
     });
     assert!(
         !Support {
-            empty_addresses: &[],
+            lost_ids: &[],
             memberships,
             log_term: 1,
             supporters: &[&primary, &follower]
@@ -177,15 +182,15 @@ fn vote_for_absent_candidate_voids_the_proof_by_the_primary() {
 
 /// Returns each assignment of a standing to `voter_count` voters, with the states of those present.
 fn list_answers(voter_count: u32) -> Vec<(Vec<Standing>, Vec<MemberState>)> {
-    use Standing::{Absent, Confirmed, Replaced, Restarted};
+    use Standing::{Absent, Confirmed, Lost, Replaced, Restarted};
     let create_answers = |code: usize| {
         let get_standing =
-            |index| [Absent, Replaced, Restarted, Confirmed][code >> (2 * index) & 3];
+            |index| [Absent, Replaced, Lost, Restarted, Confirmed][code / 5usize.pow(index) % 5];
         let standings: Vec<Standing> = (0..voter_count).map(get_standing).collect();
         let states = (0..).zip(&standings).filter_map(|(index, standing)| {
             let mut state = create_state(index);
             match standing {
-                Absent => return None,
+                Absent | Lost => return None,
                 Replaced => state.peer.node_id = NodeId(100 + index),
                 Restarted => state.process = create_process(100 + index),
                 Confirmed => {}
@@ -195,7 +200,12 @@ fn list_answers(voter_count: u32) -> Vec<(Vec<Standing>, Vec<MemberState>)> {
         let states = states.collect();
         (standings, states)
     };
-    (0..4usize.pow(voter_count)).map(create_answers).collect()
+    (0..5usize.pow(voter_count)).map(create_answers).collect()
+}
+
+fn list_lost_ids(standings: &[Standing]) -> Vec<NodeId> {
+    let indexes = (0..standings.len()).filter(|&index| standings[index] == Standing::Lost);
+    indexes.map(|index| NodeId(index as u64)).collect()
 }
 
 #[test]
@@ -205,10 +215,10 @@ fn quorums_share_a_voter_that_remembers_whichever_disk_is_old_or_cloned() {
     {
         let memberships = &[create_logged((1 << voter_count) - 1, sync_follower_count)];
         let answers = list_answers(voter_count);
-        let is_electing = |states: &[MemberState]| {
+        let is_electing = |standings: &[Standing], states: &[MemberState]| {
             let supporters = &states.iter().collect::<Vec<_>>();
             Support {
-                empty_addresses: &[],
+                lost_ids: &list_lost_ids(standings),
                 memberships,
                 log_term: 1,
                 supporters,
@@ -217,11 +227,12 @@ fn quorums_share_a_voter_that_remembers_whichever_disk_is_old_or_cloned() {
         };
         let elections: Vec<_> = answers
             .iter()
-            .filter(|(_, states)| is_electing(states))
+            .filter(|(standings, states)| is_electing(standings, states))
             .collect();
         // The primary takes part in each commit, as the process that its membership names.
         let commits = (answers.iter()).filter(|(standings, states)| {
-            standings[0] == Standing::Confirmed && is_committing(memberships, states)
+            standings[0] == Standing::Confirmed
+                && is_committing(memberships, states, &list_lost_ids(standings))
         });
         for (first, _) in commits.chain(elections.iter().copied()) {
             for (second, _) in &elections {
@@ -229,11 +240,11 @@ fn quorums_share_a_voter_that_remembers_whichever_disk_is_old_or_cloned() {
                     let remembers = |index: usize| match first[index].min(second[index]) {
                         Standing::Confirmed => true,
                         Standing::Restarted => index != old_index,
-                        Standing::Replaced | Standing::Absent => false,
+                        Standing::Lost | Standing::Replaced | Standing::Absent => false,
                     };
                     let has_second_fault = (0..first.len()).any(|index| {
                         index != old_index
-                            && [first[index], second[index]].contains(&Standing::Replaced)
+                            && [first[index], second[index]].contains(&Standing::Lost)
                     });
                     assert!(
                         has_second_fault || (0..first.len()).any(remembers),
@@ -248,7 +259,7 @@ fn quorums_share_a_voter_that_remembers_whichever_disk_is_old_or_cloned() {
 #[test]
 fn sole_voter_gives_no_exclusive_promotion() {
     let support = Support {
-        empty_addresses: &[],
+        lost_ids: &[],
         memberships: &[create_logged(1, 0)],
         log_term: 1,
         supporters: &[&create_state(1)],

@@ -1,0 +1,51 @@
+//! Takes the runbook's step for a cluster that waits for a node whose disk was replaced.
+
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use crate::connection::{Connection, Info};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Calls `run`, and meanwhile declares each member lost that a node at `addresses` says it waits
+/// for, and whose machine runs another node id.
+pub fn run_with_operator<T>(addresses: &[SocketAddr], run: impl FnOnce() -> T) -> T {
+    thread::scope(|scope| {
+        let (_stop_sender, stop_receiver) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while stop_receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                declare_lost_members(addresses);
+            }
+        });
+        run()
+    })
+}
+
+/// Ignores failed requests, because any node may be down. The next call repeats them.
+fn declare_lost_members(addresses: &[SocketAddr]) {
+    for info in addresses.iter().flat_map(|&address| Info::fetch(address)) {
+        let messages = ["progress", "last_error"].map(|name| info.get_text(name));
+        for (node_id, address) in messages.into_iter().flat_map(parse_awaited_members) {
+            if Info::fetch(address).is_ok_and(|info| info.get_text("node_id") != node_id) {
+                for &address in addresses {
+                    let _ =
+                        Connection::open(address, COMMAND_TIMEOUT).and_then(|mut connection| {
+                            connection.execute_command(&format!("CLUSTER.REMOVE {node_id} LOST"))
+                        });
+                }
+            }
+        }
+    }
+}
+
+/// Returns the node ids and addresses for which `message` advises `member remove --lost`.
+fn parse_awaited_members(message: &str) -> impl Iterator<Item = (&str, SocketAddr)> {
+    let (_, advice) = message.split_once("--lost").unwrap_or_default();
+    advice.split(['(', ',', ')']).filter_map(|member| {
+        let (node_id, address) = member.trim().split_once(" at ")?;
+        Some((node_id, address.parse().ok()?))
+    })
+}
