@@ -77,7 +77,25 @@ impl Membership {
         if !bytes.is_empty() {
             self.process_ids = postcard::from_bytes(bytes)?;
         }
+        if self.has_format_version_1() {
+            self.remove_replaced_voters();
+        }
         Ok(())
+    }
+
+    /// Returns whether format version 1 has logged this. Later ones name the primary's process.
+    pub fn has_format_version_1(&self) -> bool {
+        self.process_ids.is_empty()
+    }
+
+    /// Format version 1 could keep the earlier node id of an emptied voter as a further voter.
+    fn remove_replaced_voters(&mut self) {
+        let voters = self.voters.iter();
+        let last_ids: BTreeMap<String, NodeId> = voters
+            .map(|peer| (peer.address.clone(), peer.node_id))
+            .collect();
+        (self.voters)
+            .retain(|peer| [self.primary_id, last_ids[&peer.address]].contains(&peer.node_id));
     }
 }
 
@@ -91,5 +109,39 @@ impl LoggedMembership {
             postcard::take_from_bytes(bytes).map_err(FormatError::invalid)?;
         (membership.decode_process_ids(rest)).map_err(FormatError::invalid)?;
         Ok(Some(Self { lsn, membership }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_voter_with_the_same_address_is_dropped_only_from_format_version_1() {
+        let create_peer = |(id, address): (u64, &str)| Peer {
+            node_id: NodeId(id),
+            address: address.to_owned(),
+        };
+        let membership = Membership {
+            primary_id: NodeId(0),
+            sync_follower_count: 1,
+            voters: [(0, "a"), (1, "b"), (2, "c"), (3, "b")]
+                .map(create_peer)
+                .into(),
+            removed_ids: Vec::new(),
+            process_ids: [(NodeId(0), ProcessId(7))].into(),
+        };
+        let decode = |bytes: &[u8]| {
+            LoggedMembership::decode(1, bytes)
+                .unwrap()
+                .unwrap()
+                .membership
+        };
+        assert_eq!(decode(&membership.encode()), membership);
+        let upgraded = decode(&postcard::to_stdvec(&membership).unwrap());
+        assert_eq!(
+            upgraded.voters,
+            [(0, "a"), (2, "c"), (3, "b")].map(create_peer)
+        );
     }
 }

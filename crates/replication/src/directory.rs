@@ -13,7 +13,7 @@ use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
 use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord};
-use crate::{NewPrimary, NodeError, NodeId, NodeOptions, Role};
+use crate::{NewPrimary, NodeError, NodeId, NodeOptions, Peer, Role};
 
 pub(crate) const SEED_STORE_DIRECTORY: &str = "store.seed";
 pub(crate) const SEED_LOG_DIRECTORY: &str = "wal.seed";
@@ -99,9 +99,19 @@ pub(crate) fn open_directory(
             return Err(NodeError::FollowerDirectory(directory.clone()));
         }
         Role::Primary if !is_follower => {}
+        // With its own command line, a promoted node has only moved to another disk.
+        Role::Primary
+            if new_upstream.is_none()
+                && record.original_address.as_ref() == Some(&options.advertise_address) => {}
         // A copy of any node can start a follower, but the original may still use the node id.
         _ if record.may_be_outdated || (is_outdated && record.contents == Contents::Empty) => {
+            // Without `--follow` and a log, nothing else names an upstream.
+            let mut peers: Vec<Peer> = (record.primary.into_iter().chain(record.followers.peers))
+                .filter(|peer| !is_follower && peer.address != options.advertise_address)
+                .collect();
             record = NodeRecord {
+                primary: (!peers.is_empty()).then(|| peers.remove(0)),
+                fallbacks: peers,
                 term: record.term,
                 contents: record.contents,
                 follows_primary: record.follows_primary,
@@ -123,6 +133,9 @@ pub(crate) fn open_directory(
     }
     if let Some(address) = new_upstream {
         record.set_upstream(address);
+    }
+    if record.contents == Contents::Empty && !is_follower && record.primary.is_none() {
+        return Err(NodeError::FollowerDirectory(directory.clone()));
     }
     Ok((lock, record))
 }

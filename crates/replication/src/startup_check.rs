@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_engine::Database;
+use waybill_engine::{Database, Membership};
 
 use crate::failover::format_loss_advice;
 use crate::node_file::NodeRecord;
@@ -107,7 +107,8 @@ impl StartupCheck {
         let is_confirmed = self.previous_address.is_none()
             && !self.is_unconfirmed_copy
             && self.list_awaited_members().is_empty()
-            && (has_member_report || now >= self.earliest_end_time);
+            && ((has_member_report && self.retired_ids.is_empty())
+                || now >= self.earliest_end_time);
         self.new_upstream.is_none()
             && (is_confirmed || self.deadline.is_some_and(|deadline| now >= deadline))
     }
@@ -147,30 +148,41 @@ impl StartupCheck {
     }
 }
 
+/// Format version 1 lists every node that has ever followed. Its voters are the current ones, and
+/// report any later set.
+fn list_retired_ids(record: &NodeRecord, membership: Option<&Membership>) -> Vec<NodeId> {
+    let is_retired = |node_id: &NodeId| match membership {
+        Some(membership) if membership.has_format_version_1() => {
+            membership.find_voter(*node_id).is_none()
+                && (membership.voters.len() > 1 || membership.removed_ids.contains(node_id))
+        }
+        _ => record.is_standalone,
+    };
+    let member_ids = record.followers.peers.iter().map(|peer| peer.node_id);
+    member_ids.filter(is_retired).collect()
+}
+
 impl NodeState {
     /// Returns the followers that have reported, once a recovered primary may start its epoch.
     pub(crate) fn finish_startup_check(&self, now: Duration) -> Option<Vec<(Peer, Process)>> {
-        let (followers, unreported, reports) = self.update_startup_check(|check| {
-            let reports = check
-                .reports
-                .values()
-                .map(|(peer, process, _)| (peer.clone(), *process));
-            let create_result = || {
-                (
-                    check.followers.clone(),
-                    check.list_awaited_members(),
-                    reports.collect(),
-                )
-            };
-            check.has_passed(now).then(create_result)
+        let (followers, reports) = self.update_startup_check(|check| {
+            let reports =
+                (check.reports.values()).map(|(peer, process, _)| (peer.clone(), *process));
+            (check.has_passed(now)).then(|| (check.followers.clone(), reports.collect::<Vec<_>>()))
         })??;
-        // The operator has declared the directory current, so no later restart waits for those either.
-        let mut node_ids = self.get_lost_ids();
-        node_ids.extend(unreported.iter().map(|peer| peer.node_id));
+        // No later restart waits for the members without which this one has passed.
+        let member_ids = followers.peers.iter().map(|peer| peer.node_id);
+        let mut unreported_ids: Vec<NodeId> = member_ids
+            .filter(|&node_id| reports.iter().all(|(peer, _)| peer.node_id != node_id))
+            .collect();
         self.stage_record(|record| {
             record.is_standalone &= record.followers == followers;
+            // Such members may still run, and must record any new one.
+            if record.is_standalone {
+                unreported_ids.clear();
+            }
             record.followers = followers;
-            record.update_followers(|set| set.remove_members(&node_ids));
+            record.update_followers(|set| set.remove_members(&unreported_ids));
         });
         Some(reports)
     }
@@ -195,17 +207,17 @@ impl NodeState {
         // The wait overlaps recovery, during which followers connect but cannot be judged.
         let deadline =
             (self.opened_at + timings.startup_wait).max(now + 3 * timings.reconnect_interval);
-        let has_followers = !(record.followers.peers.is_empty() || record.is_standalone);
         let memberships = self.get_memberships();
-        let logged =
-            (memberships.last()).and_then(|last| last.membership.find_voter(record.node_id));
-        let member_ids = record.followers.peers.iter().map(|peer| peer.node_id);
+        let membership = memberships.last().map(|last| &last.membership);
+        let logged = membership.and_then(|membership| membership.find_voter(record.node_id));
+        let retired_ids = list_retired_ids(&record, membership);
+        let has_followers = record.followers.peers.len() > retired_ids.len();
         StartupCheck {
             node_id: record.node_id,
             followers: record.followers.clone(),
             reports: BTreeMap::new(),
             lost_ids: self.get_lost_ids(),
-            retired_ids: member_ids.filter(|_| record.is_standalone).collect(),
+            retired_ids,
             // A database that has never had a primary has no membership.
             earliest_end_time: now + timings.fallback_delay * u32::from(logged.is_some()),
             is_unconfirmed_copy: record.may_be_outdated

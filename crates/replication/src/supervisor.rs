@@ -270,6 +270,9 @@ impl Supervisor {
 
     fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         self.node.record_addresses(state);
+        if state.is_empty() && !call.confirms_position {
+            return;
+        }
         // The ballot of a switchover is on its way, and a node that has entered its term cannot vote.
         let awaits_ballot = state.role == ReportedRole::Follower
             && matches!(&self.role_state, RoleState::Lead(leader) if leader.is_paused());
@@ -353,9 +356,8 @@ impl Supervisor {
             self.confirmed_process_id = Some(process_id);
             self.follower.close_link(None);
         }
-        if self.node.get_record().get_database_id().is_none() {
-            // Its term may be that of another database.
-            (state.term, state.log) = (0, Some(LogRank { term: 0, lsn: 0 }));
+        if state.is_empty() {
+            state.log = Some(LogRank { term: 0, lsn: 0 });
         }
         // A seed can hold frames that the log lacks.
         if self.follower.is_seeding() && !self.follower.are_received_frames_durable() {
@@ -451,8 +453,14 @@ impl Supervisor {
             (AdminCommand::Promote(_), RoleState::Campaign(_)) => {
                 refuse("this node is already a candidate")
             }
+            (AdminCommand::Promote(options), _)
+                if self.node.options.declines_vote && !options.accepts_data_loss =>
+            {
+                refuse("a primary is a voter; restart this node without --no-vote to promote it")
+            }
             (AdminCommand::Promote(options), role_state) => {
-                if matches!(role_state, RoleState::Lead(_)) {
+                let was_primary = matches!(role_state, RoleState::Lead(_));
+                if was_primary {
                     // Only this lets a primary continue after a permanent loss of most of its voters.
                     if !options.ignores_majority {
                         let _ = reply.send(refuse("this node is already the primary"));
@@ -465,6 +473,7 @@ impl Supervisor {
                     now,
                     options,
                     reply,
+                    was_primary,
                 ));
                 return;
             }

@@ -65,7 +65,9 @@ impl NodeState {
         let mut shared = self.shared.lock();
         shared.candidates.insert_votes(&record.votes);
         let candidates = shared.candidates.retain_after(log_term);
-        let is_primary = shared.is_resuming || record.role == Role::Primary;
+        let is_primary = shared.is_resuming
+            || record.role == Role::Primary
+            || (record.followers.primary_id == Some(record.node_id) && !shared.is_synchronous());
         // A disk can be too old to name the followers of its primary as voters.
         let followers = record.followers.peers.iter().filter(|_| is_primary);
         let peers = voters.chain(&record.primary).chain(&candidates);

@@ -90,9 +90,14 @@ impl NodeState {
 
     pub(crate) fn post_event(&self, event: Event) {
         let mut events = self.events.lock();
-        // A starting primary repeats this request for as long as this node recovers.
-        events.retain(|event| {
-            !matches!(event, Event::Request(Action::ConfirmPosition(_), reply) if reply.is_closed())
+        events.retain(|queued| match (queued, &event) {
+            // A starting primary repeats this request for as long as this node recovers.
+            (Event::Request(Action::ConfirmPosition(_), reply), _) => !reply.is_closed(),
+            // A voter that stored each ballot on a slow disk would never reach the current one.
+            (Event::Request(Action::Vote(queued), _), Event::Request(Action::Vote(ballot), _)) => {
+                queued.term >= ballot.term
+            }
+            _ => true,
         });
         if events.len() < MAX_EVENT_COUNT {
             events.push_back(event);

@@ -107,6 +107,7 @@ impl FailureDetector {
                 } else {
                     (self.searching_since, self.electable_since) = (None, None);
                     self.ids_without_primary = None;
+                    self.node.shared.lock().end_election();
                     self.record_primary_outage(now, false);
                     self.node.set_wait_reason(None);
                     self.node.adopt_logged_address();
@@ -134,6 +135,7 @@ impl FailureDetector {
         match primary {
             Some(primary) => {
                 self.primary_missing_since = None;
+                self.check_configured_upstream(&own, primary, survey);
                 self.follow_primary(now, &own, primary, follower);
             }
             None if self.is_asynchronous_primary(&own, answers) => {
@@ -249,6 +251,29 @@ impl FailureDetector {
         contact_at.map_or(Duration::ZERO, |time| time + delay)
     }
 
+    /// Stops using the configured address for `primary`, if that node has left it. A failure there
+    /// can also be that of a proxy, so it counts only if the primary is new or has a new address.
+    fn check_configured_upstream(&self, own: &MemberState, primary: &MemberState, survey: &Survey) {
+        let node_id = primary.peer.node_id;
+        let address = (self.node.options.follow.as_ref()).filter(|&address| {
+            *address != primary.peer.address && self.node.get_record().upstream_id == Some(node_id)
+        });
+        let Some(address) = address.filter(|_| !self.had_contact) else {
+            return;
+        };
+        let membership = self.node.shared.lock().get_membership();
+        let has_changed = own.log.is_some_and(|log| log.term < primary.term)
+            || membership.is_some_and(|membership| !membership.voters.contains(&primary.peer));
+        if survey
+            .get_node_id(address)
+            .is_some_and(|other_id| other_id != node_id)
+            || (has_changed && survey.has_failed(address))
+        {
+            self.node
+                .try_update_record(|record| record.upstream_id = None);
+        }
+    }
+
     fn follow_primary(
         &self,
         now: Duration,
@@ -263,6 +288,14 @@ impl FailureDetector {
         } else if is_new || self.needs_fallback() {
             self.node
                 .try_update_record(|record| record.fallbacks = vec![primary.peer.clone()]);
+        } else if self.node.shared.lock().halt.is_none() {
+            // The epoch frame of this primary can have arrived through an earlier one.
+            self.node.try_update_record(|record| {
+                if !record.fallbacks.contains(&primary.peer) {
+                    (record.fallbacks).retain(|peer| peer.node_id != primary.peer.node_id);
+                    record.fallbacks.insert(0, primary.peer.clone());
+                }
+            });
         }
         if is_new {
             self.node
@@ -348,7 +381,7 @@ impl FailureDetector {
             memberships: &memberships,
             log_term: own.log?.term,
             supporters: &supporters,
-            lost_ids: &self.node.get_lost_ids(),
+            lost_ids: &self.node.list_ids_without_log(answers),
         };
         let node_id = own.peer.node_id;
         // A primary that answers is replaced only if it cannot commit and its successor could.
@@ -358,15 +391,27 @@ impl FailureDetector {
         });
         let is_synchronous = self.node.shared.lock().is_synchronous();
         let has_quorum = primary.is_some_and(|primary| primary.has_live_primary);
-        self.node.set_wait_reason(
-            (is_synchronous && !has_quorum).then(|| describe_wait(own, survey, &support)),
-        );
+        // A primary is also a follower while it runs with a wrong `--follow`, or on a cloned disk.
+        let has_later_term = supporters.iter().any(|state| state.term > support.log_term);
+        let is_deposed_primary = |state: &MemberState| {
+            let process_id = membership.process_ids.get(&membership.primary_id);
+            state.peer.node_id == membership.primary_id
+                && !is_synchronous
+                && (has_later_term || process_id == Some(&state.process.id))
+        };
+        self.node.set_wait_reason(if is_synchronous {
+            (!has_quorum).then(|| describe_wait(own, survey, &support))
+        } else {
+            (primary.is_none() && supporters.iter().copied().any(is_deposed_primary))
+                .then(|| describe_unfinished_promotion(survey, &support))
+        });
         self.record_primary_outage(now, !has_quorum && support.is_majority_of(membership));
         // A membership too small to commit precedes the first enrollment, and one that is
         // asynchronous is not committed yet. Only their primary can go on from there.
         let is_incumbent =
             own.is_resuming && self.node.needs_votes() && membership.primary_id == node_id;
         if !((is_incumbent
+            || is_deposed_primary(own)
             || (1..membership.voters.len()).contains(&membership.sync_follower_count))
             && membership.find_voter(node_id).is_some()
             && support.includes(node_id)
@@ -387,10 +432,23 @@ impl FailureDetector {
                 && membership.find_voter(state.peer.node_id).is_some()
                 && get_priority(state) > get_priority(own)
         };
-        let turn_count =
-            answers.iter().filter(is_better).count() as u32 + 2 * u32::from(primary.is_some());
-        let start_time =
-            electable_since + turn_count * self.node.options.timings.election_timeout / 2;
+        let is_candidate = |state: &MemberState| {
+            state.has_live_primary
+                && state.log.is_some_and(|log| log.term < own.term)
+                && (state.votes.last()).is_some_and(|vote| {
+                    vote.term == own.term && vote.process_id == state.process.id
+                })
+        };
+        let turn_count = if is_synchronous {
+            let has_rival = primary.is_some() || answers.iter().any(is_candidate);
+            answers.iter().filter(is_better).count() as u32 + 2 * u32::from(has_rival)
+        } else {
+            // Only the operator's candidate goes first.
+            2
+        };
+        let backoff = self.node.get_election_backoff();
+        let retry_delay = (backoff - self.node.options.timings.election_timeout) / 5;
+        let start_time = electable_since + retry_delay + turn_count * backoff / 2;
         // After a restart of the whole cluster, the others leave time for the former primary.
         (now >= start_time && (is_incumbent || now >= self.earliest_election_at)).then(|| {
             let others = supporters
@@ -416,5 +474,17 @@ fn describe_wait(own: &MemberState, survey: &Survey, support: &Support<'_>) -> S
         survey.describe_addresses(&tally.list_missing_addresses()),
         describe_restarts(&tally),
         format_loss_advice(tally.list_voters(Standing::Absent))
+    )
+}
+
+/// Returns for whom an asynchronous primary waits that has stepped down without a successor.
+fn describe_unfinished_promotion(survey: &Survey, support: &Support<'_>) -> String {
+    let members = support.list_missing_members();
+    let addresses: Vec<&str> = members.iter().map(|peer| &*peer.address).collect();
+    format!(
+        "a promotion has not finished; the former primary resumes once that is known to lose no \
+         commit (absent: {}){}; if the candidate is lost, run `waybill promote --accept-data-loss`",
+        survey.describe_addresses(&addresses),
+        format_loss_advice(members)
     )
 }

@@ -81,11 +81,6 @@ impl Handover {
         is_serving: bool,
         survey: &mut Survey,
     ) -> Option<ResignationCause> {
-        self.sync_monitor.record_positions(
-            now,
-            self.database.get_appended_position().lsn,
-            self.database.get_log().get_durable_position().lsn,
-        );
         if is_serving
             && self.pause.is_none()
             && let Some(cause) = self.find_resignation_cause(now, survey)

@@ -19,7 +19,7 @@ use super::lost_members::format_loss_advice;
 use super::proof::describe_restarts;
 use super::quorum::{Standing, Tally};
 use super::survey::{StartedCall, Survey};
-use super::{AdminCommand, AdminError, AdminReply, JUMP_LENGTH, LoggedChange, QuorumTracker};
+use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Action, MemberState, Process};
@@ -29,7 +29,7 @@ use crate::{NodeId, NodeState, Peer, Role};
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long an operator waits for a frame to commit.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bounds the memberships that commits and elections must satisfy together.
+/// Bounds the distinct memberships that commits and elections must satisfy together.
 const MAX_UNCOMMITTED_MEMBERSHIPS: usize = 8;
 
 pub(crate) struct Leader {
@@ -87,15 +87,15 @@ impl NodeState {
     }
 
     /// Returns the membership of an epoch frame, which names the `processes` of the voters, and no
-    /// voter that is declared lost.
+    /// voter that is declared lost. `--sync-followers` applies only if `is_restart`.
     pub(super) fn create_epoch_membership(
         &self,
         database: &Database,
         processes: impl IntoIterator<Item = (Peer, Process)>,
+        is_restart: bool,
     ) -> Membership {
         let mut membership = self.create_membership(database);
-        let record = self.get_record();
-        if record.role == Role::Primary || record.resumption.is_some() {
+        if is_restart {
             let count = &mut membership.sync_follower_count;
             *count = self.options.sync_follower_count.unwrap_or(*count);
         }
@@ -141,6 +141,7 @@ impl Leader {
             if shared.role == Role::Primary && shared.halt.is_some() {
                 return None;
             }
+            let was_synchronous = self.database.is_synchronous();
             let lsn = self.database.append_epoch(epoch);
             let tracker = Arc::new(QuorumTracker::new(
                 self.database.clone(),
@@ -149,6 +150,9 @@ impl Leader {
                 lsn,
             ));
             tracker.record_lost_voters(&shared.lost_ids);
+            if self.database.is_synchronous() && !was_synchronous {
+                tracker.record_first_synchronous_epoch();
+            }
             shared.phase = Phase::WaitingForQuorum {
                 is_readable: shared.phase.is_readable(),
             };
@@ -173,6 +177,15 @@ impl Leader {
             && let Some(reports) = self.node.finish_startup_check(now)
         {
             self.resume_term(now, reports);
+        }
+        // This precedes each write of the node file, which a stalled disk would block.
+        self.handover.sync_monitor.record_positions(
+            now,
+            self.database.get_appended_position().lsn,
+            self.database.get_log().get_durable_position().lsn,
+        );
+        if let Some(tracker) = &self.tracker {
+            tracker.set_stall_time(self.handover.sync_monitor.get_hang_time());
         }
         let has_changed =
             (self.tracker.as_ref()).is_some_and(|tracker| tracker.has_follower_changed());
@@ -201,9 +214,6 @@ impl Leader {
             return LeaderStep::Resign(cause);
         }
         let sync_monitor = &self.handover.sync_monitor;
-        if let Some(tracker) = &self.tracker {
-            tracker.set_stalled(sync_monitor.is_hanging());
-        }
         let is_starting = !is_serving && now < self.started_at + timings.election_timeout;
         let is_busy = is_starting
             || self.pending.is_some()
@@ -237,18 +247,19 @@ impl Leader {
         let record = self.node.get_record();
         // Clients may know the LSNs of commits that no follower had received.
         let jump_lsn = (record.resumption == Some(Resumption::LostFrames)).then(|| {
-            self.database
-                .get_appended_position()
-                .lsn
-                .max(record.jump_lsn)
-                + JUMP_LENGTH
+            let last_lsn = self.database.get_appended_position().lsn;
+            self.node
+                .choose_unique_jump_lsn(last_lsn.max(record.jump_lsn))
         });
         let id = self.node.shared.lock().random.random();
         let epoch = EpochStart {
             id,
             term: record.term,
             jump_lsn,
-            membership: Some(self.node.create_epoch_membership(&self.database, reports)),
+            membership: Some(
+                self.node
+                    .create_epoch_membership(&self.database, reports, true),
+            ),
         };
         self.start_epoch(now, &epoch, None);
     }
@@ -418,9 +429,17 @@ impl Leader {
     }
 
     fn can_log_membership(&self) -> bool {
+        // Each start and each repeated command logs a membership that adds no condition.
+        let memberships = self.database.get_memberships();
+        let distinct_memberships = memberships.chunk_by(|earlier, later| {
+            let [earlier_ids, later_ids] = [earlier, later]
+                .map(|logged| logged.membership.voters.iter().map(|peer| peer.node_id));
+            earlier_ids.eq(later_ids)
+                && earlier.membership.sync_follower_count == later.membership.sync_follower_count
+        });
         !self.handover.is_paused()
             && self.node.shared.lock().halt.is_none()
-            && self.database.get_memberships().len() <= MAX_UNCOMMITTED_MEMBERSHIPS
+            && distinct_memberships.count() <= MAX_UNCOMMITTED_MEMBERSHIPS
     }
 
     fn refresh_follower_states(&mut self, now: Duration) {

@@ -81,6 +81,18 @@ impl Lease {
         self.change.is_none()
     }
 
+    /// Returns whether each majority of the voters has one whose log reaches `lsn`.
+    pub fn has_reached(&self, lsn: Lsn) -> bool {
+        let get_lsn = |answer: Answer| answer.lsn;
+        match &self.change {
+            Some(change) => self.find_half_value(&change.earlier_ids, get_lsn) >= Some(lsn),
+            None => {
+                self.voters.is_empty()
+                    || self.find_half_value(self.voters.keys(), get_lsn) >= Some(lsn)
+            }
+        }
+    }
+
     /// See [`QuorumTracker::get_confirmed_time`](super::QuorumTracker::get_confirmed_time).
     pub fn get_confirmed_time(
         &self,

@@ -5,6 +5,7 @@
 //! and leaves the member out of its epoch if it becomes the primary.
 
 use super::{AdminError, AdminResult, LoggedChange};
+use crate::protocol::MemberState;
 use crate::{NodeId, NodeState, Peer};
 
 /// Returns the id of the first of `members` that has the address or node id `name`.
@@ -50,6 +51,15 @@ pub fn format_loss_advice<'a>(members: impl IntoIterator<Item = &'a Peer>) -> St
 impl NodeState {
     pub(crate) fn get_lost_ids(&self) -> Vec<NodeId> {
         self.shared.lock().lost_ids.clone()
+    }
+
+    /// Returns the nodes that cannot vote and hold no frame: the lost ones, and the empty ones
+    /// among `answers`.
+    pub(super) fn list_ids_without_log(&self, answers: &[MemberState]) -> Vec<NodeId> {
+        let empty_nodes = answers.iter().filter(|state| state.is_empty());
+        (empty_nodes.map(|state| state.peer.node_id))
+            .chain(self.get_lost_ids())
+            .collect()
     }
 
     /// Returns each other node for which a commit, an election or the start-up check can wait.

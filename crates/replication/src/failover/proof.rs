@@ -67,7 +67,8 @@ pub fn choose_proof(support: &Support<'_>, options: PromoteOptions) -> Result<Pr
         ))
     } else {
         refuse(
-            "without a majority, the other voters could have a primary too",
+            "without a majority that leaves them unable to commit, the other voters could have a \
+             primary too",
             "--without-majority once they are stopped permanently",
         )
     }

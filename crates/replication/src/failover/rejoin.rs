@@ -13,8 +13,6 @@ use waybill_wal::{CursorError, DatabaseId, LogPosition, Lsn};
 
 use crate::NodeState;
 use crate::directory::remove_subdirectory;
-use crate::lag::LagTracker;
-use crate::node_state::Phase;
 
 const DIVERGED_DIRECTORY: &str = "diverged";
 const PARTIAL_COPY_DIRECTORY: &str = "partial";
@@ -77,8 +75,7 @@ impl NodeState {
                 )));
             }
         };
-        tracing::warn!(fork_lsn, last_lsn = last.lsn, directory = %path.display(), "saved diverged frames");
-        self.shared.lock().diverged_directory = Some(path);
+        self.report_saved_frames(fork_lsn, last.lsn, path);
         if let Some(fork) = fork.filter(|_| !has_committed_suffix) {
             database.discard_frames(fork)?;
             let mut shared = self.shared.lock();
@@ -90,7 +87,7 @@ impl NodeState {
         let fork = fork.filter(|_| database.pin_checkpoint().position.lsn <= fork_lsn);
         drop(database);
         self.update_shared(|shared| {
-            (shared.phase, shared.lag) = (Phase::LOADING, LagTracker::default());
+            shared.stop_reads();
         });
         let mut is_rewound = false;
         if let Some(fork) = fork {
@@ -105,6 +102,28 @@ impl NodeState {
                 epoch_id: next_epoch.id,
             }
         })
+    }
+
+    /// Saves the frames that are not known to be committed, if there are any, and returns the
+    /// position before them. All appended frames must be durable.
+    pub(super) fn save_uncommitted_frames(
+        &self,
+        database: &Database,
+    ) -> Result<Option<LogPosition>, CursorError> {
+        let (fork_lsn, last) = (database.get_quorum_lsn(), database.get_appended_position());
+        let database_id = self.get_record().get_database_id();
+        let Some(database_id) = database_id.filter(|_| fork_lsn < last.lsn) else {
+            return Ok(None);
+        };
+        let path = self.save_suffix(database, database_id, fork_lsn, last)?;
+        self.report_saved_frames(fork_lsn, last.lsn, path);
+        let fork = database.get_log().find_position(fork_lsn)?;
+        fork.ok_or(CursorError::Truncated).map(Some)
+    }
+
+    fn report_saved_frames(&self, fork_lsn: Lsn, last_lsn: Lsn, path: PathBuf) {
+        tracing::warn!(fork_lsn, last_lsn, directory = %path.display(), "saved diverged frames");
+        self.shared.lock().diverged_directory = Some(path);
     }
 
     /// Copies the frames after `fork_lsn` to a directory that `waybill wal dump` can read.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::protocol::{Action, Channel, MemberState, Message, PROTOCOL_VERSIONS};
-use crate::{NodeState, Role};
+use crate::{NodeId, NodeState, Role};
 
 /// One message and its answer, on a connection of their own.
 pub struct Call {
@@ -94,6 +94,7 @@ struct Latency {
     /// Of a vote or a pause, which also wait for the disk.
     action: Duration,
     answered_at: Duration,
+    node_id: Option<NodeId>,
 }
 
 impl Survey {
@@ -180,7 +181,7 @@ impl Survey {
         state: &MemberState,
     ) {
         let latency = self.latencies.entry(call.address.clone()).or_default();
-        latency.answered_at = now;
+        (latency.answered_at, latency.node_id) = (now, Some(state.peer.node_id));
         if call.is_description {
             latency.description = now.saturating_sub(call.started_at);
         } else {
@@ -209,6 +210,16 @@ impl Survey {
             .map(describe)
             .collect::<Vec<_>>()
             .join(", ")
+    }
+
+    /// Returns the node that has answered the last finished call to `address`.
+    pub fn get_node_id(&self, address: &str) -> Option<NodeId> {
+        self.latencies.get(address)?.node_id
+    }
+
+    /// Returns whether the last finished call to `address` has failed.
+    pub fn has_failed(&self, address: &str) -> bool {
+        self.errors.contains_key(address)
     }
 
     pub fn get_answers(&self) -> &[MemberState] {

@@ -58,8 +58,10 @@ impl SyncMonitor {
                 || (self.slow_sync_count >= MIN_SLOW_SYNC_COUNT && self.excess_time >= timeout))
     }
 
-    pub fn is_hanging(&self) -> bool {
-        self.get_sync_time() >= HANG_TIMEOUT_FACTOR * self.timings.election_timeout
+    /// Returns when the disk counts as hanging, unless a later observation shows progress.
+    pub fn get_hang_time(&self) -> Duration {
+        self.sync_started_at.unwrap_or(self.observed_at)
+            + HANG_TIMEOUT_FACTOR * self.timings.election_timeout
     }
 
     pub fn is_syncing(&self) -> bool {

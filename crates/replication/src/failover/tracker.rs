@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,7 +20,7 @@ pub(crate) struct QuorumTracker {
     peer: Peer,
     process: Process,
     database: Arc<Database>,
-    is_stalled: AtomicBool,
+    stalled_at: Mutex<Duration>,
     /// `None` once the epoch has ended.
     progress: Mutex<Option<Progress>>,
 }
@@ -32,6 +31,9 @@ struct Progress {
     /// When the last heartbeat was sent that a committing set of voters has answered.
     confirmed_at: Option<Timestamp>,
     lease: Lease,
+    /// The frame that ended asynchronous replication, until no voters that lack it can be promoted.
+    /// They would not know that this primary must be left unable to commit.
+    first_synchronous_lsn: Option<Lsn>,
     /// The voters of earlier memberships that the operator has declared lost.
     lost_ids: Vec<NodeId>,
     /// Whether a follower has connected, left, changed its offer to vote or stored another
@@ -74,6 +76,7 @@ impl QuorumTracker {
             followers: BTreeMap::new(),
             confirmed_at: None,
             lease: Lease::new(&newest.membership),
+            first_synchronous_lsn: None,
             lost_ids: Vec::new(),
             has_follower_changed: false,
         };
@@ -83,7 +86,7 @@ impl QuorumTracker {
             peer,
             process,
             database,
-            is_stalled: AtomicBool::new(false),
+            stalled_at: Mutex::new(Duration::MAX),
             progress: Mutex::new(Some(progress)),
         }
     }
@@ -157,12 +160,23 @@ impl QuorumTracker {
         }
     }
 
+    /// Records that the epoch frame ends asynchronous replication.
+    pub fn record_first_synchronous_epoch(&self) {
+        if let Some(progress) = &mut *self.progress.lock() {
+            progress.first_synchronous_lsn = Some(self.first_lsn);
+        }
+    }
+
     /// Logs `membership`, and returns its LSN.
     pub fn log_membership(&self, membership: &Membership) -> Lsn {
         // Held meanwhile, so that no lag is computed from fewer voters than the log names.
         let mut progress = self.progress.lock();
+        let was_synchronous = self.database.is_synchronous();
         let lsn = self.database.append_membership(membership);
         if let Some(progress) = &mut *progress {
+            if !(was_synchronous && membership.is_synchronous()) {
+                progress.first_synchronous_lsn = membership.is_synchronous().then_some(lsn);
+            }
             progress.lease.change_voters(membership, lsn);
             (progress.lost_ids).retain(|&node_id| membership.find_voter(node_id).is_none());
             // Otherwise the lag would be unknown until the next report of a new voter.
@@ -224,16 +238,17 @@ impl QuorumTracker {
         }
     }
 
-    /// Sets whether the primary's own syncs hang.
-    pub fn set_stalled(&self, is_stalled: bool) {
-        self.is_stalled.store(is_stalled, Relaxed);
+    /// Sets the time from which the primary's disk counts as stalled. The supervisor keeps moving
+    /// it, unless the log hangs or the disk blocks the supervisor itself.
+    pub fn set_stall_time(&self, time: Duration) {
+        *self.stalled_at.lock() = time;
     }
 
     /// Returns whether the primary can sync, and a committing set has answered within `timeout`.
     pub fn has_quorum(&self, now: Duration, timeout: Duration) -> bool {
         let is_recent = |time: Timestamp| time.get_age(now) < timeout;
         !self.database.is_synchronous()
-            || (!self.is_stalled.load(Relaxed)
+            || (now < *self.stalled_at.lock()
                 && self.get_confirmed_time(now, None).is_some_and(is_recent))
     }
 
@@ -276,7 +291,8 @@ impl QuorumTracker {
     }
 
     fn advance_quorum(&self, now: Duration, progress: &mut Progress) {
-        if !self.database.is_synchronous() {
+        (progress.first_synchronous_lsn).take_if(|lsn| progress.lease.has_reached(*lsn));
+        if !self.database.is_synchronous() || progress.first_synchronous_lsn.is_some() {
             return;
         }
         // Read before the memberships, which then include all that are logged up to this LSN.

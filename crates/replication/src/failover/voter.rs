@@ -9,7 +9,6 @@ use waybill_vfs::StorageError;
 use waybill_wal::Lsn;
 
 use super::LEASE_DURATION;
-use crate::lag::LagTracker;
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Ballot, FollowerSet, LogRank, MemberState, ReportedRole, Vote};
@@ -18,6 +17,9 @@ use crate::{NodeState, Role};
 /// How far a promotion that may discard commits jumps. A lost primary would need a month at
 /// 400,000 frames a second to get there, and 8,191 jumps fit below 2^53.
 pub const JUMP_LENGTH: Lsn = 1 << 40;
+
+/// The waits of an election double with each further one, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 pub fn get_log_rank(database: &Database) -> LogRank {
     let lsn = database.get_appended_position().lsn;
@@ -41,6 +43,21 @@ impl NodeState {
         }) {
             database.advance_quorum_lsn(peer.applied_lsn);
         }
+    }
+
+    /// Returns the target of a jump from `last_lsn`, if a history that this node does not know may
+    /// have jumped too. The remainder by [`JUMP_LENGTH`] is the time in microseconds, which advances
+    /// faster than any log.
+    pub(super) fn choose_unique_jump_lsn(&self, last_lsn: Lsn) -> Lsn {
+        let min_lsn = last_lsn + JUMP_LENGTH;
+        let time_us = self.clock.get_unix_time().as_micros() as u64;
+        min_lsn + time_us.wrapping_sub(min_lsn) % JUMP_LENGTH
+    }
+
+    /// Returns the election timeout, doubled for each election that has produced no primary.
+    pub(super) fn get_election_backoff(&self) -> Duration {
+        let failure_count = self.shared.lock().election_count.saturating_sub(1);
+        self.options.timings.election_timeout * (1 << failure_count.min(MAX_BACKOFF_EXPONENT))
     }
 
     /// Returns the memberships that may be in force, oldest first.
@@ -110,7 +127,8 @@ impl NodeState {
             is_resuming: shared.is_resuming,
             followers: record.followers.clone(),
             remaining_lease: (shared.lease_granted_at + LEASE_DURATION).saturating_sub(now),
-            term: record.term,
+            // The term of an empty node may be that of another database.
+            term: record.get_database_id().map_or(0, |_| record.term),
             votes: record.votes.clone(),
             jump_lsn: record.jump_lsn,
             log: database.map(get_log_rank),
@@ -168,6 +186,7 @@ impl NodeState {
             is_granted,
             "cast a vote"
         );
+        self.shared.lock().election_count += 1;
         if is_granted {
             self.update_shared(|shared| {
                 (shared.voted_at, shared.primary_contact_at) = (Some(now), None);
@@ -231,7 +250,7 @@ impl NodeState {
     /// disk lacks. In that term, it confirms no deposed primary.
     pub(crate) fn enter_lost_term(&self, followers: &FollowerSet) {
         self.update_shared(|shared| {
-            (shared.phase, shared.lag) = (Phase::LOADING, LagTracker::default());
+            shared.stop_reads();
         });
         self.stage_record(|record| {
             (record.term, record.follows_primary) = (followers.term, true);

@@ -6,9 +6,12 @@
 
 mod version_1;
 
+use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use waybill_engine::LOG_DIRECTORY_NAME;
 use waybill_vfs::{FileSystem, IoContext, OpenMode, SealedFormat, StorageError};
 use waybill_wal::{DatabaseId, Lsn};
 
@@ -16,6 +19,9 @@ use crate::protocol::{FollowerSet, Vote};
 use crate::{NodeId, Peer};
 
 pub(crate) const NODE_FILE_NAME: &str = "node";
+
+/// The share of the reserve file that one write takes. The rest stays for the next start.
+const RESERVE_DIVISOR: u64 = 64;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
@@ -187,8 +193,23 @@ impl NodeRecord {
         Ok(Some((record, identity != recorded_identity)))
     }
 
-    /// Durably and atomically replaces the record in `directory`.
+    /// Durably and atomically replaces the record in `directory`. A full disk must prevent neither
+    /// a vote nor the admission of a follower, so the reserve file provides the space.
     pub fn write(
+        &self,
+        file_system: &dyn FileSystem,
+        directory: &Path,
+    ) -> Result<(), StorageError> {
+        match self.replace_file(file_system, directory) {
+            Err(error) if matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded)) => {
+                shrink_reserve_file(file_system, directory).map_err(|_| error)?;
+                self.replace_file(file_system, directory)
+            }
+            result => result,
+        }
+    }
+
+    fn replace_file(
         &self,
         file_system: &dyn FileSystem,
         directory: &Path,
@@ -203,4 +224,12 @@ impl NodeRecord {
         let bytes = postcard::to_stdvec(&(identity, self)).expect("a record is serializable");
         FORMAT.write_file(file_system, &path, &bytes)
     }
+}
+
+fn shrink_reserve_file(file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
+    let path = directory.join(LOG_DIRECTORY_NAME).join("reserve");
+    let file = file_system.open(&path, OpenMode::Write)?;
+    let length = file.get_length()?;
+    file.set_length(length - length / RESERVE_DIVISOR)?;
+    file.sync_data()
 }

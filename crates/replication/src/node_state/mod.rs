@@ -44,7 +44,7 @@ pub struct NodeState {
     pub(crate) file_system: SharedFileSystem,
     pub(crate) options: NodeOptions,
     pub(crate) process: Process,
-    clock: Arc<dyn Clock>,
+    pub(crate) clock: Arc<dyn Clock>,
     stage_driver: StageDriver,
     pub(crate) opened_at: Duration,
     record: ArcSwap<NodeRecord>,

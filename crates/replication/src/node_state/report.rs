@@ -23,6 +23,27 @@ impl NodeState {
         mark.filter(|mark| self.is_age_known(mark.time.get_age(now), now))
     }
 
+    /// Returns this node's newest knowledge of what its asynchronous primary has acknowledged.
+    pub(crate) fn get_unconfirmed_mark(&self, now: Duration) -> Option<Mark> {
+        let shared = self.shared.lock();
+        let mark = match (&shared.tracker, &shared.database) {
+            _ if shared.is_synchronous() => None,
+            (Some(_), Some(database)) if shared.is_serving() => Some(Mark {
+                time: now.into(),
+                lsn: database.get_quorum_lsn(),
+            }),
+            _ => shared.unconfirmed_lag.get_newest_mark(),
+        };
+        mark.filter(|mark| self.is_age_known(mark.time.get_age(now), now))
+    }
+
+    /// Returns whether this follower has applied such a mark from after its start.
+    pub(crate) fn has_reached_unconfirmed_mark(&self, now: Duration) -> bool {
+        let mut shared = self.shared.lock();
+        let applied_lsn = shared.get_applied_lsn();
+        shared.unconfirmed_lag.get_lag(now, applied_lsn) <= now.saturating_sub(self.opened_at)
+    }
+
     /// Returns a time such that the node's state includes all commits acknowledged earlier than
     /// that before `now`: zero on a healthy asynchronous primary, [`UNKNOWN_LAG`] without evidence.
     pub fn get_lag(&self, now: Duration) -> Duration {

@@ -1,6 +1,6 @@
 //! The volatile state of a node, and what it lets clients do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,9 @@ use crate::failover::{Candidates, MovedPeers, QuorumTracker};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
 use crate::startup_check::StartupCheck;
-use crate::{FollowerStatus, NodeId, NodeOptions, Peer, Role, SeedProgress, Unavailable};
+use crate::{
+    FollowerStatus, NodeId, NodeOptions, Peer, ProcessId, Role, SeedProgress, Unavailable,
+};
 
 pub(crate) struct Shared {
     pub database: Option<Arc<Database>>,
@@ -27,6 +29,10 @@ pub(crate) struct Shared {
     pub recovered_lsn: Lsn,
     /// When this node last granted a vote.
     pub voted_at: Option<Duration>,
+    /// The ballots that this node has stored since a primary could last commit.
+    pub election_count: u32,
+    /// The processes that have answered surveys since then, but sent no frames or no vote.
+    pub stalled_process_ids: BTreeSet<ProcessId>,
     /// When a follower last heard from a primary that can commit.
     pub primary_contact_at: Option<Duration>,
     /// When this node last gave a primary an answer that extends its lease, or else its start.
@@ -56,6 +62,8 @@ pub(crate) struct Shared {
     /// The members that the operator has declared lost while no primary could log that.
     pub lost_ids: Vec<NodeId>,
     pub lag: LagTracker,
+    /// The lag behind an asynchronous primary whose lease has expired.
+    pub unconfirmed_lag: LagTracker,
     pub upstream_address: Option<String>,
     /// Why a follower is not connected.
     pub connection_error: Option<String>,
@@ -117,6 +125,8 @@ impl Shared {
             tracker: None,
             recovered_lsn: 0,
             voted_at: None,
+            election_count: 0,
+            stalled_process_ids: BTreeSet::new(),
             primary_contact_at: None,
             lease_granted_at: now,
             is_resuming: record.resumption.is_some(),
@@ -136,6 +146,7 @@ impl Shared {
             candidates: Candidates::default(),
             lost_ids: Vec::new(),
             lag: LagTracker::default(),
+            unconfirmed_lag: LagTracker::default(),
             upstream_address: None,
             connection_error: None,
             transit_error: None,
@@ -182,9 +193,17 @@ impl Shared {
         self.followers.insert(sender_id, status);
     }
 
-    /// Forgets what was needed only until a primary serves.
+    /// Forgets what was needed only until a primary can commit.
     pub fn end_election(&mut self) {
         self.lost_ids.clear();
+        self.stalled_process_ids.clear();
+        self.election_count = 0;
+    }
+
+    /// Makes a follower catch up again, because its state belongs to a replaced history.
+    pub fn stop_reads(&mut self) {
+        self.phase = Phase::LOADING;
+        (self.lag, self.unconfirmed_lag) = Default::default();
     }
 
     /// Forgets what belongs to the previous role.

@@ -28,7 +28,7 @@ pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=3;
 const HEADER_BYTES: usize = 20;
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// The largest attachment is a manifest. Frames and file chunks stay near 1 MiB.
-const MAX_ATTACHMENT_BYTES: usize = 256 << 20;
+const MAX_ATTACHMENT_BYTES: usize = 2 << 30;
 /// The size of a read whose bytes may belong to several messages. Larger attachments are read
 /// directly into an allocation of their exact size, which the log can then cache without waste.
 const READ_BYTES: usize = 16 << 10;
@@ -217,6 +217,11 @@ impl OutputQueue {
     pub fn negotiate_version(&mut self, max_peer_version: u32) {
         let (first, last) = PROTOCOL_VERSIONS.into_inner();
         self.negotiated_version = Some(max_peer_version.clamp(first, last));
+    }
+
+    /// Returns whether the peer is known to support protocol `version`.
+    pub fn supports_version(&self, version: u32) -> bool {
+        self.negotiated_version >= Some(version)
     }
 
     /// Queues a message without an attachment.

@@ -98,7 +98,7 @@ pub struct MemberState {
     pub process: Process,
     /// Its role.
     pub role: ReportedRole,
-    /// The highest term that it has seen.
+    /// The highest term that it has seen, or 0 if it has no database.
     pub term: u64,
     /// Its last vote for each candidate that may be a primary which its log does not name.
     pub votes: Vec<Vote>,
@@ -127,4 +127,11 @@ pub struct MemberState {
     pub followers: FollowerSet,
     /// How much longer an asynchronous primary may rely on the last answer of this node.
     pub remaining_lease: Duration,
+}
+
+impl MemberState {
+    /// Returns whether the node has no database, and so holds no frame.
+    pub fn is_empty(&self) -> bool {
+        self.term == 0
+    }
 }

@@ -109,6 +109,9 @@ pub enum Message {
     Followers(FollowerSet),
     /// The nodes that stream through the follower that sends this. Each may move to the primary.
     Descendants(Vec<Peer>),
+    /// A mark that holds only for an asynchronous primary whose lease has expired. It ends the
+    /// catch-up of a cascaded follower, but bounds no lag. Since protocol version 3.
+    UnconfirmedMark(Mark),
 }
 
 /// Introduces a follower.

@@ -25,7 +25,7 @@ impl Receiver {
             && matches!(self.node.shared.lock().phase, Phase::CatchingUp { .. })
             && (now >= caught_up_at + 2 * self.node.options.timings.heartbeat_interval
                 || !self.expects_enrollment(database))
-            && (self.is_on_asynchronous_primary(database) || self.node.may_start_serving(now))
+            && (self.is_on_asynchronous_primary(now, database) || self.node.may_start_serving(now))
             && !self.awaits_announcement(database)
         {
             self.node.start_serving();
@@ -43,8 +43,10 @@ impl Receiver {
     }
 
     /// Such a primary holds all that it has sent, even while too few voters bound its lag.
-    fn is_on_asynchronous_primary(&self, database: &Database) -> bool {
-        matches!(self.upstream, Some((_, Role::Primary))) && !database.is_synchronous()
+    fn is_on_asynchronous_primary(&self, now: Duration, database: &Database) -> bool {
+        (matches!(self.upstream, Some((_, Role::Primary)))
+            || self.node.has_reached_unconfirmed_mark(now))
+            && !database.is_synchronous()
     }
 
     /// Returns whether the primary is about to make this process a voter. The node waits briefly

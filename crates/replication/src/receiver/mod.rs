@@ -163,9 +163,16 @@ impl Receiver {
             self.handle_message(now, message, attachment, seed)?;
         }
         let timings = self.node.options.timings;
-        let silence_deadline = self.last_received_at + timings.upstream_timeout;
+        // A synchronous voter starts an election when its stream closes.
+        let timeout = match self.last_heartbeat {
+            Some(heartbeat) if heartbeat.awaits_follower => {
+                timings.upstream_timeout.max(timings.get_silence_timeout())
+            }
+            _ => timings.upstream_timeout,
+        };
+        let silence_deadline = self.last_received_at + timeout;
         if now >= silence_deadline {
-            let reason = format!("no message arrived for {:?}", timings.upstream_timeout);
+            let reason = format!("no message arrived for {timeout:?}");
             return Err(Interruption::Connection(reason));
         }
         if !self.is_accepted() {
@@ -268,6 +275,12 @@ impl Receiver {
             }
             (CopyingFiles | Streaming, Message::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, heartbeat, seed)
+            }
+            (CopyingFiles | Streaming, Message::UnconfirmedMark(mark)) => {
+                let mut shared = self.node.shared.lock();
+                let applied_lsn = shared.get_applied_lsn();
+                shared.unconfirmed_lag.add_mark(mark, applied_lsn);
+                Ok(())
             }
             _ => Err(Interruption::Connection(
                 "an unexpected message arrived".to_owned(),
@@ -459,9 +472,6 @@ impl Receiver {
         shared.lease_granted_at = now;
         if heartbeat.has_quorum {
             shared.primary_contact_at = Some(now);
-            if heartbeat.is_serving {
-                shared.end_election();
-            }
         }
         if let Some(mark) = heartbeat.mark {
             let applied_lsn = shared.get_applied_lsn();

@@ -253,7 +253,10 @@ impl Sender {
                 self.channel.output.negotiate_version(max_protocol_version);
                 let record = self.node.get_record();
                 // A follower is a member from before its first seed.
-                if let (None, Action::ConfirmPosition(_)) = (record.get_database_id(), &action) {
+                if record.get_database_id().is_none()
+                    && matches!(action, Action::Describe | Action::ConfirmPosition(_))
+                    && self.channel.output.supports_version(3)
+                {
                     self.start_answer(now, action);
                     return Ok(());
                 }

@@ -242,6 +242,14 @@ impl Stream {
         let is_quorum_due =
             quorum_lsn > self.sent_quorum_lsn && now >= self.frames_sent_at + timings.send_interval;
         if !frames.is_empty() || is_quorum_due || now >= self.next_heartbeat_at {
+            if let Some(newer) = node.get_unconfirmed_mark(now)
+                && Some(newer.time) > mark.map(|mark| mark.time)
+                && output.supports_version(3)
+                && !self.source.is_fetch
+            {
+                let newer = self.clock_offset.convert_mark(newer);
+                output.push_message(&Message::UnconfirmedMark(newer));
+            }
             let mark = mark.map(|mark| self.clock_offset.convert_mark(mark));
             output.push_message(&Message::Heartbeat(Heartbeat {
                 sent_at: now.into(),

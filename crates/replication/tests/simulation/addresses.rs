@@ -153,7 +153,7 @@ fn old_copy_of_a_follower_that_knows_no_peer_follows_the_primary_of_its_own_term
     cluster.machines[successor].options.declines_vote = true;
     cluster.start_node(successor).unwrap();
     cluster.wait_for_convergence(successor);
-    let _promotion = cluster.get_node(successor).submit_command(PROMOTE);
+    let _promotion = cluster.get_node(successor).submit_command(FORCE_PROMOTE);
     cluster.wait_until(|cluster| cluster.get_status(PRIMARY).term == 2);
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     assert_eq!(
@@ -235,4 +235,46 @@ fn voter_on_a_fallback_returns_to_the_primary() {
     wait_for_upstream(&mut cluster, PROMOTED);
     cluster.set_reachable(PRIMARY, true);
     wait_for_upstream(&mut cluster, PRIMARY);
+}
+
+#[test]
+fn follower_finds_a_primary_that_has_exchanged_addresses_with_another_voter() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.machines[PRIMARY].options.advertise_address = "1".to_owned();
+    let options = &mut cluster.machines[1].options;
+    (options.advertise_address, options.follow) = ("0".to_owned(), Some("1".to_owned()));
+    (0..3).for_each(|index| cluster.restart_node(index, None));
+    wait_for_direct_followers(&mut cluster, &[0, 1, 2]);
+}
+
+#[test]
+fn followers_find_their_first_primary_when_it_leads_again_at_a_new_address() {
+    for sync_follower_count in [0, 1] {
+        let mut cluster = create_cluster(2, sync_follower_count);
+        cluster.run_admin_command(1, PROMOTE).unwrap();
+        cluster.machines[PRIMARY].options.advertise_address = format_new_address(PRIMARY);
+        cluster.restart_node(PRIMARY, None);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.run_admin_command(PRIMARY, PROMOTE).unwrap();
+        assert_eq!(wait_for_direct_followers(&mut cluster, &[0, 1, 2]), PRIMARY);
+    }
+}
+
+#[test]
+fn leaf_of_a_lost_relay_follows_the_successor_of_the_primary() {
+    let mut cluster = create_cluster(2, 0);
+    let leaf = cluster.add_follower(2);
+    cluster.crash_node(2);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.machines[leaf].is_frozen = true;
+    cluster.machines[leaf].is_listening = false;
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+    cluster.run_for(Duration::from_millis(300));
+    // The leaf gets the epoch frame through the former primary, without a survey that finds the new one.
+    cluster.machines[1].is_listening = false;
+    cluster.machines[leaf].is_frozen = false;
+    cluster.run_for(Duration::from_secs(3));
+    cluster.machines[1].is_listening = true;
+    cluster.crash_node(PRIMARY);
+    cluster.wait_until(|cluster| cluster.get_status(leaf).upstream_address.as_deref() == Some("1"));
 }

@@ -135,3 +135,23 @@ fn slow_link_below_relays_is_compressed_and_shows_in_the_backlog_of_the_primary(
     assert!(cluster.machines[3].link.delivered_bytes < 3_500_000);
     cluster.wait_until(|cluster| get_backlog_bytes(cluster) == 0);
 }
+
+#[test]
+fn restarted_leaf_serves_while_too_few_voters_bound_the_lag_of_its_primary() {
+    let mut cluster = Cluster::new();
+    let voter = cluster.add_follower(PRIMARY);
+    let relay = cluster.add_machine(
+        waybill_faultfs::FaultFileSystem::with_seed(7),
+        Some(PRIMARY),
+    );
+    cluster.machines[relay].options.declines_vote = true;
+    cluster.start_node(relay).unwrap();
+    let leaf = cluster.add_follower(relay);
+    cluster.crash_node(voter);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.commit_rows("a", 3, 10);
+    cluster.restart_node(leaf, None);
+    cluster.wait_for_state(leaf, State::Serving);
+    assert!(cluster.has_converged(leaf));
+    assert!(cluster.get_status(leaf).lag > Duration::from_secs(2));
+}

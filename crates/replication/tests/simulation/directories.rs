@@ -7,6 +7,7 @@ use waybill_replication::{NodeError, State, initialize_node, read_database_id};
 use waybill_wal::DatabaseId;
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
+use crate::failover::{PROMOTE, create_cluster, has_same_data};
 use crate::support::DATA_DIRECTORY;
 
 fn initialize_disk(disk: &FaultFileSystem) -> Result<DatabaseId, NodeError> {
@@ -180,4 +181,19 @@ fn running_node_restores_its_deleted_node_file() {
     cluster.wait_until(|_| file_system.exists(&path).unwrap());
     cluster.restart_node(PRIMARY, None);
     cluster.wait_for_state(PRIMARY, State::Serving);
+}
+
+#[test]
+fn former_primary_seeds_itself_without_follow_after_its_database_is_discarded() {
+    for (follower_count, sync_follower_count) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        let mut cluster = create_cluster(follower_count, sync_follower_count);
+        cluster.run_admin_command(1, PROMOTE).unwrap();
+        cluster.run_for(std::time::Duration::from_secs(1));
+        cluster.crash_node(PRIMARY);
+        let file_system = cluster.machines[PRIMARY].disk.to_shared();
+        let node = waybill_replication::StoppedNode::open(&file_system, Path::new(DATA_DIRECTORY));
+        node.unwrap().discard_database().unwrap();
+        cluster.start_node(PRIMARY).unwrap();
+        cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, 1));
+    }
 }

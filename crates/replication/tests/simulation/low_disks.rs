@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_engine::DiskLevel;
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{create_cluster, has_same_data};
+use crate::failover::{PROMOTE, create_cluster, has_same_data};
 use crate::support::format_put;
 
 const RESERVE_BYTES: u64 = 8 << 20;
@@ -73,4 +73,23 @@ fn synchronous_primary_leaves_the_reserve_of_its_followers_to_a_remedy() {
     cluster.log_command(DELETE_ALL_ROWS);
     cluster.wait_until(|cluster| cluster.get_status(PRIMARY).last_error.is_none());
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, 1));
+}
+
+#[test]
+fn primary_with_a_full_disk_admits_a_follower_and_votes_in_a_switchover() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.machines[PRIMARY]
+        .options
+        .database
+        .disk_reserve_bytes = RESERVE_BYTES;
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.crash_node(1);
+    cluster.run_for(Duration::from_secs(3));
+    let disk = cluster.machines[PRIMARY].disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    cluster.start_node(1).unwrap();
+    cluster.wait_for_convergence(1);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    cluster.run_admin_command(1, PROMOTE).unwrap();
 }

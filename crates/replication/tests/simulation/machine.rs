@@ -29,6 +29,10 @@ pub struct Machine {
     pub is_listening: bool,
     /// Whether the process is stopped. Connections to it open, but get no answer.
     pub is_frozen: bool,
+    /// Whether the database runs no stage, as when a sync of its log hangs.
+    pub is_log_stalled: bool,
+    /// Whether the supervisor is not polled, as when a sync of the node file hangs.
+    pub is_supervisor_stalled: bool,
     pub state: Option<Arc<NodeState>>,
     clock: Arc<VirtualClock>,
     supervisor: Option<Supervisor>,
@@ -99,6 +103,8 @@ impl Machine {
             failure: None,
             is_listening: true,
             is_frozen: false,
+            is_log_stalled: false,
+            is_supervisor_stalled: false,
             state: None,
             clock: Arc::new(VirtualClock { elapsed_us, origin }),
             supervisor: None,
@@ -157,14 +163,18 @@ impl Machine {
         };
         let now = self.get_time();
 
-        if let Some(supervisor) = &mut self.supervisor {
+        if let Some(supervisor) = &mut self.supervisor
+            && !self.is_supervisor_stalled
+        {
             if let Some(job) = self.jobs.pop_back_if(|_| !self.holds_jobs) {
                 supervisor.finish_job(now, job.run());
             }
             let can_receive = self.poll_supervisor(now, upstreams)?;
             self.exchange_bytes(now, upstreams, can_receive)?;
         }
-        if let Some(database) = state.get_database() {
+        if let Some(database) = state.get_database()
+            && !self.is_log_stalled
+        {
             run_stages(&database);
             if let Some(error) = database.subscribe_failure().borrow().clone() {
                 return Err(error.into());

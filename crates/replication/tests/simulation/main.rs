@@ -11,9 +11,11 @@ mod handover;
 mod low_disks;
 mod machine;
 mod outdated_disks;
+mod promotions;
 mod quorums;
 mod rejoin;
 mod seeding;
+mod stalled_disks;
 mod streaming;
 #[path = "../support/mod.rs"]
 mod support;

@@ -118,3 +118,17 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
     cluster.set_reachable(PRIMARY, true);
     wait_for_membership_count(&mut cluster, PRIMARY, 1);
 }
+
+#[test]
+fn cut_of_the_log_retires_no_membership_whose_successor_is_not_stored_as_committed() {
+    let cluster = create_cluster(2, 1);
+    let database = cluster.get_database(PRIMARY);
+    let lsn = database.append_membership(&cluster.get_status(PRIMARY).membership.unwrap());
+    let fork = database.get_appended_position();
+    cluster.log_command("COMMIT - DELETE parcels uncommitted");
+    database.abandon_epoch();
+    database.advance_quorum_lsn(lsn);
+    assert!(database.run_stage(waybill_engine::Stage::Apply).unwrap());
+    database.discard_frames(fork).unwrap();
+    assert_eq!(database.get_memberships().len(), 2);
+}

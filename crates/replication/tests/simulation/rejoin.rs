@@ -197,3 +197,40 @@ fn node_whose_diverged_frames_are_truncated_halts_and_keeps_its_data() {
     );
     assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
 }
+
+#[test]
+fn seed_replaces_no_frame_that_arrived_after_the_diverged_ones_were_saved() {
+    let mut cluster = create_cluster(1, 0);
+    let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    let options = &mut cluster.machines[index].options;
+    (options.declines_vote, options.database.log_retention_bytes) = (true, 1 << 30);
+    cluster.start_node(index).unwrap();
+    cluster.wait_for_convergence(index);
+    cluster.set_reachable(1, false);
+    cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
+    cluster.commit_rows("first", 3, 10);
+    cluster.wait_for_convergence(index);
+    cluster.take_checkpoint(index);
+
+    // The node learns of the new history, and returns to the old one before it gets a seed.
+    cluster.set_reachable(PRIMARY, false);
+    cluster.machines[1].is_listening = true;
+    cluster.wait_until(|cluster| cluster.get_status(index).diverged_directory.is_some());
+    cluster.set_reachable(1, false);
+    cluster.set_reachable(PRIMARY, true);
+    cluster.commit_rows("second", 3, 10);
+    cluster.wait_for_convergence(index);
+    let last = cluster.get_database(index).get_appended_position();
+
+    cluster.crash_node(PRIMARY);
+    cluster.set_reachable(1, true);
+    cluster.wait_until(|cluster| has_same_data(cluster, index, 1));
+    let directory = cluster.get_status(index).diverged_directory.unwrap();
+    assert!(
+        directory
+            .to_str()
+            .unwrap()
+            .contains(&format!("-{}-", last.lsn)),
+        "{directory:?}"
+    );
+}

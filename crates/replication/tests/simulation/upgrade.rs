@@ -125,3 +125,21 @@ fn power_loss_at_every_step_of_upgrade_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn first_start_waits_for_the_voters_but_not_for_a_follower_that_was_removed() {
+    let mut cluster = crate::failover::create_cluster(2, 0);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    // Format version 1 names no process, and keeps a removed follower in the node file.
+    let mut membership = cluster.get_status(PRIMARY).membership.unwrap();
+    membership.process_ids.clear();
+    membership
+        .removed_ids
+        .push(membership.voters.remove(2).node_id);
+    cluster.get_database(PRIMARY).append_membership(&membership);
+    run_stages(&cluster.get_database(PRIMARY));
+    cluster.restart_node(PRIMARY, None);
+    cluster.assert_node_waits(PRIMARY, "followers 1, which");
+    cluster.start_node(1).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Serving);
+}

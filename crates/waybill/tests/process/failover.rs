@@ -480,3 +480,26 @@ fn follower_restarted_without_primary_catches_up_from_a_serving_follower() {
     primary.start();
     restarted.wait_for_info("upstream_address", &primary.address);
 }
+
+#[test]
+fn restarted_cluster_with_an_emptied_voter_serves_once_that_is_declared_lost() {
+    for sync_follower_count in [0, 1] {
+        let mut nodes: [Node; 3] = start_cluster(sync_follower_count, "");
+        nodes[0]
+            .connect()
+            .execute_for_number("COMMIT - INCR t count n 1");
+        let node_id = nodes[2].connect().get_info("node_id");
+        nodes.iter().for_each(|node| node.send_signal(Signal::STOP));
+        nodes.iter_mut().for_each(Node::kill);
+        nodes[2].disk = Disk::create_plain();
+        nodes.iter_mut().for_each(Node::spawn);
+        nodes[0].wait_for_info("progress", &node_id);
+        check_repeatedly(|| {
+            assert_contains(&nodes[0].connect().execute("READ GET t count"), "LOADING")
+        });
+
+        change_members(&nodes[0], &format!("remove {} --lost", nodes[2].address)).expect_status(0);
+
+        assert_all_count(&nodes, 1);
+    }
+}

@@ -8,22 +8,23 @@
 //! votes are likely to come, because raising it deposes the primary.
 
 mod plan;
+mod voting;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use waybill_engine::{Database, EpochStart, Peer};
+use waybill_engine::{EpochStart, NodeId, Peer, ProcessId};
 
-use super::proof::Proof;
 use super::survey::Survey;
 use super::voter::get_log_rank;
 use super::{AdminError, AdminReply, PromoteOptions};
 use crate::follower::Follower;
-use crate::protocol::{Action, Ballot, LogRank, MemberState, Vote};
+use crate::protocol::{Action, Ballot, LogRank, MemberState};
 use crate::{NodeState, Role};
 use plan::Plan;
+use voting::Voting;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// An operator's promotion makes no further attempt after this time.
@@ -43,6 +44,8 @@ struct OperatorRequest {
     deadline: Duration,
     /// The highest term in the first survey.
     initial_term: Option<u64>,
+    /// Whether a primary may have stepped down for this request.
+    has_taken_effect: bool,
 }
 
 enum Stage {
@@ -58,12 +61,16 @@ enum Stage {
         last_progress: (LogRank, Duration),
     },
     Pausing(Plan, Peer),
-    Settling(Plan),
-    Voting(Plan),
+    /// The fetched frames are being synced, until this deadline.
+    Settling(Plan, Duration),
+    Voting(Voting),
     /// The votes suffice. The epoch starts once the lease of a deposed primary has expired.
     Won {
         epoch: EpochStart,
+        supporter_ids: Vec<NodeId>,
         start_time: Duration,
+        /// Whether an unknown primary may have acknowledged other commits with their LSNs.
+        discards_uncommitted_frames: bool,
     },
 }
 
@@ -87,12 +94,14 @@ impl Campaign {
         now: Duration,
         options: PromoteOptions,
         reply: AdminReply,
+        has_stepped_down: bool,
     ) -> Self {
         let request = OperatorRequest {
             options,
             reply,
             deadline: now + PROMOTION_TIMEOUT,
             initial_term: None,
+            has_taken_effect: has_stepped_down,
         };
         Self {
             node,
@@ -153,7 +162,13 @@ impl Campaign {
             (AttemptError::Transient(reason) | AttemptError::Final(reason), _) => {
                 tracing::warn!(reason, "the promotion failed");
                 if let Some(request) = self.request.take() {
-                    let _ = request.reply.send(Err(AdminError::Refused(reason)));
+                    let _ = request.reply.send(Err(match request.has_taken_effect {
+                        true => AdminError::Unknown(format!(
+                            "{reason}; this node is not the primary, but the previous one may have \
+                             stepped down, so check `waybill status`"
+                        )),
+                        false => AdminError::Refused(reason),
+                    }));
                 }
                 CampaignProgress::Ended
             }
@@ -204,54 +219,66 @@ impl Campaign {
                     }
                     None => {
                         follower.suspend();
-                        Stage::Settling(plan.clone())
+                        // A paused primary resumes its writes then, and would refuse its vote.
+                        Stage::Settling(plan.clone(), now + 2 * timings.election_timeout)
                     }
                 }
             }
             Stage::Fetching {
+                plan,
                 target,
                 last_progress,
-                ..
             } => {
                 if last_progress.0 != own_rank {
                     *last_progress = (own_rank, now);
                 } else if now >= last_progress.1 + timings.election_timeout {
-                    return Err(AttemptError::Transient(format!(
+                    let error = AttemptError::Transient(format!(
                         "cannot fetch the log from LSN {} through LSN {}",
                         own_rank.lsn, target.lsn
-                    )));
+                    ));
+                    let source_id = plan.source_id;
+                    self.record_stalled_processes(source_id);
+                    return Err(error);
                 }
                 return Ok(None);
             }
             Stage::Pausing(plan, primary) if survey.is_complete() => {
                 let target = survey.get_answers().first().and_then(|state| state.log);
-                let target = target.ok_or_else(|| {
-                    AttemptError::Transient(format!(
+                let Some(target) = target else {
+                    let error = AttemptError::Transient(format!(
                         "the primary {} did not pause its writes",
                         primary.address
-                    ))
-                })?;
+                    ));
+                    let source_id = plan.source_id;
+                    self.record_stalled_processes(source_id);
+                    return Err(error);
+                };
                 Stage::Fetching {
                     plan: plan.clone(),
                     target,
                     last_progress: (own_rank, now),
                 }
             }
-            Stage::Settling(plan) if own.term >= plan.term => {
+            Stage::Settling(_, deadline) if now >= *deadline => {
+                return Err(AttemptError::Transient(
+                    "this node's disk is too slow to sync the fetched frames".into(),
+                ));
+            }
+            Stage::Settling(plan, _) if own.term >= plan.term => {
                 return Err(report_competing_candidate(own.term));
             }
-            Stage::Settling(plan)
+            Stage::Settling(plan, _)
                 if !plan.proof.is_met_by(
                     &database,
                     &plan.supporters.iter().collect::<Vec<_>>(),
-                    &self.node.get_lost_ids(),
+                    &plan.lost_ids,
                 ) =>
             {
                 return Err(AttemptError::Transient(
                     "the fetched frames name other voters".into(),
                 ));
             }
-            Stage::Settling(plan)
+            Stage::Settling(plan, _)
                 if database.get_log().get_durable_position().lsn == own_rank.lsn =>
             {
                 let ballot = Ballot {
@@ -264,6 +291,9 @@ impl Campaign {
                 self.node.shared.lock().is_campaigning = true;
                 (self.node.cast_vote(now, &ballot))
                     .map_err(|error| AttemptError::Final(error.to_string()))?;
+                if let Some(request) = &mut self.request {
+                    request.has_taken_effect = true;
+                }
                 let addresses = plan
                     .supporters
                     .iter()
@@ -273,91 +303,48 @@ impl Campaign {
                     Action::Vote(ballot),
                     addresses.chain(self.node.list_member_addresses()).collect(),
                 );
-                Stage::Voting(plan.clone())
+                Stage::Voting(Voting::new(plan.clone()))
             }
-            Stage::Voting(plan) => {
-                let plan = plan.clone();
-                let is_over = survey.is_complete()
-                    || now >= survey.get_due_time() + timings.election_timeout / 5;
-                match self.count_votes(now, &plan, &own, &database, survey.get_answers()) {
-                    Ok(stage) => stage,
-                    Err(error) if is_over || own.term > plan.term => return Err(error),
-                    Err(_) => return Ok(None),
-                }
+            Stage::Voting(voting) => {
+                let voting = voting.clone();
+                self.collect_votes(now, voting, &own, &database, survey)?
             }
             Stage::Won { epoch, .. } if own.term > epoch.term => {
                 return Err(report_competing_candidate(own.term));
             }
-            Stage::Won { epoch, start_time } if now >= *start_time => {
-                let epoch = epoch.clone();
-                return self.store_primary_role(&epoch).map(|()| Some(epoch));
+            Stage::Won {
+                epoch,
+                supporter_ids,
+                start_time,
+                discards_uncommitted_frames,
+            } if now >= *start_time => {
+                let (epoch, supporter_ids, mut fork) = (epoch.clone(), supporter_ids.clone(), None);
+                if *discards_uncommitted_frames {
+                    fork = (self.node.save_uncommitted_frames(&database))
+                        .map_err(|error| AttemptError::Final(error.to_string()))?;
+                }
+                self.store_primary_role(&epoch, &supporter_ids)?;
+                if let Some(fork) = fork {
+                    (database.discard_frames(fork))
+                        .map_err(|error| AttemptError::Final(error.to_string()))?;
+                }
+                return Ok(Some(epoch));
             }
             _ => return Ok(None),
         };
         Ok(None)
     }
 
-    /// Returns [`Stage::Won`] if the votes in `answers` suffice.
-    fn count_votes(
-        &self,
-        now: Duration,
-        plan: &Plan,
-        own: &MemberState,
-        database: &Database,
-        answers: &[MemberState],
-    ) -> Result<Stage, AttemptError> {
-        let vote = Vote {
-            term: plan.term,
-            candidate: own.peer.clone(),
-            process_id: own.process.id,
-        };
-        if own.term > plan.term || !own.votes.contains(&vote) {
-            return Err(report_competing_candidate(own.term));
-        }
-        let states = answers.iter().chain([own]);
-        let supporters: Vec<_> = states.filter(|state| state.votes.contains(&vote)).collect();
-        if !plan
-            .proof
-            .is_met_by(database, &supporters, &self.node.get_lost_ids())
-        {
-            return Err(AttemptError::Transient(format!(
-                "term {} got only {} votes",
-                plan.term,
-                supporters.len()
-            )));
-        }
-        let has_voted = |node_id| supporters.iter().any(|state| state.peer.node_id == node_id);
-        let processes = supporters
-            .iter()
-            .map(|state| (state.peer.clone(), state.process));
-        let mut membership = self.node.create_epoch_membership(database, processes);
-        let old_primary_id =
-            (database.get_memberships().last()).map(|last| last.membership.primary_id);
-        // An asynchronous primary that has not voted may still be running.
-        let deposed_id =
-            old_primary_id.filter(|&node_id| !database.is_synchronous() && !has_voted(node_id));
-        match &plan.proof {
-            Proof::Unanimous(node_ids) => membership
-                .voters
-                .retain(|peer| node_ids.contains(&peer.node_id)),
-            // It enrolls again if it returns. Until then the lag of its successor does not need it.
-            _ => membership
-                .voters
-                .retain(|peer| Some(peer.node_id) != deposed_id),
-        }
-        let leases = supporters.iter().map(|state| state.remaining_lease);
-        Ok(Stage::Won {
-            epoch: EpochStart {
-                id: self.node.shared.lock().random.random(),
-                term: plan.term,
-                jump_lsn: plan.jump_lsn,
-                membership: Some(membership),
-            },
-            start_time: now + deposed_id.and(leases.max()).unwrap_or_default(),
-        })
+    /// Lets later attempts do without `process_ids`, if their proof can.
+    fn record_stalled_processes(&self, process_ids: impl IntoIterator<Item = ProcessId>) {
+        (self.node.shared.lock().stalled_process_ids).extend(process_ids);
     }
 
-    fn store_primary_role(&self, epoch: &EpochStart) -> Result<(), AttemptError> {
+    fn store_primary_role(
+        &self,
+        epoch: &EpochStart,
+        supporter_ids: &[NodeId],
+    ) -> Result<(), AttemptError> {
         let voters = epoch
             .membership
             .iter()
@@ -367,11 +354,15 @@ impl Campaign {
             record.follows_primary = true;
             record.primary = None;
             let node_id = record.node_id;
+            // A voter that the previous primary has dropped must not block a restart again.
+            let is_current = |peer: &&Peer| {
+                supporter_ids.contains(&peer.node_id) || record.followers.contains(peer.node_id)
+            };
             let others = voters.filter(|peer| peer.node_id != node_id);
+            let followers = others.filter(is_current).cloned().collect();
             record.is_standalone = false;
-            record.update_followers(|set| {
-                (set.peers, set.unannounced_ids) = (others.cloned().collect(), Vec::new())
-            });
+            record
+                .update_followers(|set| (set.peers, set.unannounced_ids) = (followers, Vec::new()));
         });
         result.map_err(|error| AttemptError::Final(error.to_string()))
     }

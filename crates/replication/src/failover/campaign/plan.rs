@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use waybill_engine::Peer;
+use waybill_engine::{NodeId, Peer, ProcessId};
 use waybill_wal::Lsn;
 
-use super::{AttemptError, Campaign, Stage};
+use super::{AttemptError, Campaign, PROMOTION_TIMEOUT, Stage};
 use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::{Support, find_standing};
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
@@ -24,6 +24,10 @@ pub(super) struct Plan {
     pub primary: Option<Peer>,
     /// The nodes whose votes are expected, including the candidate.
     pub supporters: Vec<MemberState>,
+    /// See [`Support::lost_ids`].
+    pub lost_ids: Vec<NodeId>,
+    /// The supporter from which the log is fetched.
+    pub source_id: Option<ProcessId>,
 }
 
 impl Campaign {
@@ -32,6 +36,48 @@ impl Campaign {
         &mut self,
         now: Duration,
         answers: &[MemberState],
+        follower: &mut Follower,
+    ) -> Result<Stage, AttemptError> {
+        let terms = answers.iter().map(|state| state.term);
+        let highest_term = terms.fold(self.node.get_record().term, u64::max);
+        let primary = find_primary(answers, highest_term);
+        let (mut options, mut options_without_stalled) = Default::default();
+        if let Some(request) = &mut self.request {
+            options = request.options;
+            // A short stall must not discard commits.
+            if now + PROMOTION_TIMEOUT / 2 >= request.deadline {
+                options_without_stalled = options;
+            }
+            let initial_term = *request.initial_term.get_or_insert(highest_term);
+            if let Some(primary) = primary.filter(|primary| primary.term > initial_term) {
+                return Err(AttemptError::Final(format!(
+                    "{} has become the primary of term {} meanwhile",
+                    primary.peer.address, primary.term
+                )));
+            }
+        }
+        let stalled_ids = self.node.shared.lock().stalled_process_ids.clone();
+        let mut responsive = answers.to_vec();
+        responsive.retain(|state| !stalled_ids.contains(&state.process.id));
+        let mut start_fetch = |answers, options| {
+            self.start_fetch(
+                now,
+                (highest_term + 1, primary.is_some()),
+                answers,
+                options,
+                follower,
+            )
+        };
+        start_fetch(&responsive, options_without_stalled).or_else(|_| start_fetch(answers, options))
+    }
+
+    /// Plans to win `term` with the votes in `answers`, and starts the fetch that this needs.
+    fn start_fetch(
+        &self,
+        now: Duration,
+        (term, deposes_primary): (u64, bool),
+        answers: &[MemberState],
+        options: PromoteOptions,
         follower: &mut Follower,
     ) -> Result<Stage, AttemptError> {
         let (own, memberships) = (self.node.describe_member(now), self.node.get_memberships());
@@ -56,24 +102,7 @@ impl Campaign {
             state.log.is_some() && (is_voter(state) || is_candidate(state) || !is_synchronous)
         });
         let supporters: Vec<_> = others.chain([&own]).collect();
-        let highest_term = answers
-            .iter()
-            .map(|state| state.term)
-            .fold(own.term, u64::max);
-        let primary = (answers.iter())
-            .filter(|state| state.role == ReportedRole::Primary && state.term == highest_term)
-            .max_by_key(|state| state.has_live_primary);
-        let mut options = PromoteOptions::default();
-        if let Some(request) = &mut self.request {
-            options = request.options;
-            let initial_term = *request.initial_term.get_or_insert(highest_term);
-            if let Some(primary) = primary.filter(|primary| primary.term > initial_term) {
-                return Err(AttemptError::Final(format!(
-                    "{} has become the primary of term {} meanwhile",
-                    primary.peer.address, primary.term
-                )));
-            }
-        }
+        let primary = find_primary(answers, term - 1);
 
         let source = supporters
             .iter()
@@ -81,16 +110,17 @@ impl Campaign {
             .max_by_key(|state| state.log)
             .unwrap_or(&own);
         let target = source.log.unwrap_or(own_rank);
+        let lost_ids = self.node.list_ids_without_log(answers);
         let support = Support {
             memberships: &memberships,
             log_term: target.term,
             supporters: &supporters,
-            lost_ids: &self.node.get_lost_ids(),
+            lost_ids: &lost_ids,
         };
         let sync_follower_count = memberships
             .last()
             .map_or(0, |logged| logged.membership.sync_follower_count);
-        if primary.is_some() && supporters.len() <= sync_follower_count {
+        if deposes_primary && supporters.len() <= sync_follower_count {
             return Err(AttemptError::Final(format!(
                 "the new primary would wait for {sync_follower_count} followers, but only {} other voters answered",
                 supporters.len() - 1
@@ -101,17 +131,30 @@ impl Campaign {
             .iter()
             .map(|state| state.jump_lsn)
             .fold(target.lsn, Lsn::max);
-        let jump_lsn = (!matches!(proof, Proof::Lossless)).then_some(highest_lsn + JUMP_LENGTH);
+        // Clients may know the LSNs of frames that only the lost disk state of a primary held.
+        let has_lost_frames = !is_synchronous
+            && supporters
+                .iter()
+                .any(|state| state.is_resuming && !state.is_synchronous);
+        let jump_lsn = match proof {
+            Proof::Lossless if !has_lost_frames => None,
+            Proof::Exclusive => Some(highest_lsn + JUMP_LENGTH),
+            // The missing voters may have jumped from about the same LSN.
+            _ => Some(self.node.choose_unique_jump_lsn(highest_lsn + JUMP_LENGTH)),
+        };
         if jump_lsn.is_some_and(|lsn| lsn + JUMP_LENGTH > MAX_LSN) {
             return Err(AttemptError::Final(format!(
                 "a jump from LSN {highest_lsn} would exhaust the LSNs"
             )));
         }
-        if let Some(source) = primary.or((target > own_rank).then_some(source)) {
+        let source = primary.or((target > own_rank).then_some(source));
+        if let Some(source) = source {
             follower.fetch_from(now, &source.peer);
         }
         let plan = Plan {
-            term: highest_term + 1,
+            term,
+            lost_ids,
+            source_id: source.map(|state| state.process.id),
             proof,
             jump_lsn,
             primary: primary.map(|state| state.peer.clone()),
@@ -123,4 +166,10 @@ impl Campaign {
             last_progress: (own_rank, now),
         })
     }
+}
+
+fn find_primary(answers: &[MemberState], term: u64) -> Option<&MemberState> {
+    (answers.iter())
+        .filter(|state| state.role == ReportedRole::Primary && state.term == term)
+        .max_by_key(|state| state.has_live_primary)
 }

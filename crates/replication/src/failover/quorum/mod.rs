@@ -11,9 +11,9 @@
 
 use std::cmp::Reverse;
 
-use waybill_engine::{LoggedMembership, Membership, NodeId, Peer};
+use waybill_engine::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
 
-use crate::protocol::{MemberState, Process};
+use crate::protocol::{FollowerSet, MemberState, Process};
 
 /// How far a process can answer for a voter, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -183,7 +183,7 @@ pub struct Support<'a> {
     pub log_term: u64,
     /// The supporters, including the candidate.
     pub supporters: &'a [&'a MemberState],
-    /// The members that the operator has declared lost.
+    /// The members that the operator has declared lost, or that have answered without a database.
     pub lost_ids: &'a [NodeId],
 }
 
@@ -214,12 +214,43 @@ impl Support<'_> {
 
     /// Returns whether no other candidate can win the same term. The old primary need not be
     /// counted, because a majority of the others also intersects every majority of all voters.
+    /// A synchronous primary must also be left with too few voters to commit.
     pub fn is_exclusive(&self) -> bool {
         self.holds_in_each(|membership| {
             let supporting_count =
                 self.count_voters(membership) - usize::from(self.includes(membership.primary_id));
-            self.is_majority_of(membership) || 2 * supporting_count >= membership.voters.len()
+            let stops_commits = !membership.is_synchronous()
+                || self.count_missing_voters(membership) <= membership.sync_follower_count
+                || self.get_standing_of_primaries() >= Standing::Restarted;
+            stops_commits
+                && (self.is_majority_of(membership)
+                    || 2 * supporting_count >= membership.voters.len())
         })
+    }
+
+    /// Returns whether the missing voters may have committed in a later term without an LSN jump.
+    /// The epoch frame of such a term needs at least two of them.
+    pub fn may_miss_later_commits(&self) -> bool {
+        (self.memberships.iter()).any(|logged| self.count_missing_voters(&logged.membership) >= 2)
+    }
+
+    /// Returns the voters and followers that a proof by a restarted asynchronous primary lacks.
+    pub fn list_missing_members(&self) -> Vec<&Peer> {
+        let voters = (self.memberships.iter()).flat_map(|logged| &logged.membership.voters);
+        let sets = (self.list_primaries()).filter_map(|(node_id, _)| self.find_newest_set(node_id));
+        let mut members: Vec<&Peer> = voters.chain(sets.flat_map(|set| &set.peers)).collect();
+        members.retain(|peer| !self.includes_or_has_lost(peer.node_id));
+        members.sort_by_key(|peer| peer.node_id);
+        members.dedup_by_key(|peer| peer.node_id);
+        members
+    }
+
+    fn count_missing_voters(&self, membership: &Membership) -> usize {
+        membership.voters.len() - self.count_voters(membership)
+    }
+
+    fn includes_or_has_lost(&self, node_id: NodeId) -> bool {
+        self.includes(node_id) || self.lost_ids.contains(&node_id)
     }
 
     pub fn includes(&self, node_id: NodeId) -> bool {
@@ -244,10 +275,9 @@ impl Support<'_> {
         2 * self.count_voters(membership) > membership.voters.len()
     }
 
-    /// Returns the lowest standing of the nodes that may have led since the candidate's log. The
-    /// process of a primary holds all that it has acknowledged. Each primary after the one in that
-    /// log got a vote from one of any majority, so the supporters' votes name them all.
-    fn get_standing_of_primaries(&self) -> Standing {
+    /// Returns the processes that may have led since the candidate's log. Each primary after the one
+    /// in that log got a vote from one of any majority, so the supporters' votes name them all.
+    fn list_primaries(&self) -> impl Iterator<Item = (NodeId, Option<&ProcessId>)> {
         let votes = self.supporters.iter().flat_map(|state| &state.votes);
         let candidates = (votes.filter(|vote| vote.term > self.log_term))
             .map(|vote| (vote.candidate.node_id, Some(&vote.process_id)));
@@ -255,6 +285,12 @@ impl Support<'_> {
             let node_id = logged.membership.primary_id;
             (node_id, logged.membership.process_ids.get(&node_id))
         });
+        candidates.chain(primary)
+    }
+
+    /// Returns the lowest standing of [`Self::list_primaries`]. The process of a primary holds all
+    /// that it has acknowledged.
+    fn get_standing_of_primaries(&self) -> Standing {
         let get_standing = |(node_id, process_id)| {
             let states = (self.supporters.iter()).filter(|state| state.peer.node_id == node_id);
             let standings = states.map(|state| {
@@ -268,21 +304,21 @@ impl Support<'_> {
             });
             standings.max().unwrap_or(Standing::Absent)
         };
-        (candidates.chain(primary).map(get_standing).min()).unwrap_or(Standing::Absent)
+        (self.list_primaries().map(get_standing).min()).unwrap_or(Standing::Absent)
     }
 
     /// Returns whether the supporters hold each frame that the restarted `primary_id` has sent and
     /// acknowledged. In asynchronous mode, only a follower without a vote may hold some.
     fn includes_followers_of(&self, primary_id: NodeId) -> bool {
-        let sets = self.supporters.iter().map(|state| &state.followers);
-        let newest = (sets.filter(|set| set.primary_id == Some(primary_id)))
-            .max_by_key(|set| set.get_rank());
         (self.memberships.iter()).any(|logged| logged.membership.is_synchronous())
-            || newest.is_none_or(|set| {
-                set.peers.iter().all(|peer| {
-                    self.includes(peer.node_id) || self.lost_ids.contains(&peer.node_id)
-                })
+            || self.find_newest_set(primary_id).is_none_or(|set| {
+                (set.peers.iter()).all(|peer| self.includes_or_has_lost(peer.node_id))
             })
+    }
+
+    fn find_newest_set(&self, primary_id: NodeId) -> Option<&FollowerSet> {
+        let sets = self.supporters.iter().map(|state| &state.followers);
+        (sets.filter(|set| set.primary_id == Some(primary_id))).max_by_key(|set| set.get_rank())
     }
 
     fn holds_in_each(&self, condition: impl Fn(&Membership) -> bool) -> bool {

@@ -1,0 +1,222 @@
+//! Promotions that are forced, refused or interrupted.
+
+use std::time::Duration;
+
+use waybill_faultfs::{Fault, FaultFileSystem, Operation};
+use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State};
+use waybill_wal::Lsn;
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
+use crate::support::{format_put, get_digest, submit_command};
+
+const PROMOTE_WITHOUT_MAJORITY: AdminCommand = AdminCommand::Promote(PromoteOptions {
+    accepts_data_loss: true,
+    ignores_majority: true,
+});
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// Follows the runbook for a permanent loss of most voters.
+fn promote_survivor(cluster: &mut Cluster, index: usize) {
+    let result = cluster.run_admin_command(index, PROMOTE_WITHOUT_MAJORITY);
+    assert!(matches!(result, Err(AdminError::Unknown(_))), "{result:?}");
+    let command = AdminCommand::SetSyncFollowerCount(0);
+    cluster.run_admin_command(index, command).unwrap();
+}
+
+/// Returns the LSN of the last commit on the node at `index`, after a commit of `key`.
+fn commit_row(cluster: &mut Cluster, index: usize, key: &str) -> Lsn {
+    let database = cluster.get_database(index);
+    drop(submit_command(
+        &database,
+        &format!("COMMIT - {}", format_put(key, 10)),
+    ));
+    cluster.run_for(Duration::from_millis(300));
+    database.get_view().get_lsn()
+}
+
+#[test]
+fn lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded() {
+    for is_restarted in [false, true] {
+        let mut cluster = create_cluster(2, 1);
+        let common_lsn = commit_row(&mut cluster, PRIMARY, "common");
+        let digest = get_digest(&cluster.get_database(PRIMARY));
+        cluster.set_reachable(PRIMARY, false);
+        for index in 0..20 {
+            cluster.log_command(&format!("COMMIT - {}", format_put(&index.to_string(), 10)));
+        }
+        let is_writable = |cluster: &Cluster, index| cluster.get_node(index).get_writable().is_ok();
+        cluster.wait_until(|cluster| is_writable(cluster, 1) || is_writable(cluster, 2));
+        let successor = if is_writable(&cluster, 1) { 1 } else { 2 };
+        let discarded_lsn = commit_row(&mut cluster, successor, "discarded");
+        (1..3).for_each(|index| cluster.crash_node(index));
+        cluster.set_reachable(PRIMARY, true);
+        if is_restarted {
+            cluster.restart_node(PRIMARY, None);
+        }
+
+        promote_survivor(&mut cluster, PRIMARY);
+        let database = cluster.get_database(PRIMARY);
+        let error = database.check_lsn_is_in_history(discarded_lsn).unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .contains(&format!("from LSN {common_lsn} ")),
+            "{error}"
+        );
+        assert_eq!(get_digest(&database), digest);
+        assert!(cluster.get_status(PRIMARY).diverged_directory.is_some());
+    }
+}
+
+#[test]
+fn promotions_that_do_not_know_each_other_share_no_lsn() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.set_reachable(PRIMARY, false);
+    let first = cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
+    cluster
+        .run_admin_command(PRIMARY, PROMOTE_WITHOUT_MAJORITY)
+        .unwrap();
+    let database = cluster.get_database(PRIMARY);
+    database.check_lsn_is_in_history(first.lsn).unwrap_err();
+
+    let mut cluster = create_cluster(2, 0);
+    (0..3).for_each(|index| cluster.set_reachable(index, false));
+    let [first, second] = [1, 2].map(|index| {
+        cluster.run_for(SETTLING_TIME);
+        cluster
+            .run_admin_command(index, PROMOTE_WITHOUT_MAJORITY)
+            .unwrap()
+    });
+    assert!(first.lsn.abs_diff(second.lsn) > 1_000_000);
+}
+
+#[test]
+fn promotion_that_leaves_the_primary_able_to_commit_is_refused() {
+    let mut cluster = create_cluster(4, 1);
+    (0..2).for_each(|index| cluster.set_reachable(index, false));
+    let error = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap_err();
+    assert!(error.to_string().contains("--without-majority"), "{error}");
+    cluster
+        .run_admin_command(2, PROMOTE_WITHOUT_MAJORITY)
+        .unwrap();
+}
+
+#[test]
+fn first_synchronous_commit_waits_until_the_other_voters_cannot_promote_without_knowing_it() {
+    let mut cluster = create_cluster(4, 0);
+    (2..5).for_each(|index| cluster.set_reachable(index, false));
+    let result = cluster.run_admin_command(PRIMARY, AdminCommand::SetSyncFollowerCount(1));
+    assert!(matches!(result, Err(AdminError::Unknown(_))), "{result:?}");
+    let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+    assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
+    cluster.set_reachable(2, true);
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_view().get_lsn() > lsn);
+}
+
+#[test]
+fn survivor_of_two_voters_commits_again_and_keeps_its_whole_log() {
+    let mut cluster = create_cluster(1, 1);
+    cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+    let last = cluster.get_database(PRIMARY).get_appended_position();
+    cluster.wait_until(|cluster| cluster.get_database(1).get_appended_position() == last);
+    cluster.crash_node(PRIMARY);
+    promote_survivor(&mut cluster, 1);
+    assert_eq!(cluster.get_database(1).get_view().get_lsn(), last.lsn);
+}
+
+#[test]
+fn asynchronous_primary_resumes_after_a_switchover_in_which_it_could_not_vote() {
+    let mut cluster = create_cluster(2, 0);
+    let fault = Fault::new(Operation::Rename, "/node").with_failure_count(u64::MAX);
+    cluster.machines[PRIMARY].disk.inject_fault(fault);
+    let result = cluster.run_admin_command(1, PROMOTE);
+    assert!(matches!(result, Err(AdminError::Unknown(_))), "{result:?}");
+    cluster.machines[PRIMARY].disk.clear_faults();
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}
+
+/// Stops node 1 when the primary has just voted for it.
+fn interrupt_switchover(cluster: &mut Cluster) {
+    let _reply = cluster.get_node(1).submit_command(PROMOTE);
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).role == Role::Follower);
+    cluster.crash_node(1);
+}
+
+#[test]
+fn asynchronous_primary_resumes_once_its_crashed_candidate_has_returned() {
+    let mut cluster = create_cluster(2, 0);
+    interrupt_switchover(&mut cluster);
+    cluster.run_for(SETTLING_TIME);
+    let status = cluster.get_status(PRIMARY);
+    assert_eq!(status.role, Role::Follower);
+    assert!(status.progress.unwrap().contains("absent: 1 "));
+    cluster.start_node(1).unwrap();
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
+fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
+    let mut cluster = create_cluster(2, 0);
+    let node_id = cluster.get_status(2).node_id;
+    interrupt_switchover(&mut cluster);
+    cluster.restart_node(2, Some(FaultFileSystem::with_seed(7)));
+    cluster.start_node(1).unwrap();
+    cluster.assert_node_waits(1, &format!("({node_id} at 2)"));
+    cluster.declare_lost(PRIMARY, 2);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}
+
+#[test]
+fn follower_that_declines_the_vote_refuses_a_switchover() {
+    let mut cluster = create_cluster(1, 0);
+    let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[index].options.declines_vote = true;
+    cluster.start_node(index).unwrap();
+    cluster.wait_for_convergence(index);
+    let error = cluster.run_admin_command(index, PROMOTE).unwrap_err();
+    assert!(error.to_string().contains("--no-vote"), "{error}");
+}
+
+#[test]
+fn promotion_of_a_restarted_primary_keeps_the_synchronous_follower_count() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.machines[PRIMARY].options.sync_follower_count = Some(0);
+    cluster.crash_node(2);
+    (0..2).for_each(|index| cluster.restart_node(index, None));
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    let membership = cluster.get_status(PRIMARY).membership.unwrap();
+    assert_eq!(membership.sync_follower_count, 1);
+}
+
+#[test]
+fn voter_that_was_dropped_before_a_switchover_blocks_no_restart_of_the_successor() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(2);
+    cluster.run_for(SETTLING_TIME);
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+    cluster.restart_node(1, None);
+    assert_eq!(cluster.wait_for_primary(), 1);
+}
+
+#[test]
+fn promoted_primary_serves_after_its_directory_has_moved_to_another_disk() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    let copy = cluster.machines[1].disk.copy_disk();
+    cluster.restart_node(1, Some(copy));
+    assert_eq!(cluster.wait_for_primary(), 1);
+}
+
+#[test]
+fn followers_enroll_after_many_starts_of_a_synchronous_primary_without_any() {
+    let mut cluster = Cluster::new();
+    cluster.machines[PRIMARY].options.sync_follower_count = Some(1);
+    for _ in 0..12 {
+        cluster.restart_node(PRIMARY, None);
+        cluster.run_for(Duration::from_millis(500));
+    }
+    cluster.add_follower(PRIMARY);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+}

@@ -1,0 +1,94 @@
+//! The cluster gets a primary while any one disk hangs.
+
+use std::time::Duration;
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
+use crate::support::{format_put, submit_command};
+
+/// Appends a commit that the primary's stalled log never syncs.
+fn stall_primary_log(cluster: &mut Cluster) {
+    cluster.machines[PRIMARY].is_log_stalled = true;
+    let database = cluster.get_database(PRIMARY);
+    drop(submit_command(&database, "COMMIT - DELETE parcels a"));
+    assert!(database.run_stage(waybill_engine::Stage::Sequence).unwrap());
+}
+
+#[track_caller]
+fn wait_for_successor(cluster: &mut Cluster) {
+    cluster.wait_until(|cluster| {
+        (1..cluster.machines.len()).any(|index| cluster.get_node(index).get_writable().is_ok())
+    });
+}
+
+#[test]
+fn primary_whose_supervisor_is_blocked_by_its_disk_is_replaced() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.machines[PRIMARY].is_supervisor_stalled = true;
+    stall_primary_log(&mut cluster);
+    wait_for_successor(&mut cluster);
+}
+
+#[test]
+fn voter_with_an_unsynced_frame_blocks_no_election() {
+    let mut cluster = create_cluster(4, 2);
+    cluster.machines[1].is_log_stalled = true;
+    (2..5).for_each(|index| cluster.machines[index].link.bytes_per_tick = Some(0));
+    cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+    cluster.run_for(Duration::from_millis(50));
+    cluster.crash_node(PRIMARY);
+    (2..5).for_each(|index| cluster.machines[index].link.bytes_per_tick = None);
+    wait_for_successor(&mut cluster);
+}
+
+#[test]
+fn asynchronous_primary_with_a_stalled_log_is_replaced_only_by_a_forced_promotion() {
+    let mut cluster = create_cluster(2, 0);
+    stall_primary_log(&mut cluster);
+    cluster.run_admin_command(1, PROMOTE).unwrap_err();
+    assert_eq!(cluster.get_status(PRIMARY).term, 1);
+    let change = cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
+    assert!(change.may_lose_commits);
+}
+
+#[test]
+fn late_vote_counts_in_its_own_term() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.crash_node(PRIMARY);
+    cluster.machines[2].is_supervisor_stalled = true;
+    cluster.wait_until(|cluster| cluster.get_status(1).term == 2);
+    cluster.run_for(Duration::from_millis(1200));
+    cluster.machines[2].is_supervisor_stalled = false;
+    assert_eq!(cluster.wait_for_primary(), 1);
+    assert_eq!(cluster.get_status(1).term, 2);
+}
+
+#[test]
+fn elections_back_off_while_a_needed_voter_stores_no_vote() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.crash_node(PRIMARY);
+    cluster.machines[2].is_supervisor_stalled = true;
+    cluster.run_for(Duration::from_secs(30));
+    cluster.machines[2].is_supervisor_stalled = false;
+    let primary = cluster.wait_for_primary();
+    let term = cluster.get_status(primary).term;
+    assert!(term <= 7, "term={term}");
+}
+
+#[test]
+fn silent_primary_keeps_its_role_for_two_fifths_of_a_long_election_timeout() {
+    let mut cluster = create_cluster(2, 1);
+    for index in 0..3 {
+        cluster.machines[index].options.timings.election_timeout = Duration::from_secs(20);
+        cluster.restart_node(index, None);
+    }
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    cluster.run_for(Duration::from_secs(21));
+    let term = cluster.get_status(PRIMARY).term;
+    // Calls are refused, so only the streams can delay the election.
+    cluster.machines[PRIMARY].is_frozen = true;
+    cluster.machines[PRIMARY].is_listening = false;
+    cluster.run_for(Duration::from_millis(7500));
+    assert!((1..3).all(|index| cluster.get_status(index).term == term));
+    wait_for_successor(&mut cluster);
+}

@@ -1,0 +1,9 @@
+# One voter with a hung disk blocked every election
+
+- **Found by:** two independent testers (models).
+- **Symptom:** each attempt, also with `--accept-data-loss`, ended with `cannot fetch the log`.
+- **Cause:** a voter reports its appended frames, but sends only durable ones. A candidate always fetched the most advanced log.
+- **Fix:** a process that sent no frames, did not pause, or stored no vote is left out of later attempts if the others are a lossless quorum. An operator's flags apply without it only after 5 s, so that a short stall discards nothing.
+- **Wrong guess:** the list was first cleared by any heartbeat of a working primary. An asynchronous primary with a hung log still sends those, so it could not be replaced.
+- **Tests:** `voter_with_an_unsynced_frame_blocks_no_election`, `asynchronous_primary_with_a_stalled_log_is_replaced_only_by_a_forced_promotion`.
+- **Cost:** the first attempt still takes an election timeout.
