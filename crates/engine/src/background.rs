@@ -96,6 +96,7 @@ impl Database {
 
     pub(crate) fn update_checkpoint_status(&self) -> Result<(), StorageError> {
         let pin = self.read_checkpoint_pin()?;
+        self.store.set_expiry_lsn(pin.commit_id_expiry_lsn);
         self.background.checkpoint.send_modify(|status| {
             status.lsn = status.lsn.max(pin.checkpoint.lsn);
             status.position_lsn = status.position_lsn.max(pin.position.lsn);

@@ -34,6 +34,8 @@ pub struct CheckpointPin {
     pub replay_after: LogPosition,
     /// The last frame that the checkpoint covers. A log that it is opened with must reach it.
     pub position: LogPosition,
+    /// The ids of commits below this LSN had expired at `position`.
+    pub(crate) commit_id_expiry_lsn: Lsn,
 }
 
 impl CheckpointPin {
@@ -44,6 +46,7 @@ impl CheckpointPin {
             checkpoint,
             replay_after: metadata.replay_after,
             position: metadata.state.position,
+            commit_id_expiry_lsn: metadata.state.commit_ids.expiry_lsn,
         })
     }
 

@@ -9,7 +9,7 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use waybill_protocol::limits::MAX_ROW_BYTES;
+use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Column, Error, ErrorCode, FeedCursor, TableDefinition};
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{CursorError, Frame, Lsn};
@@ -27,7 +27,7 @@ use crate::{Catalog, Database, convert_storage_error};
 /// the ones that a page needs.
 const MAX_SCANNED_BYTES: usize = 32 << 20;
 /// Exceeds the largest row with its key and column headers.
-const MAX_RECORD_BYTES: usize = 2 * MAX_ROW_BYTES;
+const MAX_RECORD_BYTES: usize = MAX_REQUEST_BYTES;
 
 /// One effect of a transaction. `table` may have been dropped or gained columns since.
 #[derive(Clone, Copy, Debug)]
@@ -144,7 +144,7 @@ struct PageReader<'a> {
 impl<'a> PageReader<'a> {
     fn read_commits(&mut self) -> Result<FeedCursor, Error> {
         let (after_lsn, mut resume_at) = match self.start {
-            FeedCursor::After(lsn) => (lsn, None),
+            FeedCursor::After(lsn) => (self.skip_truncated_frames(lsn), None),
             FeedCursor::Inside {
                 commit_lsn,
                 frame_lsn,
@@ -170,6 +170,16 @@ impl<'a> PageReader<'a> {
             })
         })?;
         Ok((progress.break_value()).unwrap_or(FeedCursor::After(self.applied_lsn)))
+    }
+
+    /// Returns the LSN at which the log starts if no commit can lie between `lsn` and that, or else `lsn`.
+    fn skip_truncated_frames(&self, lsn: Lsn) -> Lsn {
+        // In this order, the checkpoint has every commit through `start_lsn`.
+        let start_lsn = self.database.log.get_start_position().lsn;
+        match lsn < start_lsn && lsn >= self.database.get_checkpoint_lsn() {
+            true => start_lsn,
+            false => lsn,
+        }
     }
 
     fn read_transaction(

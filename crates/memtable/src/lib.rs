@@ -96,6 +96,8 @@ pub struct Memtable {
 #[repr(align(64))]
 struct Statistics {
     key_count: AtomicUsize,
+    /// `u64::MAX` until it is set.
+    published_key_count: AtomicU64,
     arena_bytes: AtomicUsize,
     filter_bytes: AtomicUsize,
     distinct_bytes: AtomicUsize,
@@ -192,6 +194,17 @@ impl Memtable {
     /// Returns the number of distinct keys, including deleted ones.
     pub fn get_key_count(&self) -> u64 {
         self.statistics.key_count.load(Ordering::Relaxed) as u64
+    }
+
+    /// Returns the last [`Self::set_published_key_count`], or without one [`Self::get_key_count`].
+    pub fn get_published_key_count(&self) -> u64 {
+        let key_count = self.statistics.published_key_count.load(Ordering::Relaxed);
+        key_count.min(self.get_key_count())
+    }
+
+    /// Records that readers see only the first `key_count` inserted keys.
+    pub fn set_published_key_count(&self, key_count: u64) {
+        (self.statistics.published_key_count).store(key_count, Ordering::Relaxed);
     }
 }
 

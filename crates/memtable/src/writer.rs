@@ -34,6 +34,7 @@ impl MemtableWriter {
             .statistics
             .min_version
             .store(u64::MAX, Ordering::Relaxed);
+        memtable.set_published_key_count(u64::MAX);
         Self {
             memtable: Arc::new(memtable),
             last_sequence_number: SequenceNumber::ZERO,

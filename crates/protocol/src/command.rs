@@ -201,7 +201,11 @@ impl<'a> Command<'a> {
             },
             CommandKind::ExpireRows => Self::ExpireRows {
                 id: arguments.take_commit_id()?,
-                after_lsn: arguments.take_after_lsn()?,
+                after_lsn: match arguments.len() {
+                    // These are the table, which may be named `after`, and the bound.
+                    3 => u64::MAX,
+                    _ => arguments.take_after_lsn()?,
+                },
                 table: arguments.take_bytes("table")?,
                 bound: arguments.take_expiry_bound()?,
             },

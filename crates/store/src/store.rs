@@ -34,6 +34,8 @@ use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, Table
 const BLOCK_SHARE_DIVISOR: u64 = 16;
 /// Indexes and filters are pinned in up to this fraction of the planned caches.
 const PINNED_SHARE_DIVISOR: u64 = 2;
+/// The range tombstones of a table may take this multiple of the memory at which their merge is due.
+const RANGE_TOMBSTONE_LIMIT_FACTOR: u64 = 4;
 
 /// The memory of the row cache and the block cache, without the pinned indexes and filters.
 #[derive(Clone, Copy, Debug)]
@@ -237,6 +239,21 @@ impl<S> Store<S> {
         flush_pressure.max(self.get_merge_pressure())
     }
 
+    /// Returns whether table `id` must get no more range deletes until a merge, which is then due, has
+    /// freed the memory of its range tombstones.
+    pub fn has_excess_range_tombstones(&self, id: TableId) -> bool {
+        let view = self.load_view();
+        let layers = view
+            .find_table(id)
+            .into_iter()
+            .flat_map(|table| table.layers.iter());
+        let runs = layers.filter_map(Layer::as_run);
+        let memory_bytes: u64 = runs
+            .map(|run| run.range_tombstones.get_memory_bytes())
+            .sum();
+        memory_bytes > RANGE_TOMBSTONE_LIMIT_FACTOR * self.options.get_range_tombstone_bytes()
+    }
+
     /// Replaces [`StoreOptions::checkpoint_bytes`]. With more, the store writes less and has fewer
     /// runs, but a restart replays more.
     pub fn set_checkpoint_bytes(&self, bytes: u64) {
@@ -331,7 +348,7 @@ impl<S> Store<S> {
                 match layer {
                     Layer::Memory(memtable, _) => {
                         statistics.memtable_count += 1;
-                        statistics.entry_count += memtable.get_key_count();
+                        statistics.entry_count += memtable.get_published_key_count();
                     }
                     Layer::Run(run) => {
                         statistics.run_count += 1;

@@ -1,7 +1,7 @@
 //! Converts the columns of a request into a row or a patch.
 
 use smallvec::SmallVec;
-use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_ROW_BYTES};
+use waybill_protocol::limits::{MAX_COLUMN_COUNT, MAX_MERGED_VALUE_BYTES, MAX_ROW_BYTES};
 use waybill_protocol::{Arguments, Assignments, Column, ColumnType, Error, Quoted, parse_integer};
 
 use crate::catalog::Table;
@@ -11,7 +11,27 @@ use crate::format::row::{Value, append_column, decode_row};
 /// Appends the row that consists of `pairs` to `output`.
 #[inline]
 pub fn encode_row(table: &Table, pairs: Arguments<'_>, output: &mut Vec<u8>) -> Result<(), Error> {
-    bind_columns(table, pairs, [], |(index, value)| {
+    bind_row(table, pairs, get_value_bytes, output)
+}
+
+/// As [`encode_row`], but accepts every row that merging imports can create.
+#[inline]
+pub fn encode_imported_row(
+    table: &Table,
+    pairs: Arguments<'_>,
+    output: &mut Vec<u8>,
+) -> Result<(), Error> {
+    bind_row(table, pairs, get_unmergeable_bytes, output)
+}
+
+#[inline]
+fn bind_row(
+    table: &Table,
+    pairs: Arguments<'_>,
+    measure_value: impl Fn(Value<'_>) -> usize,
+    output: &mut Vec<u8>,
+) -> Result<(), Error> {
+    bind_columns(table, pairs, [], measure_value, |(index, value)| {
         append_column(output, index, value.expect("no column is null"))
     })
 }
@@ -24,7 +44,13 @@ pub fn encode_patch(
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
     let append = |assignment| append_assignment(output, assignment);
-    bind_columns(table, assignments.pairs, assignments.null_columns, append)
+    bind_columns(
+        table,
+        assignments.pairs,
+        assignments.null_columns,
+        get_value_bytes,
+        append,
+    )
 }
 
 /// Calls `append` with each column in ascending index order.
@@ -33,6 +59,7 @@ fn bind_columns<'a>(
     table: &Table,
     mut pairs: Arguments<'a>,
     null_columns: impl IntoIterator<Item = &'a [u8]>,
+    measure_value: impl Fn(Value<'_>) -> usize,
     append: impl FnMut(Assignment<'a>),
 ) -> Result<(), Error> {
     let mut columns: SmallVec<[Assignment<'_>; 8]> = SmallVec::new();
@@ -41,7 +68,7 @@ fn bind_columns<'a>(
         let (index, column) =
             table.find_column(name, columns.last().map_or(0, |last| last.0 + 1))?;
         let value = parse_value(column, argument)?;
-        row_bytes += get_value_bytes(value);
+        row_bytes += measure_value(value);
         columns.push((index, Some(value)));
     }
     for name in null_columns {
@@ -86,17 +113,20 @@ fn reject_value(column: &Column, argument: &[u8]) -> Error {
     ))
 }
 
-/// Checks that the values of `row` add up to at most [`MAX_ROW_BYTES`].
+/// Checks that the values of `row`, an update of `old_row`, add up to at most [`MAX_ROW_BYTES`]. If an
+/// import has made `old_row` larger than that, the limit of imports applies instead.
 #[inline]
-pub fn check_row_size(row: &[u8]) -> Result<(), Error> {
+pub fn check_row_size(row: &[u8], old_row: &[u8]) -> Result<(), Error> {
     if row.len() + MAX_COLUMN_COUNT * size_of::<i64>() <= MAX_ROW_BYTES {
         return Ok(());
     }
-    check_row_bytes(
-        decode_row(row)
-            .map(|column| get_value_bytes(column.1))
-            .sum(),
-    )
+    let measure_row = |row, measure_value: fn(Value<'_>) -> usize| -> usize {
+        decode_row(row).map(|column| measure_value(column.1)).sum()
+    };
+    check_row_bytes(match measure_row(old_row, get_value_bytes) {
+        ..=MAX_ROW_BYTES => measure_row(row, get_value_bytes),
+        _ => measure_row(row, get_unmergeable_bytes),
+    })
 }
 
 #[inline]
@@ -115,5 +145,14 @@ pub fn get_value_bytes(value: Value<'_>) -> usize {
     match value {
         Value::Integer(_) => size_of::<i64>(),
         Value::Bytes(bytes) => bytes.len(),
+    }
+}
+
+/// As [`get_value_bytes`], but 0 for a value that an import can merge, which it does without reading the row.
+#[inline]
+fn get_unmergeable_bytes(value: Value<'_>) -> usize {
+    match get_value_bytes(value) {
+        ..=MAX_MERGED_VALUE_BYTES => 0,
+        value_bytes => value_bytes,
     }
 }

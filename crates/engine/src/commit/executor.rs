@@ -2,7 +2,7 @@
 
 use waybill_protocol::limits::MAX_REQUEST_BYTES;
 use waybill_protocol::{Comparison, Error, ErrorCode, ExpectedVersion, LogMode};
-use waybill_store::{EntryValue, StagedView};
+use waybill_store::{EntryValue, StagedView, TableId};
 use waybill_wal::Lsn;
 
 use super::Span;
@@ -79,12 +79,12 @@ pub struct Executor {
 }
 
 impl Executor {
-    /// Runs `transaction` and returns its encoded records. It has no other effect.
+    /// Runs `transaction` and encodes its records. It has no other effect.
     pub fn execute(
         &mut self,
         context: &ExecutionContext<'_>,
         transaction: &Transaction,
-    ) -> Result<&[u8], Error> {
+    ) -> Result<(), Error> {
         let batch = context.batch;
         let slots = &batch.rows[transaction.rows.clone()];
         self.reset(slots.len(), context.max_work_bytes);
@@ -120,7 +120,12 @@ impl Executor {
                 self.records.len()
             )));
         }
-        Ok(&self.records)
+        Ok(())
+    }
+
+    /// Returns the encoded records of the last transaction.
+    pub fn get_records(&self) -> &[u8] {
+        &self.records
     }
 
     /// Records the effects of the last transaction, whose records were logged from `first_lsn`.
@@ -154,6 +159,11 @@ impl Executor {
             let image = value.map(|value| (version, value));
             recent_writes.record_row(slot, slot.key.get_bytes(arena), image, commit_lsn);
         }
+    }
+
+    /// Returns the table of each range that the last transaction, which has `slots`, deletes.
+    pub fn iter_range_deleted_tables(&self, slots: &[RowSlot]) -> impl Iterator<Item = TableId> {
+        (self.deleted_ranges.iter()).map(|&(row_index, _)| slots[row_index].table)
     }
 
     /// Returns the memory of the largest buffers.
@@ -379,7 +389,7 @@ impl Executor {
     ) -> Result<(), Error> {
         self.merged_row.clear();
         patch_row(base.get_bytes(&self.values), patch, &mut self.merged_row);
-        check_row_size(&self.merged_row)?;
+        check_row_size(&self.merged_row, base.get_bytes(&self.values))?;
         self.add_work(self.merged_row.len())?;
         let row = Span::append(&mut self.values, &self.merged_row);
         self.rows[row_index] = match self.rows[row_index] {

@@ -8,7 +8,7 @@ use waybill_protocol::{Arguments, Error, ErrorCode, LogMode, Operation, RowActio
 use waybill_store::{EntryValue, TableId};
 use waybill_wal::{BatchBuilder, Lsn};
 
-use super::columns::{encode_patch, encode_row};
+use super::columns::{encode_imported_row, encode_patch};
 use super::completion::OutcomeSender;
 use super::{Completion, Outcome, SequencerInput};
 use crate::catalog::{Catalog, Table};
@@ -20,6 +20,8 @@ use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 const MAX_OPEN_IMPORT_COUNT: usize = 512;
 /// Limit on the parts of all open imports together, each of which costs 8 bytes of memory.
 const MAX_PART_COUNT: usize = 4 << 20;
+/// Limit on the pairs of an open import and a table, each of which has a memtable or a file.
+const MAX_STAGED_TABLE_COUNT: usize = 128 << 10;
 /// The import frames that may be logged but not yet applied. A small commit is written behind at most these.
 const WINDOW_BYTES: usize = 1 << 20;
 /// The import frames of one step.
@@ -36,6 +38,7 @@ pub struct ImportPart {
     fingerprint: u64,
     records: Vec<u8>,
     tables: BTreeSet<TableId>,
+    tables_with_operands: BTreeSet<TableId>,
 }
 
 impl ImportPart {
@@ -49,6 +52,7 @@ impl ImportPart {
         let fingerprint = operations.get_fingerprint();
         let (mut records, mut row, mut row_count, mut tables) =
             (Vec::new(), Vec::new(), 0, BTreeSet::new());
+        let mut tables_with_operands = BTreeSet::new();
         while !operations.is_empty() {
             let Operation {
                 table: table_name,
@@ -59,10 +63,8 @@ impl ImportPart {
                 let table = catalog.find_table(table_name)?;
                 row.clear();
                 let value = encode_imported_value(table, action, &mut row)?;
-                if value.is_operand() && catalog.get_log_mode(table.id) == LogMode::Rows {
-                    return Err(Error::invalid(
-                        "the table logs whole rows, so an import cannot merge; run TABLE.SETLOG table CHANGES first",
-                    ));
+                if value.is_operand() && tables_with_operands.insert(table.id) {
+                    check_operands_are_allowed(catalog, table.id)?;
                 }
                 Record::Row {
                     table: table.id,
@@ -82,12 +84,22 @@ impl ImportPart {
             fingerprint,
             records,
             tables,
+            tables_with_operands,
         })
     }
 
     /// Returns the memory that the part occupies.
     pub(super) fn get_size_bytes(&self) -> usize {
         self.records.capacity()
+    }
+}
+
+fn check_operands_are_allowed(catalog: &Catalog, table: TableId) -> Result<(), Error> {
+    match catalog.get_log_mode(table) {
+        LogMode::Changes => Ok(()),
+        LogMode::Rows => Err(Error::invalid(
+            "the table logs whole rows, so an import cannot merge; run TABLE.SETLOG table CHANGES first",
+        )),
     }
 }
 
@@ -99,12 +111,12 @@ fn encode_imported_value<'a>(
 ) -> Result<EntryValue<&'a [u8]>, Error> {
     Ok(match action {
         RowAction::Put(pairs) => {
-            encode_row(table, pairs, buffer)?;
+            encode_imported_row(table, pairs, buffer)?;
             EntryValue::Put(buffer)
         }
         RowAction::PutIfAbsent(pairs) => {
             Operand::PutIfAbsent { row: &[] }.encode(buffer);
-            encode_row(table, pairs, buffer)?;
+            encode_imported_row(table, pairs, buffer)?;
             EntryValue::Merge(buffer)
         }
         RowAction::Merge(assignments) => {
@@ -133,6 +145,7 @@ struct OpenImport {
     summary: ChainSummary,
     part_fingerprints: Vec<u64>,
     tables: BTreeSet<TableId>,
+    tables_with_operands: BTreeSet<TableId>,
     last_part_time: Duration,
     /// The reply to the last request for the import waits until this LSN is applied.
     reply_lsn: Lsn,
@@ -178,6 +191,12 @@ impl OpenImports {
         imports.find_map(|(&id, import)| import.tables.contains(&table).then_some(id))
     }
 
+    /// Returns the id of an import that has an operand for `table`.
+    pub fn find_merging_import(&self, table: TableId) -> Option<Lsn> {
+        let mut imports = self.imports.iter();
+        imports.find_map(|(&id, import)| import.tables_with_operands.contains(&table).then_some(id))
+    }
+
     pub fn has_queued_parts(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -198,6 +217,7 @@ impl OpenImports {
             summary: ChainSummary::new(builder.get_last()),
             part_fingerprints: Vec::new(),
             tables: BTreeSet::new(),
+            tables_with_operands: BTreeSet::new(),
             last_part_time: now,
             reply_lsn: import_id,
             start_offset,
@@ -222,6 +242,11 @@ impl OpenImports {
             .imports
             .values()
             .map(|import| import.part_fingerprints.len())
+            .sum();
+        let total_table_count: usize = self
+            .imports
+            .values()
+            .map(|import| import.tables.len())
             .sum();
         let import = self
             .imports
@@ -253,7 +278,22 @@ impl OpenImports {
                 return reject("writes to a dropped table");
             }
             None => {
+                // The log mode can have changed since the part was encoded.
+                for &table in &part.tables_with_operands {
+                    check_operands_are_allowed(catalog, table)?;
+                }
+                if total_table_count + part.tables.difference(&import.tables).count()
+                    > MAX_STAGED_TABLE_COUNT
+                {
+                    let message = format_args!(
+                        "part {part_index} of import {import_id} exceeds the limit of {MAX_STAGED_TABLE_COUNT} tables, summed over all open imports"
+                    );
+                    return Err(Error::new(ErrorCode::TryAgain, message));
+                }
                 import.part_fingerprints.push(part.fingerprint);
+                import
+                    .tables_with_operands
+                    .extend(&part.tables_with_operands);
                 import.tables.extend(&part.tables);
             }
         }

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_protocol::{Error, ErrorCode, ExpiryBound, Quoted};
+use waybill_protocol::{Error, ErrorCode, ExpiryBound, LogMode, Quoted};
+use waybill_store::{Store, TableId};
 use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Lsn};
 
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
@@ -34,12 +35,24 @@ pub struct SequencerInput<'a> {
     pub commit_id_expiry_lsn: Lsn,
     /// Why the writes that free no space are refused, if they are.
     pub disk_refusal: Option<&'static str>,
+    pub store: &'a Store<Catalog>,
     pub import_stager: &'a ImportStager,
     pub prefetch_pins: &'a PrefetchPins,
     pub options: &'a DatabaseOptions,
 }
 
 impl SequencerInput<'_> {
+    /// Accepts every range delete on a low disk, where it may be what lets a merge run.
+    fn check_range_tombstones(&self, table: TableId) -> Result<(), Error> {
+        if self.disk_refusal.is_none() && self.store.has_excess_range_tombstones(table) {
+            return Err(Error::new(
+                ErrorCode::TryAgain,
+                "DELETERANGE is refused until a merge has freed the memory of the table's earlier range deletes",
+            ));
+        }
+        Ok(())
+    }
+
     fn check_disk_space(&self) -> Result<(), Error> {
         self.disk_refusal.map_or(Ok(()), |reason| {
             Err(Error::new(ErrorCode::TryAgain, reason))
@@ -397,11 +410,9 @@ impl Sequencer {
             CommitBody::ExpireRows(table, bound) => {
                 self.commit_expiry(table.get_bytes(&batch.arena), *bound, header)?
             }
-            CommitBody::SetLogMode(table, mode) => self.commit_schema_plan(
-                self.catalog
-                    .plan_set_log_mode(table.get_bytes(&batch.arena), *mode)?,
-                header,
-            ),
+            CommitBody::SetLogMode(table, mode) => {
+                self.commit_log_mode(table.get_bytes(&batch.arena), *mode, header)?
+            }
             CommitBody::DropTable(table) => {
                 let table = self.catalog.find_table(table.get_bytes(&batch.arena))?.id;
                 self.imports.abort_imports_into(&mut self.builder, table);
@@ -457,7 +468,12 @@ impl Sequencer {
             }),
             max_work_bytes: MAX_WORK_BYTES,
         };
-        let records = self.executor.execute(&context, transaction)?;
+        self.executor.execute(&context, transaction)?;
+        (self
+            .executor
+            .iter_range_deleted_tables(&batch.rows[transaction.rows.clone()]))
+        .try_for_each(|table| input.check_range_tombstones(table))?;
+        let records = self.executor.get_records();
         let (first_lsn, commit_lsn) = append_commit(&mut self.builder, header, records);
         if let Some((summary, view)) = header.import.zip(import) {
             self.imports.finish(summary.first_lsn);
@@ -501,6 +517,24 @@ impl Sequencer {
         self.recent_writes.record_expiry(table, expiry_lsn);
         let change = SchemaChange::ExpireRows(table, expiry_lsn);
         Ok(self.commit_schema_plan(SchemaPlan::Change(change), header))
+    }
+
+    fn commit_log_mode(
+        &mut self,
+        table: &[u8],
+        mode: LogMode,
+        header: CommitHeader<'_>,
+    ) -> Result<Lsn, Error> {
+        let table_id = self.catalog.find_table(table)?.id;
+        if mode == LogMode::Rows
+            && let Some(import_id) = self.imports.find_merging_import(table_id)
+        {
+            let message = format_args!(
+                "the open import {import_id} merges into the table; it must commit or abort before the table can log whole rows"
+            );
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        Ok(self.commit_schema_plan(self.catalog.plan_set_log_mode(table, mode)?, header))
     }
 
     fn commit_schema_plan(&mut self, plan: SchemaPlan, header: CommitHeader<'_>) -> Lsn {

@@ -90,11 +90,10 @@ impl CommitIds {
         self.expiry_lsn.load(SeqCst)
     }
 
-    /// Lets the ids of commits below `lsn` disappear.
+    /// Lets the ids of commits below `lsn` disappear from memory. Their files stay until they have
+    /// also expired in the durable checkpoint, at which a restore or a rewind can end.
     pub fn set_expiry_lsn(&self, lsn: Lsn) {
-        if self.expiry_lsn.fetch_max(lsn, SeqCst) < lsn {
-            self.store.set_expiry_lsn(lsn);
-        }
+        self.expiry_lsn.fetch_max(lsn, SeqCst);
     }
 
     /// Returns the memory of the index at its next peak, when the writer changes generations.

@@ -171,6 +171,7 @@ proptest! {
                 Action::Expire { retained_count } => {
                     let commit = fixture.commits.iter().nth_back(retained_count);
                     fixture.ids.set_expiry_lsn(commit.map_or(0, |commit| commit.0));
+                    (fixture.ids.store).set_expiry_lsn(fixture.ids.get_expiry_lsn());
                 }
                 Action::Restart { budget_bytes } => {
                     fixture = fixture.restart_after_power_loss(budget_bytes);
@@ -195,6 +196,7 @@ fn memory_stays_within_the_budget_and_files_expire() {
     fixture.take_checkpoint();
     fixture.check_ids(0);
     fixture.ids.set_expiry_lsn(fixture.last_lsn + 1);
+    fixture.ids.store.set_expiry_lsn(fixture.last_lsn + 1);
     fixture.maintain(true);
     fixture.take_checkpoint();
     assert_eq!(fixture.ids.generations.load().len(), 1);

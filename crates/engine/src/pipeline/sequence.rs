@@ -75,6 +75,7 @@ impl Database {
             applied_lsn,
             commit_id_expiry_lsn: self.commit_ids.get_expiry_lsn(),
             disk_refusal: self.get_disk_refusal(),
+            store: &self.store,
             import_stager: &pipeline.import_stager,
             prefetch_pins: &pipeline.prefetch_pins,
             options: &self.options,

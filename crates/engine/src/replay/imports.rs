@@ -59,7 +59,12 @@ impl ImportWriter {
                 }
             }
         }
-        Ok(store.stage_rows(&mut self.staging, &rows))
+        let has_spilled = store.stage_rows(&mut self.staging, &rows);
+        // The buffer has grown to the largest record, and the import may stay idle after this part.
+        if self.reader.get_unread_length() == 0 {
+            self.reader = RecordReader::default();
+        }
+        Ok(has_spilled)
     }
 }
 

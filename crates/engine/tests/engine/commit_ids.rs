@@ -1,10 +1,19 @@
 //! Deduplication by commit id.
 
-use waybill_engine::{Stage, WriteRequest};
+use std::path::Path;
 
-use crate::harness::Primary;
+use waybill_engine::{Stage, WriteRequest, rewind_database};
+
+use crate::harness::{DIRECTORY, Primary};
 
 const INCREMENT: &str = "COMMIT id INCR t a n 1";
+
+fn commit_beyond_retention(primary: &Primary) {
+    for _ in 0..130 {
+        primary.clock.advance(5);
+        primary.commit("COMMIT - DELETE t other");
+    }
+}
 
 #[test]
 fn id_survives_checkpoint_restart_and_outage() {
@@ -34,6 +43,41 @@ fn id_expires_only_after_retention() {
         }
     }
     assert!(primary.commit(INCREMENT) > lsn);
+}
+
+#[test]
+fn checkpoint_keeps_the_ids_that_expire_after_it() {
+    let primary = Primary::create();
+    let lsn = primary.commit(INCREMENT);
+    primary.take_checkpoint();
+    let position = primary.database.get_appended_position();
+    commit_beyond_retention(&primary);
+    assert!(rewind_database(&primary.disk.to_shared(), Path::new(DIRECTORY), position).unwrap());
+    let primary = primary.restart_after_power_loss();
+    assert_eq!(primary.commit(INCREMENT), lsn);
+}
+
+#[test]
+fn files_of_expired_ids_are_removed_after_the_next_checkpoint() {
+    let primary = Primary::create();
+    primary.commit("COMMIT id CHECK t a 0");
+    primary.take_checkpoint();
+    let list_files = || primary.database.pin_checkpoint().checkpoint.get_files();
+    let [id_file] = list_files().try_into().unwrap();
+    commit_beyond_retention(&primary);
+    primary.take_checkpoint();
+    assert!(!list_files().contains(&id_file));
+}
+
+/// A known limit: see `journal/bug-resend-after-retention.md`.
+#[test]
+#[should_panic(expected = "the resend has applied again")]
+fn resend_without_after_applies_once_beyond_retention() {
+    let primary = Primary::create();
+    primary.commit(INCREMENT);
+    commit_beyond_retention(&primary);
+    primary.execute(INCREMENT);
+    assert_eq!(primary.list_rows(), ["a=1"], "the resend has applied again");
 }
 
 #[test]
@@ -74,10 +118,7 @@ fn expired_id_is_distinguished_from_one_that_never_committed() {
     };
     let lsn: u64 = resend(b"old", 0).parse().unwrap();
     assert_eq!(resend(b"old", 0), lsn.to_string());
-    for _ in 0..130 {
-        primary.clock.advance(5);
-        primary.commit("COMMIT - DELETE t other");
-    }
+    commit_beyond_retention(&primary);
     assert!(resend(b"old", lsn - 1).starts_with("EXPIRED"));
     assert_eq!(primary.list_rows(), ["a=1"]);
     resend(b"new", primary.database.get_applied_lsn());

@@ -102,6 +102,14 @@ fn rows_of_an_import_do_not_age_before_its_commit() {
 }
 
 #[test]
+fn table_can_have_the_name_of_the_keyword_after() {
+    let primary = Primary::create();
+    primary.commit("TABLE.CREATE after n INT");
+    primary.commit("TABLE.EXPIRE - after AGE 1h");
+    primary.commit("TABLE.EXPIRE id AFTER 0 after BEFORE 1");
+}
+
+#[test]
 fn invalid_expiry_deletes_nothing() {
     let primary = Primary::create();
     primary.commit("COMMIT - PUT t a 1 n 1");

@@ -181,3 +181,27 @@ fn stall_does_not_abort_an_import_whose_client_waits_for_a_reply() {
         assert_eq!(primary.list_rows(), ["a=1"]);
     }
 }
+
+#[test]
+fn tables_of_all_open_imports_are_limited() {
+    let primary = Primary::create();
+    let mut operations = Vec::new();
+    for index in 0..1024 {
+        drop(primary.submit(&format!("TABLE.CREATE t{index} n INT")));
+        operations.push(format!("DELETE t{index} a"));
+    }
+    primary.run_until_idle();
+    let import_ids = [(); 128].map(|()| primary.stage_import(&operations.join(" ")));
+    let add_part = |part: &str| primary.execute(&format!("IMPORT.PART {} {part}", import_ids[0]));
+    assert_eq!(add_part("1 DELETE t0 b"), "OK");
+    let reply = add_part("2 DELETE t b");
+    assert!(
+        reply.starts_with("TRYAGAIN") && reply.contains("131072"),
+        "{reply}"
+    );
+    assert_eq!(
+        primary.execute(&format!("IMPORT.ABORT {}", import_ids[1])),
+        "OK"
+    );
+    assert_eq!(add_part("2 DELETE t b"), "OK");
+}

@@ -73,3 +73,29 @@ fn prefetch_leaves_rows_beyond_its_budget_to_the_load_stage() {
     primary.run_until_idle();
     assert_eq!(primary.list_rows()[0], "count=50");
 }
+
+#[test]
+fn row_that_an_import_has_enlarged_can_be_updated_and_imported_again() {
+    let primary = Primary::create();
+    primary.commit("TABLE.ADDCOLUMN t note TEXT");
+    let (text, note) = ("x".repeat(4 << 20), "y".repeat(8 << 10));
+    let assert_too_large = |command: &str| {
+        let reply = primary.execute(command);
+        assert!(reply.ends_with("the limit is 4194304"), "{reply}");
+    };
+    primary.commit(&format!("COMMIT - PUT t a 1 s {text}"));
+    assert_too_large("COMMIT - INCR t a n 1");
+    for operations in [
+        format!("MERGE t a 1 note {note}"),
+        format!("PUT t a 2 s {text} note {note}"),
+    ] {
+        let import_id = primary.stage_import(&operations);
+        assert_too_large(&format!(
+            "IMPORT.PART {import_id} 1 PUT t a 2 s {text} note {note}y"
+        ));
+        primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+        primary.commit("COMMIT - INCR t a n 1");
+        assert_too_large(&format!("COMMIT - UPDATE t a 1 note {note}y"));
+        assert!(primary.list_rows() == [format!("a=1,{text},{note}")]);
+    }
+}

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use waybill_engine::DatabaseOptions;
+use waybill_engine::{Change, DatabaseOptions, FeedSink};
+use waybill_protocol::FeedCursor;
 use waybill_wal::LogOptions;
 
 use crate::harness::{Primary, generate_puts};
@@ -79,4 +80,45 @@ fn low_disk_releases_recent_log() {
     (primary.disk).set_capacity(Some(primary.disk.get_used_bytes() + RESERVE_BYTES * 3 / 2));
     commit_for(&primary, 10);
     assert!(get_start_lsn(&primary) > lsns[29]);
+}
+
+/// Collects the LSN of each transaction of a page.
+struct CommitLsns(Vec<u64>);
+
+impl FeedSink for CommitLsns {
+    fn begin_transaction(&mut self, lsn: u64, _: u64, _: Option<&[u8]>) {
+        self.0.push(lsn);
+    }
+
+    fn add_change(&mut self, _: Change<'_>) {}
+
+    fn end_transaction(&mut self, _: bool) {}
+
+    fn is_full(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn feed_skips_truncated_log_only_if_that_has_no_commit() {
+    let primary = create_primary(0);
+    let read_feed = |lsn: u64| {
+        let mut sink = CommitLsns(Vec::new());
+        let result = primary
+            .database
+            .read_feed(FeedCursor::After(lsn), &mut sink);
+        result.map(|_| sink.0).map_err(|error| error.to_string())
+    };
+    let lsn = primary.commit("COMMIT - PUT t a 0");
+    let import_id = primary.stage_import(&generate_puts("k", 3000));
+    assert_eq!(primary.execute(&format!("IMPORT.ABORT {import_id}")), "OK");
+    for _ in 0..3 {
+        primary.clock.advance(100);
+        primary.take_checkpoint();
+    }
+    assert!(get_start_lsn(&primary) > lsn);
+    assert_eq!(read_feed(lsn), Ok(vec![]));
+    let next_lsn = primary.commit("COMMIT - PUT t b 0");
+    assert_eq!(read_feed(lsn), Ok(vec![next_lsn]));
+    assert!(read_feed(lsn - 1).unwrap_err().starts_with("TRUNCATED"));
 }

@@ -137,3 +137,34 @@ fn updates_of_an_unapplied_large_row_wait_once_their_images_fill_the_budget() {
     primary.run_until_idle();
     assert!(primary.list_rows()[0].starts_with("0=1000,"));
 }
+
+#[test]
+fn range_deletes_are_refused_while_their_tombstones_wait_for_a_merge() {
+    const LIMIT_BYTES: usize = 64 << 20;
+    let primary = Primary::create_with_options(DatabaseOptions {
+        memory_limit_bytes: LIMIT_BYTES as u64,
+        ..DatabaseOptions::default()
+    });
+    let stages = Vec::from_iter(
+        Stage::ALL
+            .into_iter()
+            .filter(|&stage| stage != Stage::Compact),
+    );
+    let execute_without_merges = |command: &str| {
+        let mut pending = primary.submit(command);
+        while primary.run_stages(&stages) {}
+        pending.poll_reply().unwrap()
+    };
+    let suffix = "k".repeat(4000);
+    let refused_command = (0..LIMIT_BYTES / 4 / suffix.len())
+        .map(|index| format!("COMMIT - DELETERANGE t {index}{suffix} {index}{suffix}z"))
+        .find(|command| execute_without_merges(command).starts_with("TRYAGAIN"))
+        .expect("the tombstones take half of the memory limit");
+    assert!(
+        execute_without_merges("COMMIT - PUT t a 0")
+            .parse::<u64>()
+            .is_ok()
+    );
+    primary.run_until_idle();
+    primary.commit(&refused_command);
+}

@@ -59,3 +59,22 @@ fn log_mode_survives_a_checkpoint_and_decides_whether_an_import_can_merge() {
         assert!(reply.contains(expected), "{reply}");
     }
 }
+
+#[test]
+fn open_import_cannot_merge_into_a_table_that_logs_rows() {
+    let primary = Primary::create();
+    let import_id = primary.stage_import("PUT t a 1 n 1");
+    let merging_id = primary.stage_import("PUTIFABSENT t b 1 n 1");
+    let reply = primary.execute("TABLE.SETLOG t ROWS");
+    let expected = format!("TRYAGAIN the open import {merging_id} merges");
+    assert!(reply.starts_with(&expected), "{reply}");
+    primary.commit("TABLE.SETLOG t CHANGES");
+    primary.commit(&format!("COMMIT - IMPORT {merging_id} 1"));
+
+    let encoded_part = primary.prepare(&format!("IMPORT.PART {import_id} 1 MERGE t b 1 n 2"));
+    primary.commit("TABLE.SETLOG t ROWS");
+    let reply = primary.finish(encoded_part);
+    assert!(reply.contains("an import cannot merge"), "{reply}");
+    primary.commit(&format!("COMMIT - IMPORT {import_id} 1"));
+    assert_eq!(primary.list_rows(), ["a=1", "b=1"]);
+}

@@ -21,6 +21,9 @@ const FREE_BYTES_DIVISOR: usize = 16;
 
 static HEAP: LazyLock<Mutex<Heap>> = LazyLock::new(Mutex::default);
 static EVACUATION_LOCK: Mutex<()> = Mutex::new(());
+/// Serializes the tests that count or evacuate the pages of the process's heap.
+#[cfg(test)]
+pub static TEST_LOCK: Mutex<()> = Mutex::new(());
 
 /// The address of a page, divided by its size.
 type PageNumber = usize;
@@ -122,13 +125,18 @@ pub struct Evacuation {
 }
 
 impl Evacuation {
-    /// Chooses as many of the sparsest pages as the free slots would fill, unless those are few.
-    pub fn begin() -> Option<Self> {
+    /// Chooses as many of the sparsest pages as the free slots would fill, unless those are few or
+    /// take less than `min_free_bytes`.
+    pub fn begin(min_free_bytes: usize) -> Option<Self> {
         let lock = EVACUATION_LOCK.lock();
         let mut heap = HEAP.lock();
         let total_bytes = heap.pages.len() * PooledPage::SIZE_BYTES;
         let free_bytes = total_bytes - heap.allocated_bytes - heap.open_bytes;
-        if free_bytes < (total_bytes / FREE_BYTES_DIVISOR).max(PooledPage::SIZE_BYTES) {
+        if free_bytes
+            < (total_bytes / FREE_BYTES_DIVISOR)
+                .max(PooledPage::SIZE_BYTES)
+                .max(min_free_bytes)
+        {
             return None;
         }
         let open_page = heap.open_page;
@@ -164,5 +172,23 @@ impl Evacuation {
     #[inline]
     pub fn contains_slot(&self, start: NonNull<u8>) -> bool {
         self.page_numbers.contains(&get_page_number(start))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::row_cache::set_table::SetTable;
+    use crate::row_cache::shared_slot::SharedSlot;
+
+    #[test]
+    fn free_slots_beyond_the_capacity_are_released_by_an_empty_cache() {
+        const CAPACITY_BYTES: usize = 16 << 20;
+        let _guard = TEST_LOCK.lock();
+        let (table, value) = (SetTable::new(0), vec![0; 1 << 19]);
+        drop([(); 48].map(|()| SharedSlot::new((), &[&value])));
+        table.set_capacity(CAPACITY_BYTES as u64);
+        let heap_bytes = HEAP.lock().pages.len() * PooledPage::SIZE_BYTES;
+        assert!(heap_bytes <= CAPACITY_BYTES, "heap_bytes={heap_bytes}");
     }
 }

@@ -1,5 +1,9 @@
 //! A Bloom filter of the entries that an import changes, whose number is not known in advance.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use waybill_memtable::Entry;
 
 use super::entry::{EntryKey, EntryKind};
@@ -9,6 +13,53 @@ const FIRST_WORD_COUNT: usize = 1024;
 const GROWTH_FACTOR: usize = 4;
 /// At this load, 0.5% of absent hashes pass one generation.
 const HASHES_PER_WORD: usize = 4;
+
+/// The filter of each table of one staging.
+pub(crate) struct StagedFilters {
+    filters: BTreeMap<TableId, KeyFilter>,
+    /// The memory of the filters of all stagings.
+    total_bytes: Arc<AtomicU64>,
+}
+
+impl StagedFilters {
+    pub(super) fn new(total_bytes: Arc<AtomicU64>) -> Self {
+        Self {
+            filters: BTreeMap::new(),
+            total_bytes,
+        }
+    }
+
+    /// The filter of `table` may take `budget_bytes`, and those of all stagings twice that.
+    pub(super) fn add_entries(
+        &mut self,
+        table: TableId,
+        key_prefix: KeyPrefix,
+        entries: &[Entry<'_>],
+        budget_bytes: u64,
+    ) {
+        let filter = self.filters.entry(table).or_default();
+        let initial_bytes = filter.get_memory_bytes();
+        let available_bytes = (2 * budget_bytes).saturating_sub(self.total_bytes.load(Relaxed));
+        let max_bytes = budget_bytes.min(initial_bytes + available_bytes);
+        filter.add_entries(table, key_prefix, entries, max_bytes);
+        let growth_bytes = filter.get_memory_bytes().wrapping_sub(initial_bytes);
+        self.total_bytes.fetch_add(growth_bytes, Relaxed);
+    }
+
+    pub fn take_filter(&mut self, table: TableId) -> Option<KeyFilter> {
+        let filter = self.filters.remove(&table)?;
+        self.total_bytes
+            .fetch_sub(filter.get_memory_bytes(), Relaxed);
+        Some(filter)
+    }
+}
+
+impl Drop for StagedFilters {
+    fn drop(&mut self) {
+        let memory_bytes = self.filters.values().map(KeyFilter::get_memory_bytes).sum();
+        self.total_bytes.fetch_sub(memory_bytes, Relaxed);
+    }
+}
 
 /// Each hash sets four bits of one word. A full generation is followed by a larger one.
 #[derive(Default)]
@@ -22,7 +73,7 @@ pub(crate) struct KeyFilter {
 
 impl KeyFilter {
     /// Adds the keys and the prefixes of `entries`.
-    pub(super) fn add_entries(
+    fn add_entries(
         &mut self,
         table: TableId,
         key_prefix: KeyPrefix,

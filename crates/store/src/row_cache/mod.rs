@@ -27,14 +27,14 @@ use waybill_memtable::Entry;
 use self::change_log::ChangeLog;
 pub(crate) use self::entry::CacheEntry;
 use self::entry::{EntryKey, EntryKind};
-pub(crate) use self::key_filter::KeyFilter;
+pub(crate) use self::key_filter::{KeyFilter, StagedFilters};
 pub use self::reads::CachedRows;
 pub(crate) use self::reads::{Fill, Probe};
 use self::set_table::{SetGuard, SetTable};
 use crate::{KeyPrefix, TableId, TableOptions};
 
-/// The bulk changes of all tables, and the filter of each staged table, may each take this fraction of
-/// the capacity on top of it.
+/// The bulk changes of all tables, and the filter of one staged table, may each take this fraction of
+/// the capacity on top of it. All staged filters together may take twice as much.
 const CHANGE_BUDGET_DIVISOR: u64 = 16;
 /// Further threads share counters, which is slower but still exact.
 const COUNTER_SHARD_COUNT: usize = 32;
@@ -63,6 +63,8 @@ pub(crate) struct RowCache {
     operator: &'static dyn MergeOperator,
     /// The memory of the changes in all logs.
     change_bytes: Arc<AtomicU64>,
+    /// The memory of all [`StagedFilters`].
+    staged_filter_bytes: Arc<AtomicU64>,
     counters: [CachePadded<Counters>; COUNTER_SHARD_COUNT],
 }
 
@@ -72,6 +74,7 @@ impl RowCache {
             sets: SetTable::new(capacity_bytes),
             operator,
             change_bytes: Arc::default(),
+            staged_filter_bytes: Arc::default(),
             counters: Default::default(),
         })
     }
@@ -109,15 +112,19 @@ impl RowCache {
         }
     }
 
-    /// Adds staged `entries` to `filter`, for [`TableCache::commit_import`].
+    pub fn create_staged_filters(&self) -> StagedFilters {
+        StagedFilters::new(self.staged_filter_bytes.clone())
+    }
+
+    /// Adds staged `entries` to `filters`, for [`TableCache::commit_import`].
     pub fn record_staged_entries(
         &self,
-        filter: &mut KeyFilter,
+        filters: &mut StagedFilters,
         table: TableId,
         key_prefix: KeyPrefix,
         entries: &[Entry<'_>],
     ) {
-        filter.add_entries(table, key_prefix, entries, self.get_change_budget_bytes());
+        filters.add_entries(table, key_prefix, entries, self.get_change_budget_bytes());
     }
 
     fn get_change_budget_bytes(&self) -> u64 {

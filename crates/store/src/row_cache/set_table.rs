@@ -77,17 +77,19 @@ impl SetTable {
 
     /// Returns whether a new entry is likely to displace another.
     pub fn is_full(&self) -> bool {
-        self.get_used_bytes() >= self.get_capacity_bytes() / 32 * 31
+        self.get_available_bytes() == 0
     }
 
-    /// Evicts entries until they fit. A full table then returns the memory between its entries to
+    fn get_available_bytes(&self) -> u64 {
+        (self.get_capacity_bytes() / 32 * 31).saturating_sub(self.get_used_bytes())
+    }
+
+    /// Evicts entries until they fit. If the free slots between them do not fit too, it returns those to
     /// the page pool, which can visit all sets.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.capacity_bytes.store(capacity_bytes, Relaxed);
         while !self.evict_excess() && self.get_entry_count() > 0 {}
-        if self.is_full()
-            && let Some(evacuation) = Evacuation::begin()
-        {
+        if let Some(evacuation) = Evacuation::begin(self.get_available_bytes() as usize) {
             for index in (0..).take_while(|&index| index < self.set_count.load(Acquire)) {
                 let mut set = self.get_set(index).0.lock();
                 (set.iter_entries_mut()).for_each(|entry| entry.relocate(&evacuation));

@@ -136,6 +136,7 @@ mod tests {
 
     #[test]
     fn evacuations_pack_scattered_slots_into_few_pages() {
+        let _guard = crate::row_cache::heap::TEST_LOCK.lock();
         let create_slot = |index| SharedSlot::new(index, &[&create_bytes(index)]);
         let count_pages = |slots: &[SharedSlot<usize>]| {
             let starts = slots.iter().map(|slot| slot.get_start().addr().get());
@@ -144,7 +145,7 @@ mod tests {
         let mut slots = Vec::from_iter((0..60_000).map(create_slot));
         slots.retain(|slot| slot.get_header() % 7 == 0);
         let initial_page_count = count_pages(&slots);
-        while let Some(evacuation) = Evacuation::begin() {
+        while let Some(evacuation) = Evacuation::begin(0) {
             for slot in &mut slots {
                 if evacuation.contains_slot(slot.get_start()) {
                     *slot = SharedSlot::new(*slot.get_header(), &[slot.get_bytes()]);

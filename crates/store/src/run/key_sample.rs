@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 const MAX_KEY_COUNT: usize = 64;
 /// Keeps the sample of a small run small.
 const MIN_WEIGHT: u64 = 4096;
+/// The keys of a finished sample take at most this, plus a fraction of the run. Every manifest has them.
+const BASE_KEY_BYTES: u64 = 4096;
+const KEY_BYTES_DIVISOR: u64 = 8192;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct KeySample {
@@ -62,21 +65,34 @@ impl KeySample {
         weights.sum::<u64>() as f64 / self.total_weight.max(1) as f64
     }
 
-    /// Makes room by combining the lightest pair of neighbors.
+    /// Removes keys until their length suits that of the run.
+    pub fn limit_key_bytes(&mut self) {
+        let max_bytes = BASE_KEY_BYTES + self.total_weight / KEY_BYTES_DIVISOR;
+        while self.keys.len() > 1
+            && self.iter_keys().map(|key| key.len() as u64).sum::<u64>() > max_bytes
+        {
+            self.combine_lightest_neighbors();
+        }
+    }
+
     fn push_key(&mut self, key: &[u8], weight: u64) {
         if self.keys.len() == MAX_KEY_COUNT {
-            let get_pair_weight = |&index: &usize| self.keys[index - 1].1 + self.keys[index].1;
-            let index = (1..MAX_KEY_COUNT)
-                .min_by_key(get_pair_weight)
-                .expect("pairs exist");
-            let (removed_key, removed_weight) = self.keys.remove(index);
-            let (kept_key, kept_weight) = &mut self.keys[index - 1];
-            if removed_weight > *kept_weight {
-                *kept_key = removed_key;
-            }
-            *kept_weight += removed_weight;
+            self.combine_lightest_neighbors();
         }
         self.keys.push((key.to_vec(), weight));
+    }
+
+    fn combine_lightest_neighbors(&mut self) {
+        let get_pair_weight = |&index: &usize| self.keys[index - 1].1 + self.keys[index].1;
+        let index = (1..self.keys.len())
+            .min_by_key(get_pair_weight)
+            .expect("pairs exist");
+        let (removed_key, removed_weight) = self.keys.remove(index);
+        let (kept_key, kept_weight) = &mut self.keys[index - 1];
+        if removed_weight > *kept_weight {
+            *kept_key = removed_key;
+        }
+        *kept_weight += removed_weight;
     }
 }
 

@@ -50,13 +50,14 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    /// Replaces the file lists of `record` with the given files.
+    /// Replaces the file lists of `record` with the given files, and bounds its key sample.
     pub fn new(
         mut record: RunRecord,
         files: Vec<Arc<TableFile>>,
         range_tombstone_file: Option<Arc<TableFile>>,
         range_tombstones: RangeTombstones,
     ) -> Arc<Self> {
+        record.key_sample.limit_key_bytes();
         record.files = files.iter().map(|file| file.record.clone()).collect();
         record.range_tombstone_file = range_tombstone_file
             .as_ref()

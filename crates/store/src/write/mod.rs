@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use waybill_entry::EntryValue;
+use waybill_memtable::Memtable;
 
 use self::active_layer::ActiveLayer;
 use self::checkpoint_backlog::CheckpointBacklog;
@@ -80,13 +81,15 @@ pub struct StoreWriter<S> {
     sequence: SequenceNumber,
     /// The commit LSN that `sequence` belongs to; `None` if the next write needs a new one.
     sequence_lsn: Option<u64>,
-    /// The sequence number of the last prepared publication. The next three fields go into the next one.
+    /// The sequence number of the last prepared publication. The next four fields go into the next one.
     prepared_sequence: SequenceNumber,
     edits: Vec<Edit>,
     /// The tables whose active layer has changed its range tombstones.
     range_deleted_tables: BTreeSet<TableId>,
     /// Full memtables. They may be flushed only once their entries are published.
     retired_memtables: Vec<OpenMemtable>,
+    /// The memtables of the active layers that have changed.
+    changed_memtables: Vec<Arc<Memtable>>,
     backlog: CheckpointBacklog,
 }
 
@@ -116,6 +119,7 @@ impl<S> StoreWriter<S> {
             edits: Vec::new(),
             range_deleted_tables: BTreeSet::new(),
             retired_memtables: Vec::new(),
+            changed_memtables: Vec::new(),
             backlog: CheckpointBacklog::default(),
         }
     }
@@ -230,6 +234,7 @@ impl<S> StoreWriter<S> {
 
     fn restore_active_layer(&mut self, id: TableId, layer: ActiveLayer) {
         self.backlog.memory_bytes += layer.get_memory_bytes();
+        (self.changed_memtables).push(layer.memtable.writer.get_memtable().clone());
         self.tables
             .get_mut(&id)
             .expect("the table exists")

@@ -4,6 +4,8 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use waybill_memtable::Memtable;
+
 use super::StoreWriter;
 use super::active_layer::ActiveLayer;
 use super::checkpoint_backlog::CheckpointBacklog;
@@ -23,6 +25,8 @@ pub struct Publication<S> {
     schema: Arc<S>,
     edits: Vec<Edit>,
     retired_memtables: Vec<OpenMemtable>,
+    /// The changed memtables, each with its number of keys in this state.
+    key_counts: Vec<(u64, Arc<Memtable>)>,
     unsealed_bytes: u64,
     checkpoint_metadata: Option<Vec<u8>>,
 }
@@ -40,6 +44,9 @@ impl<S> Publication<S> {
         );
         let has_flush_work =
             self.checkpoint_metadata.is_some() || !self.retired_memtables.is_empty();
+        for (key_count, memtable) in self.key_counts {
+            memtable.set_published_key_count(key_count);
+        }
         store.update_view(Some((self.lsn, self.sequence, &self.schema)), |state| {
             for edit in self.edits {
                 state.apply_edit(edit);
@@ -74,6 +81,9 @@ impl<S> StoreWriter<S> {
             schema: schema.clone(),
             edits: mem::take(&mut self.edits),
             retired_memtables: mem::take(&mut self.retired_memtables),
+            key_counts: (self.changed_memtables.drain(..))
+                .map(|memtable| (memtable.get_key_count(), memtable))
+                .collect(),
             unsealed_bytes: self.backlog.memory_bytes,
             checkpoint_metadata: None,
         }

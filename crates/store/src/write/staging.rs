@@ -14,7 +14,7 @@ use super::{RowWrite, StoreWriter, group_by_table};
 use crate::key::LookupKey;
 use crate::layer::LayerSlot;
 use crate::read::lookup::find_entry;
-use crate::row_cache::KeyFilter;
+use crate::row_cache::StagedFilters;
 use crate::state::Edit;
 use crate::write::flush::OpenMemtable;
 use crate::{KeyPrefix, SequenceNumber, Store, TableId};
@@ -36,7 +36,7 @@ pub struct Staging {
     view: StagedView,
     tables_with_operands: BTreeSet<TableId>,
     /// Tells the row cache which of its entries the commit invalidates.
-    key_filters: BTreeMap<TableId, KeyFilter>,
+    key_filters: StagedFilters,
 }
 
 impl Staging {
@@ -159,7 +159,7 @@ impl<S> Store<S> {
             origin: self.directory.allocate_number(),
             memtables: Arc::default(),
             tables_with_operands: BTreeSet::new(),
-            key_filters: BTreeMap::new(),
+            key_filters: self.row_cache.create_staged_filters(),
             view: StagedView {
                 slots: Arc::default(),
                 operator: self.operator,
@@ -177,8 +177,12 @@ impl<S> Store<S> {
             let Some(key_prefix) = self.stagings.key_prefixes.lock().get(&id).copied() else {
                 continue;
             };
-            let filter = staging.key_filters.entry(id).or_default();
-            (self.row_cache).record_staged_entries(filter, id, key_prefix, &entries);
+            (self.row_cache).record_staged_entries(
+                &mut staging.key_filters,
+                id,
+                key_prefix,
+                &entries,
+            );
             let operands = entries.iter().filter(|entry| entry.value.is_operand());
             let operand_count = operands.count() as u64;
             if operand_count > 0 {
@@ -273,7 +277,7 @@ impl<S> StoreWriter<S> {
                 // Replaying a staging that had to spill would take long.
                 self.backlog.memory_bytes += self.store.get_checkpoint_bytes();
             }
-            if let Some(filter) = staging.key_filters.remove(&slot.table) {
+            if let Some(filter) = staging.key_filters.take_filter(slot.table) {
                 self.tables[&slot.table]
                     .cache
                     .commit_import(filter, sequence);

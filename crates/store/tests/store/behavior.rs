@@ -397,3 +397,25 @@ fn merge_pressure_counts_only_late_merges_and_falls_with_each_step() {
     assert!(pressures.len() > 8, "pressures={pressures:?}");
     assert!(pressures.is_sorted_by(|earlier, later| earlier > later));
 }
+
+#[test]
+fn statistics_omit_unpublished_keys() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    for (expected, key) in [(0, b"a"), (1, b"b")] {
+        fixture.lsn += 1;
+        fixture.write_row(TABLE, key, Some(b""));
+        assert_eq!(fixture.get_table_statistics().entry_count, expected);
+        fixture.publish();
+    }
+    assert_eq!(fixture.get_table_statistics().entry_count, 2);
+}
+
+#[test]
+fn manifest_has_few_of_the_long_keys_of_a_run() {
+    let mut fixture = Fixture::with_table(StoreOptions::default(), TABLE_OPTIONS);
+    fixture.lsn += 1;
+    (0..100).for_each(|byte| fixture.write_row(TABLE, &[byte; 4096], Some(b"")));
+    fixture.complete_checkpoint();
+    let manifest_bytes = fixture.store.get_checkpoint().encode().len();
+    assert!(manifest_bytes < 5 * 4096, "manifest_bytes={manifest_bytes}");
+}

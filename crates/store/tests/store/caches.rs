@@ -106,6 +106,36 @@ fn bulk_changes_invalidate_only_the_entries_that_they_affect() {
 }
 
 #[test]
+fn key_filters_of_all_stagings_share_one_budget() {
+    let mut fixture = create_cold_store();
+    let stage_deletion = |fixture: &Fixture| {
+        let row = RowWrite {
+            table: TABLE,
+            key: b"absent",
+            value: EntryValue::Delete,
+            version: fixture.lsn,
+            commit_lsn: 0,
+        };
+        let mut staging = fixture.store.begin_staging();
+        fixture.store.stage_rows(&mut staging, &[row]);
+        staging
+    };
+    // A staging that gets no filter invalidates all entries of its table.
+    for (open_count, expected_hit_count) in [(200, 0), (1, 200)] {
+        read_events(&fixture, 0..100, IoMode::Blocking);
+        let _open_stagings = Vec::from_iter((0..open_count).map(|_| stage_deletion(&fixture)));
+        fixture.lsn += 1;
+        let staging = stage_deletion(&fixture);
+        fixture.writer.commit_staging(staging, fixture.lsn);
+        fixture.publish();
+        assert_eq!(
+            read_events(&fixture, 0..100, IoMode::Blocking),
+            expected_hit_count
+        );
+    }
+}
+
+#[test]
 fn rows_that_are_read_once_do_not_displace_hot_ones() {
     let fixture = create_cold_store();
     fixture.store.set_cache_bytes(256 << 10);

@@ -259,3 +259,21 @@ fn import_of_200_mb_takes_bounded_share_of_each_group() {
     assert!(commit_frame.length < 256, "{commit_frame:?}");
     assert!(interleaved.iter().any(|frame| frame.kind == "commit"));
 }
+
+#[test]
+fn idle_imports_keep_no_buffer_of_their_largest_row() {
+    const ROW_BYTES: u64 = 4_000_000;
+    const IMPORT_COUNT: u64 = 100;
+    let primary = Node::create_primary("--test-memory-limit 128MiB");
+    let (mut client, text) = (primary.connect(), "x".repeat(ROW_BYTES as usize));
+    for _ in 0..IMPORT_COUNT {
+        let import_id = client.execute_for_number("IMPORT.BEGIN");
+        let command = format!("IMPORT.PART {import_id} 0 PUT t a 1 s {text}");
+        assert_eq!(client.execute(&command), "OK");
+    }
+    let peak_bytes = primary.get_peak_memory_bytes();
+    assert!(
+        peak_bytes < IMPORT_COUNT * ROW_BYTES,
+        "peak_bytes={peak_bytes}"
+    );
+}
