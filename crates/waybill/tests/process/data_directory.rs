@@ -6,6 +6,8 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::harness::{Node, TIMEOUT, assert_contains, encode_commands, run_command};
 
 /// Lists the entries that the group or other users can access.
@@ -43,6 +45,8 @@ fn primary_stops_instead_of_committing_into_a_replaced_directory() {
     client.set_read_timeout(Some(TIMEOUT)).unwrap();
     let directory = primary.disk.get_data_directory();
     let old_directory = directory.with_extension("old");
+    // A running node would create missing files in the copy, which makes `cp` fail.
+    primary.send_signal(Signal::STOP);
     fs::rename(&directory, &old_directory).unwrap();
     run_command(
         Command::new("cp")
@@ -51,6 +55,7 @@ fn primary_stops_instead_of_committing_into_a_replaced_directory() {
             .arg(&directory),
     )
     .expect_status(0);
+    primary.send_signal(Signal::CONT);
 
     // The node may have stopped already, so neither the request nor the reply must arrive.
     let _ = client.write_all(&encode_commands(&["COMMIT - PUT t k 0"]));
