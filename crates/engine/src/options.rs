@@ -72,6 +72,7 @@ impl DatabaseOptions {
     pub(crate) fn get_store_options(&self) -> StoreOptions {
         StoreOptions {
             descriptor_limit: self.descriptor_limit,
+            disk_reserve_bytes: self.disk_reserve_bytes,
             insert_thread_count: self.insert_thread_count,
             ..self.get_memory_plan().get_store_options()
         }

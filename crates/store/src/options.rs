@@ -39,6 +39,9 @@ pub struct StoreOptions {
     pub descriptor_limit: u64,
     /// The total length of the obsolete files that are kept for reuse while the store is busy.
     pub spare_bytes: u64,
+    /// The free disk space that compaction leaves to the work that frees space. With 0, it ignores
+    /// the free space.
+    pub disk_reserve_bytes: u64,
     /// Runs are merged once the result is this many times larger than the largest of them. Long
     /// runs need a multiple of it.
     pub merge_ratio: f64,
@@ -62,6 +65,7 @@ impl StoreOptions {
             file_bytes: (memory_limit_bytes / 4).min(128 * MIB),
             descriptor_limit: DEFAULT_DESCRIPTOR_LIMIT,
             spare_bytes: (memory_limit_bytes / 2).min(1024 * MIB),
+            disk_reserve_bytes: 0,
             merge_ratio: 7.5,
             max_run_count: 64,
             min_tombstone_span_length: 48,

@@ -14,20 +14,75 @@ use crate::key::LookupKey;
 use crate::manifest::RunRecord;
 use crate::range_tombstones::RangeTombstones;
 use crate::run::Run;
+use crate::state::DurableTable;
 
 /// The share of a table that expired rows may take before a merge removes them. The size limit of
 /// the runs keeps an insert-only table with steady expiry below it.
 const MAX_EXPIRED_FRACTION: f64 = 0.3;
 
-/// Assumes that the versions of a run are evenly distributed.
-fn estimate_expired_fraction(run: &Run, expiry_lsn: u64) -> f64 {
-    let start = run.record.estimate_first_version();
-    let end = run.totals.max_version.saturating_add(1);
-    expiry_lsn.min(end).saturating_sub(start) as f64 / end.saturating_sub(start).max(1) as f64
+/// If disk space is short, the oldest run is rewritten by itself once this share of it has expired.
+const MIN_EXPIRED_RUN_FRACTION: f64 = 0.3;
+
+/// Looks up the versions of the sampled keys of each run of `table`, once it has had an expiry.
+///
+/// A run whose lookup failed gets no versions, so that the error is not repeated.
+pub(crate) fn load_version_samples(table: &DurableTable) -> crate::Result<()> {
+    for run in &table.runs {
+        if table.expiry_lsn == 0
+            || run.record.merge_input_count > 0
+            || run.version_sample.get().is_some()
+        {
+            continue;
+        }
+        let read_version = |(key, weight)| {
+            let entry = run.get(
+                &LookupKey::new(table.options.key_prefix, key),
+                IoMode::Blocking,
+            );
+            Some(
+                entry
+                    .transpose()?
+                    .map(|entry| (entry.get_version(), weight)),
+            )
+        };
+        let versions = (run.record.key_sample.iter_weighted_keys()).filter_map(read_version);
+        let result: Result<Vec<_>, ReadError> = versions.collect();
+        (run.version_sample).get_or_init(|| result.as_ref().cloned().unwrap_or_default());
+        result.map_err(ReadError::into_storage_error)?;
+    }
+    Ok(())
 }
 
-pub(crate) fn estimate_expired_bytes(run: &Run, expiry_lsn: u64) -> u64 {
-    (estimate_expired_fraction(run, expiry_lsn) * run.totals.length as f64) as u64
+/// Uses the sampled versions of `run`. Without any, assumes that its versions are evenly distributed,
+/// which a jump of the LSNs defeats.
+pub(crate) fn estimate_expired_fraction(run: &Run, expiry_lsn: u64) -> f64 {
+    let start = run.record.estimate_first_version();
+    let end = run.totals.max_version.saturating_add(1);
+    match run.version_sample.get() {
+        Some(samples) if !samples.is_empty() && expiry_lsn < end => {
+            let sum_weights = |versions: Range<u64>| {
+                let samples = samples
+                    .iter()
+                    .filter(|(version, _)| versions.contains(version));
+                samples.map(|(_, weight)| weight).sum::<u64>() as f64
+            };
+            sum_weights(start..expiry_lsn) / sum_weights(0..u64::MAX)
+        }
+        _ => {
+            expiry_lsn.min(end).saturating_sub(start) as f64
+                / end.saturating_sub(start).max(1) as f64
+        }
+    }
+}
+
+/// Estimates the rows of `run` that have one of `versions`. Until its versions are sampled, any can.
+pub(crate) fn estimate_expired_bytes(run: &Run, versions: Range<u64>) -> u64 {
+    let fraction = estimate_expired_fraction(run, versions.end)
+        - estimate_expired_fraction(run, versions.start);
+    match run.version_sample.get() {
+        None if fraction > 0.0 && !run.is_merging() => run.totals.length,
+        _ => (fraction * run.totals.length as f64) as u64,
+    }
 }
 
 /// Returns whether `run` can have an operand that has not expired.
@@ -62,11 +117,12 @@ pub(crate) fn can_remove_files(runs: &[Arc<Run>], expiry_lsn: u64) -> bool {
         && !newer_runs
             .iter()
             .any(|run| has_live_operands(run, expiry_lsn))
-        && (oldest.files.is_empty() || files.any(|file| file.max_version < expiry_lsn))
+        && ((oldest.files.is_empty() && !oldest.is_merging())
+            || files.any(|file| file.max_version < expiry_lsn))
 }
 
-/// Returns the oldest run of a table without its expired files, or `None` if it has no others.
-pub(crate) fn remove_expired_files(run: &Run, expiry_lsn: u64) -> Option<Arc<Run>> {
+/// Returns the oldest run of a table without its expired files. If it has no others, the result is empty.
+pub(crate) fn remove_expired_files(run: &Run, expiry_lsn: u64) -> Arc<Run> {
     let mut files = run.files.clone();
     files.retain(|file| file.record.max_version >= expiry_lsn);
     let removed_versions = run.record.files.iter().map(|file| file.max_version);
@@ -75,9 +131,15 @@ pub(crate) fn remove_expired_files(run: &Run, expiry_lsn: u64) -> Option<Arc<Run
         purged_lsn: removed_versions
             .filter(|&version| version < expiry_lsn)
             .fold(run.record.purged_lsn, u64::max),
+        // No row is left below the marker.
+        expiry_lsn: if files.is_empty() {
+            0
+        } else {
+            run.record.expiry_lsn
+        },
         ..RunRecord::clone(&run.record)
     };
-    (!files.is_empty()).then(|| Run::new(record, files, None, RangeTombstones::default()))
+    Run::new(record, files, None, RangeTombstones::default())
 }
 
 /// Returns the runs to merge for their expired rows. `runs` are the oldest of a table of `table_bytes`.
@@ -103,4 +165,10 @@ pub(crate) fn choose_merge(
         }
     }
     None
+}
+
+/// Returns the last of the oldest `runs` of a table, if rewriting it alone frees enough of it.
+pub(crate) fn choose_oldest_run(runs: &[Arc<Run>], expiry_lsn: u64) -> Option<Range<usize>> {
+    (estimate_expired_fraction(runs.last()?, expiry_lsn) >= MIN_EXPIRED_RUN_FRACTION)
+        .then(|| runs.len() - 1..runs.len())
 }

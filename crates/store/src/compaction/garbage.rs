@@ -9,7 +9,7 @@ use crate::key::LookupKey;
 use crate::run::Run;
 use crate::run::directory::TableFile;
 use crate::state::DurableTable;
-use crate::{Result, StoreOptions};
+use crate::{FoldedEntry, MergeOperator, Result, StoreOptions};
 
 /// A merge is worthwhile if this share of the files that it rewrites is garbage. It then writes at
 /// most one byte for each byte that it frees.
@@ -18,7 +18,10 @@ const MIN_GARBAGE_FRACTION: f64 = 0.5;
 /// Looks up the sampled keys of each run of `table` in each newer one, once per pair.
 ///
 /// A pair whose lookup failed counts as not shadowed, so that the error is not repeated.
-pub(crate) fn update_shadow_masks(table: &DurableTable) -> Result<()> {
+pub(crate) fn update_shadow_masks(
+    table: &DurableTable,
+    operator: &dyn MergeOperator,
+) -> Result<()> {
     let runs = &table.runs;
     for (index, older) in runs.iter().enumerate() {
         let newer_runs = &runs[..index];
@@ -31,7 +34,7 @@ pub(crate) fn update_shadow_masks(table: &DurableTable) -> Result<()> {
                 && !older.is_merging()
                 && !older.shadow_masks.lock().contains_key(&newer.record.id)
             {
-                let result = compute_shadow_mask(newer, older, table.options.key_prefix);
+                let result = compute_shadow_mask(newer, older, table.options.key_prefix, operator);
                 let mask = *result.as_ref().unwrap_or(&0);
                 older.shadow_masks.lock().insert(newer.record.id, mask);
                 result.map_err(ReadError::into_storage_error)?;
@@ -41,30 +44,66 @@ pub(crate) fn update_shadow_masks(table: &DurableTable) -> Result<()> {
     Ok(())
 }
 
-fn compute_shadow_mask(newer: &Run, older: &Run, key_prefix: KeyPrefix) -> Result<u64, ReadError> {
+fn compute_shadow_mask(
+    newer: &Run,
+    older: &Run,
+    key_prefix: KeyPrefix,
+    operator: &dyn MergeOperator,
+) -> Result<u64, ReadError> {
     let mut mask = 0;
     for (index, key) in older.record.key_sample.iter_keys().enumerate() {
         let is_shadowed = newer.range_tombstones.find_covering(key).is_some()
-            || newer
-                .get(&LookupKey::new(key_prefix, key), IoMode::Blocking)?
-                .is_some_and(|entry| !entry.get_value().is_operand());
+            || is_superseded(newer, older, &LookupKey::new(key_prefix, key), operator)?;
         mask |= u64::from(is_shadowed) << index;
     }
     Ok(mask)
 }
 
-/// Returns adjacent runs whose merge frees enough space, preferring many. `is_bottom` states that
-/// no run is older than the last of `runs`.
+/// Returns whether a merge with `newer` saves at least half of the entry of `key` in `older`.
+fn is_superseded(
+    newer: &Run,
+    older: &Run,
+    key: &LookupKey<'_>,
+    operator: &dyn MergeOperator,
+) -> Result<bool, ReadError> {
+    let Some(newer_entry) = newer.get(key, IoMode::Blocking)? else {
+        return Ok(false);
+    };
+    if !newer_entry.get_value().is_operand() {
+        return Ok(true);
+    }
+    let Some(older_entry) = older.get(key, IoMode::Blocking)? else {
+        return Ok(false);
+    };
+    let mut folded = FoldedEntry::new(newer_entry.get_version(), newer_entry.get_value());
+    folded.add_older(operator, older_entry.get_version(), older_entry.get_value());
+    let older_bytes = key.abbreviated.bytes.len() + older_entry.get_value().get_length();
+    Ok(folded.get_value().get_length() <= newer_entry.get_value().get_length() + older_bytes / 2)
+}
+
+/// Returns the share of `run` that `newer_runs` overwrite or delete.
+pub(crate) fn get_shadowed_fraction(run: &Run, newer_runs: &[Arc<Run>]) -> f64 {
+    let masks = run.shadow_masks.lock();
+    let masks = (newer_runs.iter()).filter_map(|newer| masks.get(&newer.record.id));
+    (run.record.key_sample).get_fraction(masks.fold(0, |union, mask| union | mask))
+}
+
+/// Returns adjacent runs whose merge frees enough space and that `has_space` accepts, preferring
+/// many. `is_bottom` states that no run is older than the last of `runs`.
 pub(crate) fn choose_merge(
     runs: &[Arc<Run>],
     is_bottom: bool,
     options: &StoreOptions,
+    has_space: impl Fn(&Range<usize>) -> bool,
 ) -> Option<Range<usize>> {
     // Range tombstones stay in memory until a merge includes the oldest run.
     let tombstone_sizes = runs
         .iter()
         .map(|run| run.range_tombstones.get_memory_bytes());
-    if is_bottom && tombstone_sizes.sum::<u64>() > options.get_range_tombstone_bytes() {
+    if is_bottom
+        && tombstone_sizes.sum::<u64>() > options.get_range_tombstone_bytes()
+        && has_space(&(0..runs.len()))
+    {
         return Some(0..runs.len());
     }
     let min_length = options.get_min_movable_bytes(false);
@@ -77,17 +116,13 @@ pub(crate) fn choose_merge(
                 rewritten_bytes += if is_movable { 0 } else { file.get_length() };
                 rewritten_bytes as f64 * MIN_GARBAGE_FRACTION <= garbage_bytes
             })
+            && has_space(range)
     })
 }
 
 fn estimate_garbage_bytes(inputs: &[Arc<Run>], is_bottom: bool) -> f64 {
     let shadowed_sizes = inputs.iter().enumerate().map(|(index, run)| {
-        let masks = run.shadow_masks.lock();
-        let masks = inputs[..index]
-            .iter()
-            .filter_map(|newer| masks.get(&newer.record.id));
-        let mask = masks.fold(0, |union, mask| union | mask);
-        run.record.key_sample.get_fraction(mask) * run.totals.length as f64
+        get_shadowed_fraction(run, &inputs[..index]) * run.totals.length as f64
     });
     let shadowed_bytes: f64 = shadowed_sizes.sum();
     if !is_bottom {

@@ -22,8 +22,12 @@ const CACHE_SAMPLE_COUNT: usize = 16;
 
 impl<S> Store<S> {
     /// Returns the runs that replace those of `job`, or `None` if the step was interrupted.
-    pub(super) fn run_merge_step(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
-        let (mut builder, inputs) = self.begin_output(job);
+    pub(super) fn run_merge_step(
+        &self,
+        job: &Job,
+        step_bytes: u64,
+    ) -> Result<Option<Vec<Arc<Run>>>> {
+        let (mut builder, inputs) = self.begin_output(job, step_bytes);
         let layers: Vec<_> = inputs.iter().cloned().map(Layer::Run).collect();
         let mut movable_files = list_movable_files(job, inputs, &self.options).into_iter();
         let mut position = inputs[0].record.start_key.clone().unwrap_or_default();
@@ -39,7 +43,7 @@ impl<S> Store<S> {
                 if self.is_interrupted() {
                     return Ok(None);
                 }
-                if builder.get_written_bytes() >= self.options.file_bytes.max(1) {
+                if builder.get_written_bytes() >= step_bytes.max(1) {
                     break 'step Some(entry.key.to_vec());
                 }
                 if entry.value.is_operand() {
@@ -85,13 +89,13 @@ impl<S> Store<S> {
     }
 
     /// Returns the builder of the output of `job`, and the inputs.
-    fn begin_output<'a>(&self, job: &'a Job) -> (RunBuilder<'_>, &'a [Arc<Run>]) {
+    fn begin_output<'a>(&self, job: &'a Job, step_bytes: u64) -> (RunBuilder<'_>, &'a [Arc<Run>]) {
         let file_bytes = self.options.file_bytes;
         let input_bytes = job.runs.iter().map(|run| run.totals.length).sum();
         let mut builder = RunBuilder::new(
             &self.directory,
             job.options.key_prefix,
-            file_bytes,
+            step_bytes,
             input_bytes,
         );
         builder.inherit_symbols(&job.runs);

@@ -4,19 +4,24 @@
 //! above the inputs, and the inputs from the first unmerged key on. That is its whole state: any
 //! thread can continue it, also after a restart, and consumed input files are released at once.
 
+mod backlog;
 pub(crate) mod expiry;
 mod garbage;
 mod merge;
+mod planner;
 pub(crate) mod read_cost;
+mod reclaim;
 mod scheduler;
+mod space;
 pub(crate) mod tiering;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use waybill_vfs::IoContext;
 
-use crate::compaction::scheduler::{Conditions, Job, Scheduler};
+use crate::compaction::scheduler::{Conditions, Job, JobKind, Scheduler};
 use crate::run::Run;
 use crate::{Result, Store, WriteLoad};
 
@@ -31,7 +36,7 @@ pub(crate) struct Compactor {
     is_interrupted: AtomicBool,
     write_load: Mutex<WriteLoad>,
     expiry_lsn: AtomicU64,
-    /// The largest [`Scheduler::get_run_backlog`] of any table, as the bits of an `f64`.
+    /// The largest [`Scheduler::measure_run_backlog`] of any table, as the bits of an `f64`.
     run_backlog: AtomicU64,
     written_bytes: AtomicU64,
 }
@@ -58,7 +63,12 @@ impl<S> Store<S> {
                 return Ok(true);
             }
             let is_idle = *self.compactor.write_load.lock() == WriteLoad::Idle;
-            let spare_budget_bytes = if is_idle { 0 } else { self.options.spare_bytes };
+            let lacks_space = self.compactor.scheduler.lock().lacks_space();
+            let spare_budget_bytes = if is_idle || lacks_space {
+                0
+            } else {
+                self.options.spare_bytes
+            };
             let has_worked = self.directory.remove_excess_spare(spare_budget_bytes)?;
             let jobs = self.claim_jobs()?;
             if jobs.is_empty() {
@@ -118,12 +128,9 @@ impl<S> Store<S> {
 
     /// Must follow each change of the durable runs or of the scheduler.
     pub(crate) fn reschedule_compaction(&self) {
-        let scheduler = self.compactor.scheduler.lock();
-        let checkpoint = self.get_checkpoint();
-        let tables = checkpoint.tables.values();
-        let backlogs = tables.map(|table| scheduler.get_run_backlog(table, &self.options));
-        let backlog = backlogs.fold(0.0, f64::max).to_bits();
-        self.compactor.run_backlog.store(backlog, Ordering::Relaxed);
+        let mut scheduler = self.compactor.scheduler.lock();
+        let backlog = scheduler.measure_run_backlog(&self.get_checkpoint().tables, &self.options);
+        (self.compactor.run_backlog).store(backlog.to_bits(), Ordering::Relaxed);
         self.compactor.may_have_job.store(true, Ordering::Release);
     }
 
@@ -136,14 +143,26 @@ impl<S> Store<S> {
         if !compactor.may_have_job.swap(false, Ordering::Acquire) {
             return Ok(Vec::new());
         }
-        let result = self.update_shadow_masks().map(|()| {
+        let result = self.update_estimates().and_then(|()| {
+            let (file_system, path) = (&self.directory.file_system, &self.directory.path);
             let conditions = Conditions {
                 write_load: *compactor.write_load.lock(),
                 expiry_lsn: compactor.expiry_lsn.load(Ordering::Relaxed),
+                available_bytes: file_system
+                    .get_available_bytes(path)
+                    .context("access", path)?,
             };
             // A step replaces its runs before it releases them, so the checkpoint is read second.
             let mut scheduler = compactor.scheduler.lock();
-            scheduler.claim_jobs(&self.get_checkpoint().tables, conditions, &self.options)
+            let lacked_space = scheduler.lacks_space();
+            let jobs =
+                scheduler.claim_jobs(&self.get_checkpoint().tables, conditions, &self.options);
+            if lacked_space || scheduler.lacks_space() {
+                drop(scheduler);
+                // Nothing announces that space has become free, so the next call looks again.
+                self.reschedule_compaction();
+            }
+            Ok(jobs)
         });
         if !result.as_ref().is_ok_and(Vec::is_empty) {
             compactor.may_have_job.store(true, Ordering::Release);
@@ -151,22 +170,37 @@ impl<S> Store<S> {
         result
     }
 
-    fn update_shadow_masks(&self) -> Result<()> {
+    fn update_estimates(&self) -> Result<()> {
         let checkpoint = self.get_checkpoint();
         let mut tables = checkpoint
             .tables
             .values()
             .filter(|table| !table.options.expires);
-        tables.try_for_each(garbage::update_shadow_masks)
+        tables.try_for_each(|table| {
+            garbage::update_shadow_masks(table, self.operator)?;
+            expiry::load_version_samples(table)
+        })
     }
 
     /// Returns the runs that replace those of `job`, or `None` if it was interrupted.
     fn run_job(&self, job: &Job) -> Result<Option<Vec<Arc<Run>>>> {
-        if !job.is_expired {
-            return self.run_merge_step(job);
-        }
-        let run = expiry::remove_expired_files(&job.runs[0], job.expiry_lsn);
-        Ok(Some(Vec::from_iter(run)))
+        let replacement = match &job.kind {
+            JobKind::Merge { step_bytes } => return self.run_merge_step(job, *step_bytes),
+            JobKind::RemoveFiles(run) => Some(run.clone()),
+            JobKind::RewriteFile(rewrite) => self.rewrite_file(rewrite, job.options.key_prefix)?,
+        };
+        Ok(replacement.map(|replacement| {
+            let runs = job
+                .runs
+                .iter()
+                .map(|run| match run.record.id == replacement.record.id {
+                    true => &replacement,
+                    false => run,
+                });
+            runs.filter(|run| run.is_merging() || !run.is_empty())
+                .cloned()
+                .collect()
+        }))
     }
 
     /// Replaces the runs of each job, with one manifest. Returns whether there were any jobs.

@@ -80,6 +80,16 @@ pub(crate) fn choose_merge(
     table: TableState,
     options: &StoreOptions,
 ) -> Option<Range<usize>> {
+    choose_fitting_merge(lengths, table, options, |_| true)
+}
+
+/// As [`choose_merge`], among the merges that `has_space` accepts. It is asked only about due ones.
+pub(crate) fn choose_fitting_merge(
+    lengths: &[u64],
+    table: TableState,
+    options: &StoreOptions,
+    has_space: impl Fn(&Range<usize>) -> bool,
+) -> Option<Range<usize>> {
     let max_bytes = get_max_merge_bytes(table, options);
     let is_due = |merge: &Candidate| {
         let is_final = merge.total_bytes >= max_bytes / 4 * 3 && merge.has_ratio(FINAL_MERGE_RATIO);
@@ -87,13 +97,17 @@ pub(crate) fn choose_merge(
             || ((is_final || merge.has_ratio(get_required_ratio(merge, table, options)))
                 && merge.total_bytes <= max_bytes)
     };
-    let range = find_widest_range(lengths, is_due);
+    let range = find_widest_range(lengths, |merge| is_due(merge) && has_space(&merge.range));
     if range.is_some() || !table.has_too_many_runs {
         return range;
     }
     // Any two runs satisfy the last ratio.
     let mut ratios = [12.0, 6.0, 3.0, 2.0, 1.5, 1.0].into_iter();
-    ratios.find_map(|ratio| find_widest_range(lengths, |merge| merge.has_ratio(ratio)))
+    ratios.find_map(|ratio| {
+        find_widest_range(lengths, |merge| {
+            merge.has_ratio(ratio) && has_space(&merge.range)
+        })
+    })
 }
 
 /// Returns the runs whose merge would cost no more than cold scans have lost because they

@@ -54,6 +54,10 @@ impl KeySample {
         keys.take_while(move |(key, _)| *key < before)
     }
 
+    pub fn iter_weighted_keys(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        self.keys.iter().map(|(key, weight)| (&key[..], *weight))
+    }
+
     pub fn iter_keys(&self) -> impl Iterator<Item = &[u8]> {
         self.keys.iter().map(|(key, _)| &key[..])
     }

@@ -8,8 +8,8 @@ mod spare_files;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use waybill_sstable::{ReadError, StoredValue};
@@ -45,6 +45,8 @@ pub(crate) struct Run {
     pub totals: RunTotals,
     /// For the id of a newer run, the keys of `record.key_sample` that it overwrites or deletes.
     pub shadow_masks: Mutex<BTreeMap<u64, u64>>,
+    /// The version and the weight of each key of `record.key_sample`, if the table has had an expiry.
+    pub version_sample: OnceLock<Vec<(u64, u64)>>,
     /// The cold scans that have read both this run and a newer one.
     pub surplus_read_count: AtomicU64,
 }
@@ -91,6 +93,7 @@ impl Run {
             range_tombstones,
             totals,
             shadow_masks: Mutex::default(),
+            version_sample: OnceLock::new(),
             surplus_read_count: AtomicU64::new(0),
         })
     }
@@ -216,7 +219,13 @@ impl Run {
         };
         let files = self.files[self.find_file_index(AbbreviatedKey::new(start_key))..].to_vec();
         let tombstone_file = self.range_tombstone_file.clone();
-        Self::new(record, files, tombstone_file, self.range_tombstones.clone())
+        let run = Self::new(record, files, tombstone_file, self.range_tombstones.clone());
+        // The key sample is unchanged, and so are the estimates that rest on it.
+        (run.shadow_masks.lock()).clone_from(&self.shadow_masks.lock());
+        if let Some(versions) = self.version_sample.get() {
+            run.version_sample.get_or_init(|| versions.clone());
+        }
+        run
     }
 }
 

@@ -33,8 +33,7 @@ impl CheckpointBacklog {
     /// Counts the rows in the runs of `layers` that have one of `versions`.
     pub fn add_expired_versions(&mut self, layers: &[Layer], versions: Range<u64>) {
         for run in layers.iter().filter_map(Layer::as_run) {
-            self.deleted_bytes += estimate_expired_bytes(run, versions.end)
-                - estimate_expired_bytes(run, versions.start);
+            self.deleted_bytes += estimate_expired_bytes(run, versions.clone());
         }
     }
 

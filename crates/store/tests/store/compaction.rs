@@ -1,7 +1,8 @@
 //! The effect of compaction on run counts, disk space and written bytes.
 
 use waybill_store::{
-    EntryValue, IoMode, RowWrite, ScanOptions, StoreOptions, TableOptions, WriteLoad,
+    Concatenation, EntryValue, IoMode, MergeOperator, MergeOutcome, RowWrite, ScanOptions,
+    StoreOptions, TableOptions, WriteLoad,
 };
 
 use crate::fixture::*;
@@ -291,4 +292,72 @@ fn short_files_with_many_entries_are_moved() {
     fixture.run_compactions();
     assert_eq!(fixture.get_table_statistics().run_count, 1);
     assert_eq!(fixture.store.get_statistics().compacted_bytes, 0);
+}
+
+#[test]
+fn wide_merge_causes_pressure_only_by_the_runs_that_arrive_before_it_starts() {
+    let options = StoreOptions {
+        merge_ratio: 7.5,
+        ..create_options()
+    };
+    let mut fixture = Fixture::with_table(options, TABLE_OPTIONS);
+    // No merge is due before the eighth long run, and then one of all 56 runs is.
+    for round in 0..8 {
+        for index in 0..6 {
+            fixture.put_rows(scatter_indexes(round * 6 + index, 10));
+            checkpoint_and_compact(&mut fixture);
+        }
+        fixture.put_rows(scatter_indexes(round + 1, 7000));
+        fixture.complete_checkpoint();
+        assert_eq!(fixture.store.get_merge_pressure(), 0.0);
+    }
+    assert_eq!(fixture.get_table_statistics().run_count, 56);
+    for late_run_count in 1..=4 {
+        fixture.put_rows(scatter_indexes(100 + late_run_count, 10));
+        fixture.complete_checkpoint();
+        let expected_pressure = late_run_count as f64 / 32.0;
+        assert_eq!(fixture.store.get_merge_pressure(), expected_pressure);
+    }
+    while fixture.store.run_compaction().unwrap() {
+        assert!(fixture.store.get_merge_pressure() <= 4.0 / 32.0);
+    }
+    assert_eq!(fixture.get_table_statistics().run_count, 1);
+}
+
+/// Each operand replaces the whole row.
+struct Replacement;
+
+impl MergeOperator for Replacement {
+    fn apply(&self, _row: Option<&[u8]>, operand: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+        self.combine(&[], operand, output)
+    }
+
+    fn combine(&self, _older: &[u8], newer: &[u8], output: &mut Vec<u8>) -> MergeOutcome {
+        output.extend_from_slice(newer);
+        MergeOutcome::Merged
+    }
+}
+
+#[test]
+fn operands_count_as_garbage_only_if_newer_ones_supersede_them() {
+    let operators: [(&dyn MergeOperator, _); 2] = [(&Replacement, 1..=2), (&Concatenation, 7..=7)];
+    for (operator, expected_run_counts) in operators {
+        let options = StoreOptions {
+            merge_ratio: 7.5,
+            ..create_options()
+        };
+        let mut fixture = Fixture::with_operator(0, options, operator);
+        fixture.create_table(TABLE, TABLE_OPTIONS);
+        for round in 0..7 {
+            fixture.lsn += 1;
+            for index in 0..1000 {
+                let operand = generate_value(round * 1000 + index);
+                fixture.write_entry(TABLE, &format_key(index), EntryValue::Merge(&operand));
+            }
+            checkpoint_and_compact(&mut fixture);
+        }
+        let run_count = fixture.get_table_statistics().run_count;
+        assert!(expected_run_counts.contains(&run_count), "{run_count}");
+        assert_matches_model(&fixture.store.get_view());
+    }
 }

@@ -101,3 +101,21 @@ fn merge_across_one_expiry_marker_honors_a_marker_below_its_inputs() {
     assert_eq!(fixture.model[&TABLE][&format_key(0)].1, b"++++");
     assert_matches_model(&fixture.store.get_view());
 }
+
+#[test]
+fn expiry_frees_the_space_of_a_run_whose_versions_jump() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(scatter_indexes(1, 15_000));
+    let expiry_lsn = fixture.lsn + 1;
+    // As after a restore or a lossy promotion.
+    fixture.lsn += 1 << 40;
+    fixture.put_rows(scatter_indexes(0, 5000));
+    checkpoint_and_compact(&mut fixture);
+    let full_bytes = fixture.file_system.get_used_bytes();
+    fixture.expire_rows(TABLE, expiry_lsn);
+    let is_checkpoint_due = fixture.writer.is_checkpoint_due();
+    checkpoint_and_compact(&mut fixture);
+    assert!(fixture.file_system.get_used_bytes() < full_bytes / 3);
+    assert!(is_checkpoint_due);
+    assert_matches_model(&fixture.store.get_view());
+}

@@ -6,6 +6,7 @@ mod compaction;
 mod expiry;
 mod faults;
 mod fixture;
+mod low_disk;
 mod model;
 mod operand_model;
 mod parallel_inserts;

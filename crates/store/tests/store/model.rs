@@ -17,7 +17,7 @@ pub fn get_seed_count(default_count: u64) -> u64 {
 #[test]
 fn views_and_recovered_checkpoints_match_model() {
     let mut old_view_hit_count = 0;
-    for seed in 0..get_seed_count(14) {
+    for seed in 0..get_seed_count(17) {
         println!("seed={seed}");
         let mut workload = Workload::new(seed);
         workload.fixture.file_system.set_cache_miss_probability(0.1);

@@ -41,6 +41,8 @@ impl History {
             file_bytes: 1 << random.random_range(10..20),
             merge_ratio: random.random_range(1.5..4.0),
             max_run_count: random.random_range(3..16),
+            // With the maximum, the disk always counts as low.
+            disk_reserve_bytes: [0, u64::MAX][seed as usize / 400 % 2],
             ..create_options()
         };
         let mut fixture = Fixture::with_operator(seed, options, &RowEditor);
@@ -156,7 +158,7 @@ impl History {
 
 #[test]
 fn operands_between_expiries_match_model() {
-    for seed in 0..get_seed_count(400) {
+    for seed in 0..get_seed_count(600) {
         println!("seed={seed}");
         let mut history = History::new(seed);
         let steps =

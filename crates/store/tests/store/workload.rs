@@ -160,6 +160,8 @@ impl Workload {
         let options = StoreOptions {
             insert_thread_count: 1,
             spare_bytes: [0, 64 << 10][seed as usize % 2],
+            // With the maximum, the disk always counts as low.
+            disk_reserve_bytes: [0, u64::MAX][seed as usize / 14 % 2],
             memory_limit_bytes: *[0, 1 << 20].choose(&mut random).unwrap(),
             checkpoint_bytes: random.random_range(1..200_000),
             staging_bytes: random.random_range(1..100_000),
