@@ -8,7 +8,7 @@ use clap::Args;
 use serde_json::{Map, Value};
 use waybill_client::Info;
 
-use crate::discovery::{AddressOptions, DiscoveredNode};
+use crate::discovery::{AddressOptions, DiscoveredNode, get_common_database_id};
 use crate::table::print_table;
 
 #[derive(Args)]
@@ -68,6 +68,7 @@ fn check_cluster(nodes: &[DiscoveredNode]) -> Result<()> {
         failing_count == 0,
         "{failing_count} of {node_count} nodes are failing"
     );
+    get_common_database_id(nodes.iter())?;
     let primary_count = count_nodes("role", "primary");
     ensure!(primary_count <= 1, "{primary_count} nodes are primaries");
     // With --no-discovery, the primary need not be among the nodes.

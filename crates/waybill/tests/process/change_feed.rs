@@ -471,6 +471,20 @@ fn export_refuses_a_primary_that_may_have_been_replaced() {
 }
 
 #[test]
+fn verify_and_status_refuse_nodes_of_two_databases() {
+    let primaries = [(); 2].map(|()| Node::create_primary(""));
+    let follower = Node::create_follower(&primaries[1].address);
+    let addresses = format!("{},{}", primaries[0].address, follower.address);
+    for command in [
+        "verify --no-discovery --timeout 1s",
+        "status --no-discovery",
+    ] {
+        let output = run_on_nodes(command, &addresses).expect_status(1);
+        assert_contains(&output.stderr, "hold different databases");
+    }
+}
+
+#[test]
 fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
     let primary = Node::create_primary("");
     let silent = TcpListener::bind(generate_listen_address()).unwrap();

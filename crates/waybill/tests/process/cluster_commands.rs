@@ -125,19 +125,6 @@ fn cluster_does_not_replace_a_lost_primary() {
     assert!(!primary_directory.exists());
 }
 
-#[tokio::test]
-async fn verify_reports_nodes_that_differ() {
-    let directories = [tempdir().unwrap(), tempdir().unwrap()];
-    let clusters =
-        (directories.each_ref()).map(|directory| TestCluster::start(directory.path(), 0));
-    for (cluster, table) in clusters.iter().zip(["a", "b"]) {
-        cluster.create_table(table).await;
-    }
-    let addresses = clusters.each_ref().map(|cluster| &*cluster.addresses[0]);
-    let output = run_command(build_command("verify --address").arg(addresses.join(",")));
-    assert!(output.expect_status(3).stderr.contains("the nodes differ"));
-}
-
 #[test]
 fn verify_reports_one_differing_value_at_equal_lsn() {
     let mut original = Node::create_primary("");
