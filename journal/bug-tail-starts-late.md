@@ -10,5 +10,10 @@
 
 **Test.** `tail_prints_what_commits_while_it_waits_for_a_silent_node`.
 
+**Regression.** The first fix took `applied_lsn` for the LSN of a commit, but it counts every frame. An independent
+tester (a model) found that `tail` then failed after a restart or beside an open import. The start is capped at the
+newest commit, which `tail_starts_although_the_newest_frame_is_no_commit` shows. The same wrong assumption made a
+session verify every read between an LSN jump and the next commit (`last_commit_before_a_jump_needs_no_verification`).
+
 **Cost.** If only a lagging follower answers that early, some earlier commits are printed too. The output still begins
 late, and `tail` has no start until some node answers.

@@ -137,6 +137,7 @@ impl Client {
     /// [`ErrorCode::Diverged`](crate::ErrorCode) means that commits which this session has seen were
     /// discarded. It is reported once, and later reads continue on the new history.
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
+        let min_lsn = self.get_session_lsn();
         let mut arguments = Command::default();
         arguments.add_queries(queries);
         let command = Command::new("READ").keep_reply_encoded();
@@ -144,7 +145,7 @@ impl Client {
             .execute_in_session(command, &arguments, ReadPolicy::default())
             .await?;
         let reply = ReadReply::decode(&reply.into_bytes()?, queries)?;
-        self.observe_lsn(reply.lsn);
+        self.observe_read_lsn(reply.lsn, min_lsn);
         Ok(reply)
     }
 
@@ -197,6 +198,13 @@ impl Client {
             self.session.lock().replace_discarded_lsn(min_lsn, next_lsn);
         }
         result
+    }
+
+    /// A read that has passed `min_lsn` reports the last commit, which may precede a jump.
+    pub(crate) fn observe_read_lsn(&self, lsn: Lsn, min_lsn: Lsn) {
+        if lsn > min_lsn {
+            self.observe_lsn(lsn);
+        }
     }
 
     pub(crate) fn observe_lsn_reply(&self, reply: Value) -> Result<Lsn> {

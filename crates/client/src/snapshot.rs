@@ -27,7 +27,7 @@ impl Client {
     /// Pins a state that reflects everything that this session has seen, on a node that is not
     /// isolated. See [`ClientOptions::max_lag`](crate::ClientOptions::max_lag).
     pub async fn open_snapshot(&self) -> Result<Snapshot> {
-        let arguments = Command::default();
+        let (arguments, min_lsn) = (Command::default(), self.get_session_lsn());
         let policy = ReadPolicy {
             needs_current_node: true,
             ..ReadPolicy::default()
@@ -36,11 +36,13 @@ impl Client {
             .execute_in_session(Command::new("SNAPSHOT.OPEN"), &arguments, policy)
             .await?;
         let [lsn, id] = reply.into_tuple()?;
+        let lsn = lsn.into_u64()?;
+        self.observe_read_lsn(lsn, min_lsn);
         Ok(Snapshot {
             client: self.clone(),
             node,
             id: id.into_bytes()?,
-            lsn: self.observe_lsn_reply(lsn)?,
+            lsn,
         })
     }
 }

@@ -79,7 +79,9 @@ class Session:
             with self._lock.get_value():
                 self._unverified_lsns -= {unverified_lsn}
         reply, node = self._execute_read_after(min_lsn, name, arguments, policy)
-        self.observe_lsn(reply[0])
+        # A lower LSN is that of the last commit, which may precede a jump.
+        if reply[0] > min_lsn:
+            self.observe_lsn(reply[0])
         return reply, node
 
     def _execute_read_after(

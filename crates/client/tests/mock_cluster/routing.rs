@@ -436,3 +436,16 @@ async fn client_outlives_the_runtime_of_a_pending_probe() {
     });
     run_with_timeout(client.await.unwrap().find_primary()).await;
 }
+
+#[tokio::test]
+async fn last_commit_before_a_jump_needs_no_verification() {
+    let primary = MockNode::start("primary", &[EMPTY_READ, SNAPSHOT, SNAPSHOT, SNAPSHOT]).await;
+    primary.set_info("applied_lsn", &(1_u64 << 40).to_string());
+    let client = connect(&[&primary], Duration::ZERO).await;
+    client.observe_lsn(1 << 40);
+    client.get::<Row>("t", "k").await.unwrap();
+    for _ in 0..2 {
+        client.open_snapshot().await.unwrap();
+    }
+    assert_eq!(primary.get_requests().len(), 3);
+}

@@ -565,3 +565,17 @@ fn tail_fails_if_the_commit_inside_which_it_resumes_is_absent() {
     assert_eq!((output.status, output.stdout.len()), (Some(1), 0));
     assert_contains(&output.stderr, "is not in the log");
 }
+
+#[test]
+fn tail_starts_although_the_newest_frame_is_no_commit() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let import_id = connection.execute_for_number("IMPORT.BEGIN");
+    wait_until("the frame is applied", || {
+        connection.get_info_number("applied_lsn") >= import_id
+    });
+    let (cursor, _) = read_page(&mut connection, "NOW");
+    for command in ["tail --once", &format!("tail --once --after {cursor}")] {
+        run_on_nodes(command, &primary.address).expect_status(0);
+    }
+}

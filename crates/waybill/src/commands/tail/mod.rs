@@ -71,11 +71,12 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     let _ = snapshot.close().await;
     table_check?;
 
-    let start =
-        (options.after).unwrap_or(Cursor::after_transaction(initial_lsn.unwrap_or(newest_lsn)));
+    // An applied LSN can be that of a frame which follows the newest commit.
+    let initial_lsn = initial_lsn.map_or(newest_lsn, |lsn| lsn.min(newest_lsn));
+    let start = (options.after).unwrap_or(Cursor::after_transaction(initial_lsn));
     // Waiting for the log to reach the cursor would skip every commit up to it.
     ensure!(
-        start.lsn <= newest_lsn,
+        start.lsn <= client.get_session_lsn(),
         "--after {start} is beyond the newest commit, at LSN {newest_lsn}; it may be a cursor of \
          another database"
     );
