@@ -211,7 +211,7 @@ impl Backup<'_> {
 
     /// Checks the history of a node that was asked for the frames after `position`.
     async fn check_history(
-        &self,
+        &mut self,
         position: LogPosition,
         stream: &mut CopyStream,
         offered: Option<&OfferedCheckpoint>,
@@ -220,14 +220,17 @@ impl Backup<'_> {
             return Ok(());
         };
         let is_same_database = self.archive.database_id.is_some();
-        check_continuity(
+        let check = check_continuity(
             &self.archive.writer,
             position.lsn,
             offered,
             stream,
             is_same_database,
-        )
-        .await
+        );
+        tokio::select! {
+            result = check => result,
+            Ok(_) = self.is_stopped.wait_for(|&is_set| is_set) => bail!("interrupted"),
+        }
     }
 
     async fn receive_events(&mut self, session: &mut Session, address: &str) -> Result<()> {

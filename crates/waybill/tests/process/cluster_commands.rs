@@ -1,5 +1,6 @@
 //! `init`, `serve`, `cluster`, `status` and `verify`.
 
+use std::path::Path;
 use std::process::Stdio;
 
 use rustix::process::Signal;
@@ -7,8 +8,8 @@ use tempfile::tempdir;
 use waybill_testkit::Process;
 
 use crate::harness::{
-    Load, Node, TestCluster, assert_contains, build_command, dump_frames, is_running, report_skip,
-    run_command, run_in_directory, send_signal, wait_until,
+    Load, Node, Output, TestCluster, assert_contains, build_command, dump_frames, is_running,
+    report_skip, run_command, run_in_directory, send_signal, wait_until,
 };
 
 #[test]
@@ -160,23 +161,25 @@ fn verify_passes_under_load_with_a_relay() {
     }
 }
 
-/// Returns the exit status and standard error of a `cluster` that must end by itself.
-fn run_stalled_cluster(
-    directory: &std::path::Path,
-    follower_count: usize,
-) -> crate::harness::Output {
+/// Returns the result of a `cluster` that must end by itself.
+fn run_stalled_cluster(directory: &Path, follower_count: usize) -> Output {
+    let stderr_path = directory.join("cluster.log");
     let mut command = build_command(&format!(
         "cluster --base-port 0 --followers {follower_count} --data-dir"
     ));
     command
         .arg(directory)
         .stdout(Stdio::null())
-        .stderr(Stdio::piped());
-    let mut cluster = command.spawn().unwrap();
+        .stderr(std::fs::File::create(&stderr_path).unwrap());
+    let mut cluster = Process::spawn(&mut command).unwrap();
     wait_until("the cluster exits", || {
-        cluster.try_wait().unwrap().is_some()
+        cluster.get_exit_status().unwrap().is_some()
     });
-    cluster.wait_with_output().unwrap().into()
+    Output {
+        status: cluster.wait_for_exit().unwrap().code(),
+        stdout: String::new(),
+        stderr: std::fs::read_to_string(stderr_path).unwrap(),
+    }
 }
 
 #[tokio::test]
