@@ -8,8 +8,8 @@ use tempfile::tempdir;
 use waybill_testkit::Process;
 
 use crate::harness::{
-    Load, Node, Output, TestCluster, assert_contains, build_command, dump_frames, is_running,
-    report_skip, run_command, run_in_directory, send_signal, wait_until,
+    Connection, Load, Node, Output, TestCluster, assert_contains, build_command, dump_frames,
+    is_running, report_skip, run_command, run_in_directory, send_signal, wait_until,
 };
 
 #[test]
@@ -242,25 +242,28 @@ fn cluster_seeds_its_first_node_after_a_promotion() {
         let mut command = build_command(&format!(
             "cluster --followers 2 --base-port {base_port} --data-dir"
         ));
-        let cluster = Process::spawn(command.arg(directory.path()).stdout(Stdio::null())).unwrap();
-        wait_until("both followers vote", || {
-            run_on_successor("member list")
-                .stdout
-                .matches("connected")
-                .count()
-                == 2
-        });
-        cluster
+        Process::spawn(command.arg(directory.path()).stdout(Stdio::null())).unwrap()
     };
     let mut cluster = start_cluster();
+    wait_until("both followers vote", || {
+        run_on_successor("member list")
+            .stdout
+            .matches("connected")
+            .count()
+            == 2
+    });
+    let node_id = Connection::connect(&format!("127.0.0.1:{base_port}")).get_info("node_id");
     wait_until("the follower is promoted", || {
         run_on_successor("promote").status == Some(0)
     });
-    wait_until("all nodes serve", || {
-        run_on_successor("status").stdout.matches("serving").count() == 3
-    });
+    let is_serving = || run_on_successor("status").stdout.matches("serving").count() == 3;
+    wait_until("all nodes serve", is_serving);
     cluster.send_signal(Signal::TERM).unwrap();
     cluster.wait_for_exit().unwrap();
     std::fs::remove_dir_all(directory.path().join("primary")).unwrap();
-    start_cluster();
+    let _cluster = start_cluster();
+    wait_until("the former node is removed", || {
+        run_on_successor(&format!("member remove {node_id} --lost")).status == Some(0)
+    });
+    wait_until("all nodes serve again", is_serving);
 }
