@@ -8,11 +8,12 @@ both clients.
 **Cause.** Each hedge and retry sent `NOW` again, and the next node resolved it to its own, later LSN.
 
 **Fix.** `NOW` is resolved once, without a wait, on a node that is not isolated. Python does that in `open_feed`. Rust's
-`open_feed` cannot wait, so its first `read_page` does. If that answer takes over 100 ms, the feed starts at the highest
-LSN that the client knew before it asked.
+`open_feed` cannot wait, so its first `read_page` does. If that answer takes over 100 ms plus ten round trips, the feed
+starts at the highest LSN that the client knew before it asked.
 
 **Test.** `test_feed_from_now_begins_when_it_is_opened`, `feed_resolves_now_once_and_advances_its_session`,
 `feed_starts_at_a_known_lsn_if_now_is_resolved_late`.
 
-**Cost.** One more request. Python's `open_feed` can fail. A Rust feed that starts during a fault or on a slow link
-delivers some earlier commits, and a commit that races with its first request, by up to 100 ms, may precede the feed.
+**Cost.** One more request. Python's `open_feed` can fail. A Rust feed that starts during a fault delivers the commits
+since the client's last request, or fails if they are truncated, and a commit that races with its first request, within
+that time, may precede the feed.

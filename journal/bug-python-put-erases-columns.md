@@ -9,7 +9,9 @@ had passed through text. It also wrote back the old value of a column that the s
 `apply_if` is another transaction, which never saw them.
 
 **Fix.** A `put` of a row whose exact version was checked is sent as a `MERGE` of all columns of the dataclass, so the
-primary keeps the others. `apply_if` adds each `put` of its body anew, and takes over its checks.
+primary keeps the others. `apply_if` adds each `put` of its body anew, and takes over its checks. A first version kept
+the `Table` of each `put`, and a second tester found that such a transaction could not always be pickled; it keeps only
+the column names.
 
 **Test.** `test_every_put_of_a_checked_row_keeps_other_columns`.
 

@@ -7,7 +7,8 @@ its id, and was applied.
 
 **Cause.** The search for another primary starts threads after the commit is sent.
 
-**Fix.** A probe that cannot start is skipped. A connection, a lookup and the first survey use the calling thread.
+**Fix.** A probe that cannot start is skipped. A connection, a lookup and the first survey use the calling thread. Any
+other `RuntimeError`, such as a signal handler's, reaches the caller.
 
 **Test.** `test_commit_is_resent_although_no_thread_can_start`.
 

@@ -9,8 +9,9 @@ it used a new id, and a payment applied twice. Both clients did this.
 **Cause.** Only the attempts of the current call counted as possibly applied.
 
 **Fix.** With a caller's id, every failure but `CONFLICT` and `ERR` is an unknown outcome, also if nothing was sent. A
-rejection is made final with `COMMIT.RESOLVE` if another call of this client is unsettled, or if another client
-generated the id. An import that is committed again keeps the id of its unknown outcome.
+rejection is made final with `COMMIT.RESOLVE` if another call of this client is unsettled, or if the caller passed a
+generated id. A first version exempted ids that this client had created and not sent; a second tester handed one to a
+worker, whose delayed attempt then committed. An import that is committed again keeps the id of its unknown outcome.
 
 **Test.** `test_refused_repetition_of_a_commit_is_unknown`, `test_rejection_after_an_unknown_outcome_is_final`,
 `refusal_says_nothing_about_an_id_of_the_caller`, `rejection_is_resolved_only_if_another_call_may_be_in_transit`, and in
@@ -21,5 +22,5 @@ this client gets a conflict. That history looks like a first call to both the cl
 every conflict would cover it, but would break each retry loop that keeps its id, because a rejected id is promised to
 stay usable. No attempt has committed at the time of such a conflict, and the manual says to call `resolve_commit`.
 
-**Cost.** A first call with a caller's id also reports an unknown outcome during an outage. An id from another client's
-`create_commit_id` cannot be used again after a rejection.
+**Cost.** A first call with a caller's id also reports an unknown outcome during an outage. An id from
+`create_commit_id` cannot be used again after a rejection, which takes one more commit.

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
@@ -76,6 +77,15 @@ def test_keyword_only_field_before_a_positional_one_is_decoded():
 
     row = Table("routes", Route).decode_row((b"a", 1, {b"origin": b"x", b"destination": b"y"}))
     assert row.value == Route("y", origin="x")
+
+
+def test_transaction_can_be_pickled_without_its_dataclass():
+    @dataclass
+    class Local:
+        count: int
+
+    transaction = Transaction().put(Table("counters", Local), "a", Local(1))
+    assert pickle.loads(pickle.dumps(transaction)).arguments == transaction.arguments
 
 
 def test_key_of_another_type_is_refused(shipments):

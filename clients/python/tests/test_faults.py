@@ -139,16 +139,18 @@ def test_refused_repetition_of_a_commit_is_unknown(
     assert [type(error) for error in raised.value.results] == [OutcomeUnknownError] * 2
 
 
-@pytest.mark.parametrize("id_source", ["caller", "generated", "created", "other_client"])
+@pytest.mark.parametrize("id_source", ["caller", "generated", "created", "other_client", "creator"])
 def test_rejection_after_an_unknown_outcome_is_final(proxy, client, shipments, id_source):
     update = Transaction().update(shipments, "a", status="sorted")
     with Client(proxy.address, retry_timeout=0) as sender:
         commit_id = {"caller": shipments.name, "created": sender.create_commit_id()}.get(id_source)
+        if id_source == "creator":
+            commit_id = client.create_commit_id()
         lose_replies(proxy, b"-CONFLICT", {0})
         with pytest.raises(OutcomeUnknownError) as raised:
             sender.commit(update, commit_id)
         with pytest.raises(ConflictError):
-            (client if id_source == "other_client" else sender).commit(
+            (client if id_source in ("other_client", "creator") else sender).commit(
                 update, raised.value.commit_id
             )
     # The first attempt could arrive only now, when its condition holds.
@@ -158,11 +160,10 @@ def test_rejection_after_an_unknown_outcome_is_final(proxy, client, shipments, i
 
 
 def test_id_can_be_used_again_after_a_first_call_is_rejected(client, shipments):
-    for commit_id in [shipments.name, client.create_commit_id()]:
-        for _ in range(2):
-            with pytest.raises(ConflictError):
-                client.commit(Transaction().update(shipments, "a", status="sorted"), commit_id)
-        assert client.commit(Transaction().delete(shipments, "a"), commit_id) > 0
+    for _ in range(2):
+        with pytest.raises(ConflictError):
+            client.commit(Transaction().update(shipments, "a", status="sorted"), shipments.name)
+    assert client.commit(Transaction().delete(shipments, "a"), shipments.name) > 0
 
 
 def test_import_commits_again_under_the_id_of_its_unknown_outcome(proxy, client, shipments):

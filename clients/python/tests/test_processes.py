@@ -14,6 +14,7 @@ from conftest import Shipment
 from proxy import Proxy
 
 from waybill import Client, Transaction
+from waybill.transport import run_in_thread
 
 TIMEOUT_S = 60
 """Only bounds a hung child."""
@@ -111,3 +112,13 @@ def test_exception_of_a_signal_handler_ends_only_its_call(cluster, shipments, ex
                 assert not has_raised, "the client suppressed the exception"
                 break
     assert event_index > 0
+
+
+def test_exception_of_a_signal_handler_is_no_failure_to_start_a_thread(monkeypatch):
+    def raise_exception(_) -> None:
+        raise RuntimeError("the deadline has expired")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", raise_exception)
+        with pytest.raises(RuntimeError, match="deadline"):
+            run_in_thread(int)

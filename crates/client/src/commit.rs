@@ -25,39 +25,35 @@ struct UnsettledCalls {
     call_count: u64,
 }
 
-/// The ids of the caller, and those created for it, that are not known to be in the log.
+/// The ids that the caller has chosen, while they are not known to be in the log.
 #[derive(Debug, Default)]
 pub(crate) struct UnsettledIds(Mutex<HashMap<Vec<u8>, UnsettledCalls>>);
 
 impl UnsettledIds {
-    /// Adds `call_count` to the entry of `commit_id`, or else to `initial`, and returns its LSN.
-    fn add_calls(&self, commit_id: &[u8], initial: UnsettledCalls, call_count: u64) -> Lsn {
+    /// Records a call with `commit_id`, and returns the `after_lsn` of the first one.
+    fn add_call(&self, commit_id: &[u8], after_lsn: Lsn) -> Lsn {
         let mut entries = self.0.lock();
         if entries.len() >= MAX_UNSETTLED_IDS && !entries.contains_key(commit_id) {
             let mut sorted: Vec<_> = entries.drain().collect();
-            // An id that holds its LSN is safe without an entry.
-            sorted.sort_by_cached_key(|(id, calls)| {
-                (parse_embedded_lsn(id).is_none(), calls.after_lsn)
-            });
+            sorted.sort_unstable_by_key(|(_, calls)| calls.after_lsn);
             entries.extend(sorted.drain(MAX_UNSETTLED_IDS / 2..));
         }
+        let initial = UnsettledCalls {
+            after_lsn,
+            call_count: 0,
+        };
         let calls = entries.entry(commit_id.to_vec()).or_insert(initial);
-        calls.call_count += call_count;
+        calls.call_count += 1;
         calls.after_lsn
     }
 
     /// Removes a call that the primary has rejected, unless another one may be in transit.
     fn remove_only_call(&self, commit_id: &[u8]) -> bool {
         let mut entries = self.0.lock();
-        match entries
-            .get_mut(commit_id)
-            .filter(|calls| calls.call_count == 1)
-        {
-            None => return false,
-            Some(calls) if parse_embedded_lsn(commit_id).is_some() => calls.call_count = 0,
-            Some(_) => drop(entries.remove(commit_id)),
-        }
-        true
+        let is_only_call = entries
+            .get(commit_id)
+            .is_some_and(|calls| calls.call_count == 1);
+        is_only_call && entries.remove(commit_id).is_some()
     }
 }
 
@@ -94,13 +90,7 @@ impl Client {
     /// process can resend or resolve that commit later without mistaking an expired id for a new one.
     pub async fn create_commit_id(&self) -> Result<String> {
         let after_lsn = self.get_router().get_recent_primary_lsn().await?;
-        let commit_id = generate_commit_id(after_lsn);
-        let initial = UnsettledCalls {
-            after_lsn,
-            call_count: 0,
-        };
-        (self.get_unsettled_ids()).add_calls(commit_id.as_bytes(), initial, 0);
-        Ok(commit_id)
+        Ok(generate_commit_id(after_lsn))
     }
 
     /// As [`Self::commit`], under the caller's id of 1 to 128 bytes. While the primary remembers
@@ -148,20 +138,16 @@ impl Client {
             let reason = "the commit id - disables deduplication, which makes a resend unsafe";
             return Err(Error::InvalidArgument(reason));
         }
-        let initial = match parse_embedded_lsn(commit_id) {
-            // The client that has created the id may have sent it.
-            Some(after_lsn) => UnsettledCalls {
-                after_lsn,
-                call_count: 1,
-            },
-            None => UnsettledCalls {
-                after_lsn: (self.get_router().get_recent_primary_lsn().await)
-                    .map_err(|error| report_unknown(commit_id, error))?,
-                call_count: 0,
-            },
+        let after_lsn = match parse_embedded_lsn(commit_id) {
+            // It gets no entry, because any process may have sent it, whichever has created it.
+            Some(after_lsn) => after_lsn,
+            None => {
+                let recent_lsn = (self.get_router().get_recent_primary_lsn().await)
+                    .map_err(|error| report_unknown(commit_id, error))?;
+                // The entry is made first, so that it remains if this call is cancelled.
+                self.get_unsettled_ids().add_call(commit_id, recent_lsn)
+            }
         };
-        // The entry is made first, so that it remains if this call is cancelled.
-        let after_lsn = self.get_unsettled_ids().add_calls(commit_id, initial, 1);
         let result = (self.commit_after(name, commit_id, after_lsn, arguments, true)).await;
         if result.is_ok() {
             self.get_unsettled_ids().0.lock().remove(commit_id);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::decoder::Decoder;
-use crate::router::ReadPolicy;
+use crate::router::{NodeIndex, ReadPolicy};
 use crate::schema::parse_column_type;
 use crate::{Client, ColumnType, Command, Error, Lsn, Result, Row, TableDefinition};
 
@@ -14,8 +14,9 @@ use crate::{Client, ColumnType, Command, Error, Lsn, Result, Row, TableDefinitio
 const CHANGE_LIMIT: u32 = 10_000;
 /// A waiting request looks like one on a frozen or isolated node, so a long wait takes several.
 const MAX_WAIT_PER_REQUEST: Duration = Duration::from_millis(250);
-/// A later answer does not show where the log ended when `NOW` was first requested.
-const MAX_START_DELAY: Duration = Duration::from_millis(100);
+/// An answer after this many lateness thresholds of its node, which allow for opening a connection,
+/// does not show where the log ended when `NOW` was first requested.
+const START_DELAY_FACTOR: u32 = 5;
 
 /// One effect of a transaction. Applying the changes in order reproduces the database.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -182,7 +183,7 @@ impl ChangeFeed {
                 needs_current_node,
                 ..ReadPolicy::default()
             };
-            let (cursor, page) = self.request_page(policy).await?;
+            let (cursor, page, _) = self.request_page(policy).await?;
             let lsn = parse_cursor_lsn(&cursor)?;
             if page.transaction_count > 0 && lsn > self.client.get_session_lsn() {
                 self.client.observe_lsn(lsn);
@@ -203,33 +204,33 @@ impl ChangeFeed {
             needs_current_node: true,
             ..ReadPolicy::default()
         };
-        let (cursor, page) = self.request_page(policy).await?;
+        let (cursor, page, node) = self.request_page(policy).await?;
+        let max_delay = START_DELAY_FACTOR * self.client.get_router().get_lateness_threshold(node);
         let lsn = match page.decode_transactions().next() {
             Some(first) => first?.lsn.saturating_sub(1),
             None => parse_cursor_lsn(&cursor)?,
         };
         Ok(match known_lsn {
-            Some(known_lsn) if known_lsn > lsn || start_time.elapsed() > MAX_START_DELAY => {
-                known_lsn
-            }
+            Some(known_lsn) if known_lsn > lsn || start_time.elapsed() > max_delay => known_lsn,
             _ => lsn,
         })
     }
 
-    /// Returns the cursor after the next page, and that page.
-    async fn request_page(&self, policy: ReadPolicy) -> Result<(String, FeedPage)> {
+    /// Returns the cursor after the next page, that page, and its node.
+    async fn request_page(&self, policy: ReadPolicy) -> Result<(String, FeedPage, NodeIndex)> {
         let mut command = Command::new("FEED.READ").keep_reply_encoded();
         command.add(&self.cursor).add("PARTIAL");
         command.add("LIMIT").add_integer(CHANGE_LIMIT);
         command
             .add("WAIT")
             .add_integer(policy.wait_timeout.as_millis());
-        let (reply, _) = self
+        let (reply, node) = self
             .client
             .get_router()
             .execute_read(&command, policy)
             .await?;
-        FeedPage::split_reply(&reply.into_bytes()?)
+        let (cursor, page) = FeedPage::split_reply(&reply.into_bytes()?)?;
+        Ok((cursor, page, node))
     }
 }
 

@@ -14,7 +14,6 @@ import secrets
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TypeVar
 
 from waybill.connection import encode_command
 from waybill.errors import OutcomeUnknownError, ServerError, WaybillError
@@ -28,9 +27,6 @@ MAX_UNSETTLED_IDS = 1 << 16
 
 Commit = tuple[Key | None, Sequence[bytes]]
 """A commit id, or `None` for a generated one, and the arguments that follow it."""
-
-
-V = TypeVar("V")
 
 
 @dataclass(slots=True)
@@ -64,12 +60,6 @@ def _encode_resolve(commit_id: bytes, after_lsn: int) -> bytes:
     return encode_command([b"COMMIT.RESOLVE", commit_id, b"AFTER", b"%d" % after_lsn])
 
 
-def _insert_bounded(entries: dict[bytes, V], commit_id: bytes, value: V) -> None:
-    if len(entries) >= MAX_UNSETTLED_IDS:
-        del entries[next(iter(entries))]
-    entries[commit_id] = value
-
-
 def _create_unknown_error(commit_id: bytes, cause: WaybillError) -> OutcomeUnknownError:
     error = OutcomeUnknownError(commit_id)
     error.__cause__ = cause
@@ -88,15 +78,10 @@ class Committer:
         self._router = router
         # The ids of the caller whose outcome is unknown.
         self._unsettled_ids: dict[bytes, _Identity] = {}
-        # The results of `create_commit_id` that have no attempt in transit.
-        self._unused_ids = ProcessLocal(dict[bytes, bool])
         self._lock = ProcessLocal(threading.Lock)
 
     def create_commit_id(self) -> bytes:
-        commit_id = _generate_commit_id(self._router.get_recent_primary_lsn())
-        with self._lock.get_value():
-            _insert_bounded(self._unused_ids.get_value(), commit_id, True)
-        return commit_id
+        return _generate_commit_id(self._router.get_recent_primary_lsn())
 
     def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
         """Pipelines the command `name` for each commit, and returns its LSN or its error."""
@@ -136,17 +121,18 @@ class Committer:
     def _identify_commit(self, commit_id: bytes | None, recent_lsn: int) -> _Identity:
         if commit_id is None:
             return _Identity(_generate_commit_id(recent_lsn), recent_lsn, is_from_caller=False)
+        if (after_lsn := _parse_embedded_lsn(commit_id)) is not None:
+            # Any process may have sent it, whichever has created it.
+            return _Identity(commit_id, after_lsn, is_repeated=True)
         # The entry is made first, so that it remains if the call is interrupted.
         with self._lock.get_value():
             if identity := self._unsettled_ids.get(commit_id):
                 identity.is_repeated = True
                 return identity
-            if (after_lsn := _parse_embedded_lsn(commit_id)) is None:
-                identity = _Identity(commit_id, recent_lsn)
-            else:
-                is_unused = self._unused_ids.get_value().pop(commit_id, False)
-                identity = _Identity(commit_id, after_lsn, is_repeated=not is_unused)
-            _insert_bounded(self._unsettled_ids, commit_id, identity)
+            identity = _Identity(commit_id, recent_lsn)
+            if len(self._unsettled_ids) >= MAX_UNSETTLED_IDS:
+                del self._unsettled_ids[next(iter(self._unsettled_ids))]
+            self._unsettled_ids[commit_id] = identity
         return identity
 
     def _remove_settled_id(self, identity: _Identity, outcome: Outcome) -> None:
@@ -156,8 +142,6 @@ class Committer:
                 # Another call with this id has begun since the rejection.
                 return
             self._unsettled_ids.pop(identity.commit_id, None)
-            if not is_logged and _parse_embedded_lsn(identity.commit_id) is not None:
-                _insert_bounded(self._unused_ids.get_value(), identity.commit_id, True)
 
     def _settle_errors(self, failures: Sequence[tuple[_Identity, Outcome]]) -> None:
         """Replaces the reply of each outcome, unless it shows that the id has not committed."""

@@ -23,15 +23,17 @@ class Transaction:
         self.operation_count = 0
         # The table name and key of each row whose exact version has been checked.
         self._checked_rows: set[tuple[bytes, bytes]] = set()
-        # The table of each `PUT`, by its index in `arguments`.
-        self._put_tables: dict[int, Table[Any]] = {}
+        # The dataclass's column names for each `PUT`, by its index in `arguments`.
+        self._put_columns: dict[int, set[bytes]] = {}
 
     def put(self, table: Table[T], key: Key, row: T) -> Transaction:
         """Creates or replaces a row.
 
         After `check_version` with a `Row.version`, it keeps the columns that the dataclass lacks.
         """
-        return self._add_put(table, encode_key(key), table.encode_row(row))
+        return self._add_put(
+            [table.encoded_name, encode_key(key), *table.encode_row(row)], table.column_names
+        )
 
     def insert(self, table: Table[T], key: Key, row: T) -> Transaction:
         """Creates a row. Conflicts if it exists."""
@@ -80,28 +82,28 @@ class Transaction:
         """Applies the operations of `body` only if `condition` holds."""
         arguments = [*_encode_condition(table, condition), encode_integer(body.operation_count)]
         # Copies, because `body` may be this transaction.
-        body_arguments, put_tables = list(body.arguments), dict(body._put_tables)
-        self.operation_count += body.operation_count - len(put_tables)
+        body_arguments, put_columns = list(body.arguments), dict(body._put_columns)
+        self.operation_count += body.operation_count - len(put_columns)
         self._add_operation(b"IF", table, key, arguments)
         # Each `PUT` is added anew, because it may follow a `check_version` of this transaction.
         end_index = 0
-        for start_index, put_table in put_tables.items():
+        for start_index, column_names in put_columns.items():
             self.arguments += body_arguments[end_index:start_index]
-            _, _, put_key, column_count = body_arguments[start_index : start_index + 4]
-            end_index = start_index + 4 + 2 * int(column_count)
-            self._add_put(put_table, put_key, body_arguments[start_index + 3 : end_index])
+            end_index = start_index + 4 + 2 * int(body_arguments[start_index + 3])
+            self._add_put(body_arguments[start_index + 1 : end_index], column_names)
         self.arguments += body_arguments[end_index:]
         self._checked_rows |= body._checked_rows
         return self
 
-    def _add_put(self, table: Table[Any], key: bytes, columns: list[bytes]) -> Transaction:
-        """Adds a `PUT`, or for a checked row a `MERGE` of all columns of the dataclass."""
-        if self._checked_rows and (table.encoded_name, key) in self._checked_rows:
-            null_names = sorted(table.column_names.difference(columns[1::2]))
-            return self._add_operation(b"MERGE", table, key, columns + _encode_nulls(null_names))
-        start_index = len(self.arguments)
-        self._add_operation(b"PUT", table, key, columns)
-        self._put_tables[start_index] = table
+    def _add_put(self, arguments: list[bytes], column_names: set[bytes]) -> Transaction:
+        """Adds a `PUT` with `arguments`, or for a checked row a `MERGE` of all `column_names`."""
+        if self._checked_rows and (arguments[0], arguments[1]) in self._checked_rows:
+            null_names = sorted(column_names.difference(arguments[3::2]))
+            self.arguments += (b"MERGE", *arguments, *_encode_nulls(null_names))
+        else:
+            self._put_columns[len(self.arguments)] = column_names
+            self.arguments += (b"PUT", *arguments)
+        self.operation_count += 1
         return self
 
     def _add_operation(

@@ -32,7 +32,10 @@ def start_thread(function: Callable[..., None], *arguments: Any) -> bool:
     """
     try:
         threading.Thread(target=function, args=arguments, name="waybill", daemon=True).start()
-    except RuntimeError:
+    except RuntimeError as error:
+        # A signal handler can raise this class too, after the thread has started.
+        if "new thread" not in str(error):
+            raise
         return False
     return True
 

@@ -83,6 +83,10 @@ impl Router {
         self.monitor.lock_topology().get_highest_lsn()
     }
 
+    pub fn get_lateness_threshold(&self, node: NodeIndex) -> Duration {
+        self.monitor.lock_topology().get_lateness_threshold(node)
+    }
+
     pub fn list_read_addresses(&self) -> Vec<String> {
         self.monitor.choose_node(|topology, now| {
             let readers = topology.list_readers(now);

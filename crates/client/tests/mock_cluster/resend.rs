@@ -224,26 +224,23 @@ async fn refusal_says_nothing_about_an_id_of_the_caller() {
 #[tokio::test]
 async fn rejection_is_resolved_only_if_another_call_may_be_in_transit() {
     const CONFLICT: &str = "-CONFLICT operation=0";
-    for is_created in [false, true] {
-        let script = [
-            CONFLICT, CONFLICT, DISCONNECT, CONFLICT, "$-1", CONFLICT, "$-1",
-        ];
-        let primary = MockNode::start("primary", &script).await;
-        let client = connect_without_retries(&primary).await;
-        let created_id = client.create_commit_id().await.unwrap();
-        let commit_id = if is_created { &created_id } else { "a" };
+    let script = [
+        CONFLICT, CONFLICT, DISCONNECT, CONFLICT, "$-1", CONFLICT, "$-1",
+    ];
+    let primary = MockNode::start("primary", &script).await;
+    let client = connect_without_retries(&primary).await;
+    let created_id = client.create_commit_id().await.unwrap();
 
-        for commit_id in [commit_id; 4].into_iter().chain(["foreign@lsn2"]) {
-            client
-                .commit_with_id(commit_id, &build_transaction())
-                .await
-                .unwrap_err();
-        }
-
-        let requests = primary.get_requests();
-        assert_eq!(requests[4], format!("COMMIT.RESOLVE {commit_id} AFTER 3"));
-        assert_eq!(requests[6], "COMMIT.RESOLVE foreign@lsn2 AFTER 2");
+    for commit_id in ["a", "a", "a", "a", &created_id] {
+        client
+            .commit_with_id(commit_id, &build_transaction())
+            .await
+            .unwrap_err();
     }
+
+    let requests = primary.get_requests();
+    assert_eq!(requests[4], "COMMIT.RESOLVE a AFTER 3");
+    assert_eq!(requests[6], format!("COMMIT.RESOLVE {created_id} AFTER 3"));
 }
 
 #[tokio::test]

@@ -327,7 +327,11 @@ async fn feed_resolves_now_once_and_advances_its_session() {
 async fn feed_starts_at_a_known_lsn_if_now_is_resolved_late() {
     let primary = MockNode::start("primary", &["*2\r\n$2\r\n50\r\n*0", FULL_PAGE]).await;
     let client = connect(&[&primary], TEST_TIMEOUT).await;
-    primary.set_reply_delay(Duration::from_millis(200));
+    // The shortest of these round trips decides which answer is late.
+    for _ in 0..20 {
+        client.find_primary().await.unwrap();
+    }
+    primary.set_reply_delay(Duration::from_secs(1));
     client
         .open_feed("NOW")
         .read_page(TEST_TIMEOUT)
