@@ -133,6 +133,7 @@ impl Database {
     /// Refuses writes from now on. Those already sequenced still complete.
     pub fn end_epoch(&self) {
         *self.pipeline.sequencer.lock() = None;
+        *self.pipeline.commit_delays.lock() = Default::default();
         self.change_role(&[Role::Primary], Role::Undecided);
         self.signals.wake_stage(Stage::Sequence);
     }

@@ -149,6 +149,8 @@ struct OpenImport {
     last_part_time: Duration,
     /// The reply to the last request for the import waits until this LSN is applied.
     reply_lsn: Lsn,
+    /// Whether the current step has a request for the import, whose reply can wait for any of its frames.
+    has_new_request: bool,
     /// The sequencer's count of logged bytes when the import began.
     start_offset: u64,
 }
@@ -220,6 +222,7 @@ impl OpenImports {
             tables_with_operands: BTreeSet::new(),
             last_part_time: now,
             reply_lsn: import_id,
+            has_new_request: false,
             start_offset,
         };
         self.imports.insert(import_id, import);
@@ -252,7 +255,7 @@ impl OpenImports {
             .imports
             .get_mut(&import_id)
             .ok_or_else(|| reject_unknown_import(import_id))?;
-        import.last_part_time = now;
+        (import.last_part_time, import.has_new_request) = (now, true);
         let reject = |reason: &str| {
             Err(Error::invalid(format_args!(
                 "part {part_index} of import {import_id} {reason}"
@@ -390,7 +393,7 @@ impl OpenImports {
             .imports
             .get_mut(&import_id)
             .ok_or_else(|| reject_unknown_import(import_id))?;
-        import.last_part_time = now;
+        (import.last_part_time, import.has_new_request) = (now, true);
         match import.part_fingerprints.len() {
             actual if actual == part_count as usize => Ok(()),
             actual => Err(Error::invalid(format_args!(
@@ -435,6 +438,9 @@ impl OpenImports {
         let SequencerInput { now, options, .. } = *input;
         let suspension = now - self.suspension_time.take().unwrap_or(now);
         for import in self.imports.values_mut() {
+            if std::mem::take(&mut import.has_new_request) {
+                import.reply_lsn = import.reply_lsn.max(builder.get_last().lsn);
+            }
             import.last_part_time = match import.reply_lsn > input.applied_lsn {
                 true => now,
                 false => import.last_part_time + suspension,

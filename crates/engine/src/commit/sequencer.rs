@@ -103,7 +103,12 @@ impl Sequencer {
             uptime_ms: state.commit_ids.uptime_ms,
             commit_times: state.commit_times.clone(),
             uptime_clock: UptimeClock::new(
-                Duration::from_millis(state.commit_ids.uptime_ms),
+                Duration::from_millis(
+                    state
+                        .commit_ids
+                        .uptime_ms
+                        .max(state.commit_times.get_last_time_ms()),
+                ),
                 options.commit_id_retention,
                 now,
             ),
@@ -135,6 +140,22 @@ impl Sequencer {
     /// Appends a frame that belongs to no transaction.
     pub fn append_frame(&mut self, payload: Payload<'_>) {
         payload.append_to(&mut self.builder);
+    }
+
+    /// Logs that the committed rows from `min_version` on age from `time`.
+    pub fn log_delay(&mut self, min_version: Lsn, time: Duration) {
+        let uptime_ms = self.uptime_clock.get_uptime_ms(time);
+        self.append_frame(Payload::Delay {
+            min_version,
+            uptime_ms,
+        });
+        self.commit_times.record_delay(min_version, uptime_ms);
+    }
+
+    /// Returns a lower bound of the versions of the rows of all later commits.
+    #[inline]
+    pub fn get_min_uncommitted_version(&self) -> Lsn {
+        (self.imports.find_oldest_import()).unwrap_or(self.builder.get_last().lsn + 1)
     }
 
     /// Makes each of `completions` wait for a frame after `previous_lsn`, the end of the log before
@@ -419,8 +440,7 @@ impl Sequencer {
                 self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
             }
         };
-        let next_lsn = self.builder.get_last().lsn + 1;
-        let before_lsn = self.imports.find_oldest_import().unwrap_or(next_lsn);
+        let before_lsn = self.get_min_uncommitted_version();
         self.commit_times.record_commit(self.uptime_ms, before_lsn);
         if let Some(CommitId {
             row, fingerprint, ..

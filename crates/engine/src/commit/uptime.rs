@@ -21,7 +21,7 @@ pub(super) struct UptimeClock {
 }
 
 impl UptimeClock {
-    /// Continues from `uptime`, the value in the last commit.
+    /// Continues from `uptime`, the last value in the log.
     pub fn new(uptime: Duration, retention: Duration, now: Duration) -> Self {
         Self {
             initial_uptime: uptime,
@@ -43,7 +43,11 @@ impl UptimeClock {
             self.probe_lsn = next_lsn;
             self.probe_time = now;
         }
-        (self.initial_uptime + (now - self.start_time)).as_millis() as u64
+        self.get_uptime_ms(now)
+    }
+
+    pub fn get_uptime_ms(&self, time: Duration) -> u64 {
+        (self.initial_uptime + time.saturating_sub(self.start_time)).as_millis() as u64
     }
 
     fn is_probe_pending(&self, applied_lsn: Lsn, next_lsn: Lsn) -> bool {

@@ -38,6 +38,11 @@ pub enum Payload<'a> {
     },
     Membership(&'a [u8]),
     Barrier,
+    /// A barrier frame with a payload: the committed rows from `min_version` on age from `uptime_ms`.
+    Delay {
+        min_version: Lsn,
+        uptime_ms: u64,
+    },
 }
 
 impl<'a> Payload<'a> {
@@ -67,7 +72,11 @@ impl<'a> Payload<'a> {
                 import_id: decoder.take_u64()?,
             },
             FrameKind::Membership => Self::Membership(decoder.0),
-            FrameKind::Barrier => Self::Barrier,
+            FrameKind::Barrier if decoder.0.is_empty() => Self::Barrier,
+            FrameKind::Barrier => Self::Delay {
+                min_version: decoder.take_u64()?,
+                uptime_ms: decoder.take_u64()?,
+            },
         })
     }
 
@@ -94,6 +103,13 @@ impl<'a> Payload<'a> {
             }
             Self::Membership(membership) => builder.append(FrameKind::Membership, &[membership]),
             Self::Barrier => builder.append(FrameKind::Barrier, &[]),
+            Self::Delay {
+                min_version,
+                uptime_ms,
+            } => builder.append(
+                FrameKind::Barrier,
+                &[&min_version.to_le_bytes(), &uptime_ms.to_le_bytes()],
+            ),
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod apply;
 mod awaited_lsns;
+mod delays;
 mod import;
 mod publish;
 mod role;
@@ -25,6 +26,7 @@ use waybill_wal::{
 };
 
 use self::apply::Applier;
+use self::delays::CommitDelays;
 use self::publish::ReplayedSteps;
 pub(crate) use self::role::Role;
 use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};
@@ -66,6 +68,7 @@ pub(crate) struct Pipeline {
     group_end_lsns: Mutex<VecDeque<Lsn>>,
     /// By ascending LSN.
     pub completions: Mutex<VecDeque<Completion>>,
+    pub commit_delays: Mutex<CommitDelays>,
 
     pub prefetch_pins: PrefetchPins,
     pub read_set_budget: Arc<ReadSetBudget>,
@@ -115,6 +118,7 @@ impl Pipeline {
             committed: Mutex::default(),
             group_end_lsns: Mutex::default(),
             completions: Mutex::default(),
+            commit_delays: Mutex::default(),
             prefetch_pins: PrefetchPins::default(),
             appended_bytes: AtomicU64::new(0),
             role: Mutex::default(),

@@ -81,6 +81,12 @@ impl Database {
             options: &self.options,
         };
         let has_timed_out = sequencer.abort_expired_imports(&input);
+        if (!submissions.is_empty() || sequencer.is_waiting_for_apply())
+            && let Some((min_version, time)) = pipeline.commit_delays.lock().take_delay(now)
+        {
+            sequencer.log_delay(min_version, time);
+        }
+        let min_version = sequencer.get_min_uncommitted_version();
         let mut completions = sequencer.sequence(&input, &mut submissions);
         has_backlog |= !submissions.is_empty();
         pipeline.restore_submissions(submissions);
@@ -102,6 +108,7 @@ impl Database {
         let first_lsn = completions.first().map(|completion| completion.lsn);
         pipeline.completions.lock().extend(completions);
         if appended_bytes > 0 {
+            (pipeline.commit_delays.lock()).add_step(min_version, frames.get_last().lsn, now);
             pipeline.append(frames);
             result = result.with_wake_up(Stage::Write);
         }

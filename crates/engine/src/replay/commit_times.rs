@@ -76,6 +76,31 @@ impl CommitTimes {
         }
     }
 
+    /// Records that the committed rows from `min_version` on took effect at `time_ms` or later.
+    pub(crate) fn record_delay(&mut self, min_version: Lsn, time_ms: u64) {
+        let index = self
+            .samples
+            .partition_point(|sample| sample.before_lsn <= min_version);
+        let Some(&first) = self.samples.get(index) else {
+            return;
+        };
+        for sample in &mut self.samples[index..] {
+            sample.time_ms = sample.time_ms.max(time_ms);
+        }
+        // The first sample can also stand for earlier commits, which keep their time.
+        self.samples.insert(
+            index,
+            Sample {
+                before_lsn: min_version,
+                ..first
+            },
+        );
+    }
+
+    pub(crate) fn get_last_time_ms(&self) -> u64 {
+        self.samples.last().map_or(0, |last| last.time_ms)
+    }
+
     /// Returns an LSN below which all versions are at least `age` old at the uptime `now_ms`.
     pub(crate) fn find_expiry_lsn(&self, now_ms: u64, age: Duration) -> Lsn {
         let old_count = self.samples.partition_point(|sample| {

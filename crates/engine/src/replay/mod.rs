@@ -294,6 +294,10 @@ impl Replayer {
                 self.state.membership = LoggedMembership::decode(frame.lsn, membership)?;
             }
             Payload::Barrier => {}
+            Payload::Delay {
+                min_version,
+                uptime_ms,
+            } => self.state.commit_times.record_delay(min_version, uptime_ms),
             Payload::ImportBegin => self.begin_import(frame),
             Payload::ImportChunk { import_id, chunk } => {
                 self.queue_import_chunk(frame, import_id, chunk)?;

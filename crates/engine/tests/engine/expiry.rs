@@ -63,6 +63,46 @@ fn stall_ages_rows_but_not_commit_ids() {
 }
 
 #[test]
+fn row_of_a_stalled_commit_ages_from_the_end_of_the_stall() {
+    for is_import in [false, true] {
+        for has_restart in [false, true] {
+            let mut primary = Primary::create();
+            primary.commit("COMMIT - PUT t old 0");
+            let operations = match is_import {
+                true => format!("IMPORT {} 1", primary.stage_import("PUT t young 0")),
+                false => "PUT t young 0".into(),
+            };
+            drop(primary.submit(&format!("COMMIT - {operations}")));
+            primary.run_stages(&[Stage::Sequence]);
+            primary.clock.advance(3600);
+            primary.run_until_idle();
+            primary.clock.advance(59);
+            if has_restart {
+                primary.commit("COMMIT - DELETE t absent");
+                primary = primary.restart_after_power_loss();
+            }
+            primary.commit("TABLE.EXPIRE - t AGE 60s");
+            assert_eq!(primary.list_rows(), ["young="]);
+            primary.clock.advance(1);
+            primary.commit("TABLE.EXPIRE - t AGE 60s");
+            assert!(primary.list_rows().is_empty());
+        }
+    }
+}
+
+#[test]
+fn expiry_keeps_the_row_of_a_commit_that_is_still_stalled() {
+    let primary = Primary::create();
+    for command in ["COMMIT - PUT t a 0", "TABLE.EXPIRE - t AGE 7s"] {
+        drop(primary.submit(command));
+        primary.run_stages(&[Stage::Sequence]);
+        primary.clock.advance(8);
+    }
+    primary.run_until_idle();
+    assert_eq!(primary.list_rows(), ["a="]);
+}
+
+#[test]
 fn prefetched_commit_sees_expiry_and_merging_import_in_commit_order() {
     for (is_import_first, expected) in [(true, ["a=6,new", "b=1"]), (false, ["a=1,new", "b=8"])] {
         let primary = Primary::create();

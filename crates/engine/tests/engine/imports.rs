@@ -183,6 +183,24 @@ fn stall_does_not_abort_an_import_whose_client_waits_for_a_reply() {
 }
 
 #[test]
+fn import_is_not_idle_while_its_conflict_is_withheld() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        import_timeout: std::time::Duration::from_secs(3),
+        ..DatabaseOptions::default()
+    });
+    let commit = format!("COMMIT - IMPORT {} 1", primary.stage_import("PUT t a 0"));
+    drop(primary.submit("COMMIT - DELETE t z"));
+    let mut pending = primary.submit(&format!("{commit} CHECK t z *"));
+    for _ in 0..8 {
+        primary.run_stages(&[Stage::Sequence]);
+        primary.clock.advance(1);
+    }
+    primary.run_until_idle();
+    assert!(pending.poll_reply().unwrap().starts_with("CONFLICT"));
+    primary.commit(&commit);
+}
+
+#[test]
 fn tables_of_all_open_imports_are_limited() {
     let primary = Primary::create();
     let mut operations = Vec::new();
