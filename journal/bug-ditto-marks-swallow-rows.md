@@ -19,3 +19,8 @@ overrides the check.
 ## Test
 
 `refuses_quotes_that_enclose_rows_in_every_dialect` in `crates/transfer/src/import/tests.rs`.
+
+## Mistakes in the first fix
+
+An independent tester (a model) found that the rule for inch marks refused `ALFKI,Ada,"1 Main St\nMiami, FL, 33101"`. It is
+limited to one or two digits, which excludes postal codes (`keeps_text_that_only_resembles_a_notation`).

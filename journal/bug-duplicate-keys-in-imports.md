@@ -20,3 +20,8 @@ The comparison keeps each differing key until a later row of that key matches, f
 
 `skipping_import_accepts_only_equal_duplicates` in `crates/transfer/src/import/tests.rs`, and
 `transfer::receipts::repetition_compares_only_the_last_duplicate`.
+
+## Mistakes in the first fix
+
+An independent tester (a model) found that any later row of a merge hid a difference in other columns. A merge keeps
+differences per column (`duplicate_in_a_merge_supersedes_only_its_own_columns`).

@@ -23,3 +23,9 @@ per file.
 ## Test
 
 `transfer::receipts`, and `refuses_an_empty_run_id` in `crates/transfer/src/import/tests.rs`.
+
+## Mistakes in the first fix
+
+An independent tester (a model) found that one read per receipt could see half of a concurrent import's receipts. All are
+read in one request.
+The test is `concurrent_imports_of_many_tables_succeed_and_apply_once`.

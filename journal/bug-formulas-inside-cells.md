@@ -9,9 +9,14 @@ The export relied on quotes, which protect only in a reader that also splits at 
 
 ## Fix
 
-A formula after `;`, a tab or a line break gets an apostrophe too, which an import removes. The cost: a list with `-` on each
-line shows apostrophes, and another program's `;'=` loses one unless `--verbatim` is given.
+A formula after `;`, a tab or a line break gets an apostrophe and U+2060, which an import removes. The cost: a list with `-` on
+each line shows apostrophes.
 
 ## Test
 
 `cell_round_trips_and_is_never_empty_or_a_formula` in `notation.rs`, and `transfer::export_imports_back_unchanged`.
+
+## Mistakes in the first fix
+
+An independent tester (a model) found that a bare apostrophe as the escape changed `'A';'-'` in exports of the previous
+release. That cost had been seen, and wrongly judged to affect only other programs' files.

@@ -9,8 +9,13 @@ kept each pipe open until its end, so opening them lazily was not enough.
 
 ## Fix
 
-The import opens a named pipe at its first read, and the export closes each output when it is complete.
+The import opens each named pipe on its own thread, and the export closes each output when it is complete.
 
 ## Test
 
 `transfer::outputs::several_tables_are_copied_through_named_pipes`.
+
+## Mistakes in the first fix
+
+An independent tester (a model) found that opening a pipe at its first read deadlocks with a writer that first opens all
+pipes (`import_accepts_a_writer_that_first_opens_all_named_pipes`).

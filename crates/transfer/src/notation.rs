@@ -15,6 +15,8 @@ const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 /// A spreadsheet that does not split at the export's delimiter starts a cell after each of these,
 /// also inside the export's quotes.
 const CELL_SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
+/// Precedes a formula there. The word joiner tells it from the apostrophe in text such as `'A';'-'`.
+const INNER_ESCAPE: &str = "'\u{2060}";
 
 pub fn is_total_label(text: &str) -> bool {
     let label = text.strip_suffix(':').unwrap_or(text);
@@ -187,7 +189,7 @@ fn needs_apostrophe(text: &str) -> bool {
     text.is_empty() || is_formula(text) || is_rounded_number(text)
 }
 
-/// Adds or removes the apostrophe of each formula that follows one of the [`CELL_SEPARATORS`].
+/// Adds or removes the [`INNER_ESCAPE`] of each formula after one of the [`CELL_SEPARATORS`].
 fn convert_inner_formulas(text: &str, is_escaping: bool) -> Cow<'_, str> {
     if !has_byte(text.as_bytes(), |byte| (byte < b' ') | (byte == b';')) {
         return text.into();
@@ -196,10 +198,12 @@ fn convert_inner_formulas(text: &str, is_escaping: bool) -> Cow<'_, str> {
     let mut output = parts.next().unwrap_or_default().to_owned();
     for mut part in parts {
         let is_padding = |character: char| character.is_whitespace() || character == '"';
-        let start = part.trim_start_matches('\'').trim_start_matches(is_padding);
+        let start = part
+            .trim_start_matches(INNER_ESCAPE)
+            .trim_start_matches(is_padding);
         match start.starts_with(FORMULA_PREFIXES) {
-            true if is_escaping => output.push('\''),
-            true => part = part.strip_prefix('\'').unwrap_or(part),
+            true if is_escaping => output.push_str(INNER_ESCAPE),
+            true => part = part.strip_prefix(INNER_ESCAPE).unwrap_or(part),
             false => {}
         }
         output.push_str(part);
@@ -249,7 +253,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn cell_round_trips_and_is_never_empty_or_a_formula(text in "['=+@\t\r\n;\" a-]{0,6}") {
+        fn cell_round_trips_and_is_never_empty_or_a_formula(text in "['=+@\t\r\n;\" \u{2060}a-]{0,6}") {
             let cell = escape_cell(&text);
             prop_assert!(!cell.is_empty() && !is_formula(&cell));
             for part in cell.split([';', '\t', '\r', '\n']).skip(1) {

@@ -1,9 +1,8 @@
 //! The output of an export. A file gets its name only when it is complete and durable.
 
-use std::ffi::OsString;
 use std::fs::{self, File, Metadata, Permissions};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -36,13 +35,13 @@ pub fn is_stream(path: &Path) -> bool {
 }
 
 /// Returns the number of the descriptor that a path such as `/dev/stdout` or `/dev/fd/3` names.
-fn find_descriptor(path: &Path) -> Option<OsString> {
+fn find_descriptor(path: &Path) -> Option<RawFd> {
     let descriptor_directory = Path::new("/proc/self/fd").canonicalize().ok()?;
     let mut path = std::path::absolute(path).ok()?;
     for _ in 0..MAX_LINK_COUNT {
         let directory = get_directory(&path).canonicalize().ok()?;
         if directory == descriptor_directory {
-            return path.file_name().map(Into::into);
+            return path.file_name()?.to_str()?.parse().ok();
         }
         path = directory.join(path.read_link().ok()?);
     }
@@ -53,16 +52,18 @@ impl Destination {
     /// Returns the destination and the file to write to.
     pub fn open(path: &Path) -> io::Result<(Self, File)> {
         if is_stream(path) {
-            let descriptor = find_descriptor(path).unwrap_or_default();
-            let file = if path == STANDARD_STREAM || descriptor == "1" {
+            let descriptor =
+                find_descriptor(path).filter(|number| [1, 2].contains(number) || path.is_file());
+            let file = if path == STANDARD_STREAM {
                 io::stdout().as_fd().try_clone_to_owned()?.into()
-            } else if descriptor == "2" {
-                io::stderr().as_fd().try_clone_to_owned()?.into()
+            } else if let Some(number) = descriptor {
+                // A duplicate shares the file offset with the process that has passed it.
+                // SAFETY: the descriptor is open, and nothing closes an inherited one.
+                unsafe { BorrowedFd::borrow_raw(number) }
+                    .try_clone_to_owned()?
+                    .into()
             } else {
-                File::options()
-                    .write(true)
-                    .append(path.is_file())
-                    .open(path)?
+                File::options().write(true).open(path)?
             };
             return Ok((Self::Stream, file));
         }

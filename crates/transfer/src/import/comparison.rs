@@ -4,9 +4,11 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use smallvec::{SmallVec, smallvec};
 use waybill_client::{Client, ColumnValue, Columns, ErrorCode, Lsn, Query, Row};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
+use super::encoder::RowVec;
 use super::options::{IfExists, ImportOptions};
 use crate::notation::{format_text, quote_excerpt};
 
@@ -16,14 +18,15 @@ const CONNECTION_COUNT: usize = 4;
 const MIN_SHARE_ROW_COUNT: usize = 32;
 /// Further differences of a file are known only by their line.
 const MAX_NAMED_DIFFERENCE_COUNT: usize = 1024;
+/// The name hash of the part that has all columns.
+const WHOLE_ROW: u64 = 0;
 
 /// A row of a file, reduced to what a comparison needs.
 pub struct RowDigest {
     line: u64,
     key: Vec<u8>,
-    column_hash: u64,
-    /// The hashes of the names of the columns to compare, or `None` for all.
-    name_hashes: Option<Vec<u64>>,
+    /// The hashes of the name and the value of each part that a later row can supersede alone.
+    parts: SmallVec<[(u64, u64); 1]>,
 }
 
 impl RowDigest {
@@ -31,23 +34,31 @@ impl RowDigest {
         Self {
             line,
             key: key.to_vec(),
-            column_hash: hash_columns(columns),
-            name_hashes: None,
+            parts: smallvec![(WHOLE_ROW, hash_columns(columns))],
         }
     }
 
-    pub fn limit_to_columns<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
-        self.name_hashes = Some(names.map(|name| xxh3_64(name.as_bytes())).collect());
+    pub fn limit_to_columns(&mut self, columns: &Columns, null_columns: &[&str]) {
+        let values =
+            (columns.iter()).map(|&column| (xxh3_64(column.0.as_bytes()), hash_columns(&[column])));
+        let nulls = null_columns
+            .iter()
+            .map(|name| (xxh3_64(name.as_bytes()), 0));
+        self.parts = values.chain(nulls).collect();
     }
 
-    fn has_columns_of(&self, row: &Row) -> bool {
-        let is_compared = |name: &[u8]| {
-            (self.name_hashes.as_ref()).is_none_or(|hashes| hashes.contains(&xxh3_64(name)))
-        };
-        let hashes = (row.columns.iter())
-            .filter(|(name, _)| is_compared(name))
-            .map(|(name, value)| hash_column(name, value));
-        hashes.fold(0, u64::wrapping_add) == self.column_hash
+    /// Returns the name hashes of the parts in which `row` differs.
+    fn list_different_parts(&self, row: &Row) -> Vec<u64> {
+        let hashes =
+            (row.columns.iter()).map(|(name, value)| (xxh3_64(name), hash_column(name, value)));
+        let hashes: RowVec<_> = hashes.collect();
+        let parts = self.parts.iter().filter(|&&(name_hash, value_hash)| {
+            let hashes = hashes
+                .iter()
+                .filter(|hash| [WHOLE_ROW, hash.0].contains(&name_hash));
+            hashes.map(|hash| hash.1).fold(0, u64::wrapping_add) != value_hash
+        });
+        parts.map(|part| part.0).collect()
     }
 }
 
@@ -67,6 +78,7 @@ fn hash_column(name: &[u8], value: &[u8]) -> u64 {
 }
 
 /// A row of a file that its table does not hold.
+#[derive(Clone)]
 struct Difference {
     /// The state in which it was found.
     lsn: Lsn,
@@ -80,7 +92,7 @@ pub struct Differences<'a> {
     options: &'a ImportOptions,
     /// The first one that no later row can supersede.
     first: Option<Difference>,
-    /// Those that a later row of the file can supersede, by the hash of their key.
+    /// Those that a later row of the file can supersede, by the hash of their key and part.
     pending: HashMap<u128, Difference>,
 }
 
@@ -114,11 +126,14 @@ impl<'a> Differences<'a> {
         Some(format!("the row {key}of line {line} {state} table {table}"))
     }
 
-    fn add_row(&mut self, digest: &RowDigest, difference: Option<Difference>) {
+    fn add_row(&mut self, digest: &RowDigest, difference: Option<(Difference, Vec<u64>)>) {
         if !self.pending.is_empty() {
-            self.pending.remove(&xxh3_128(&digest.key));
+            for &(name_hash, _) in &digest.parts {
+                self.pending
+                    .remove(&xxh3_128_with_seed(&digest.key, name_hash));
+            }
         }
-        let Some(mut difference) = difference else {
+        let Some((mut difference, name_hashes)) = difference else {
             return;
         };
         // A run id asks for exactly one application, whatever is written to the rows afterwards.
@@ -130,7 +145,12 @@ impl<'a> Differences<'a> {
         difference.key =
             (self.pending.len() < MAX_NAMED_DIFFERENCE_COUNT).then(|| digest.key[..].into());
         if difference.is_present && self.options.allow_duplicate_keys {
-            self.pending.insert(xxh3_128(&digest.key), difference);
+            for name_hash in name_hashes {
+                self.pending.insert(
+                    xxh3_128_with_seed(&digest.key, name_hash),
+                    difference.clone(),
+                );
+            }
         } else {
             self.first.get_or_insert(difference);
         }
@@ -173,12 +193,12 @@ impl Comparer {
     }
 }
 
-/// Returns how `table` differs from each of `digests`.
+/// Returns how `table` differs from each of `digests`, and in which parts.
 async fn search_share(
     client: &Client,
     table: &str,
     mut digests: &[RowDigest],
-) -> Result<Vec<Option<Difference>>> {
+) -> Result<Vec<Option<(Difference, Vec<u64>)>>> {
     let (mut limit, mut differences) = (MAX_READ_ROW_COUNT, Vec::new());
     while !digests.is_empty() {
         let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
@@ -192,13 +212,18 @@ async fn search_share(
             reply => reply?,
         };
         for (digest, rows) in chunk.iter().zip(&reply.results) {
-            let is_equal = rows.first().is_some_and(|row| digest.has_columns_of(row));
-            differences.push((!is_equal).then_some(Difference {
+            let name_hashes = rows
+                .first()
+                .map_or_else(Vec::new, |row| digest.list_different_parts(row));
+            let difference = Difference {
                 lsn: reply.lsn,
                 line: digest.line,
                 key: None,
                 is_present: !rows.is_empty(),
-            }));
+            };
+            differences.push(
+                (rows.is_empty() || !name_hashes.is_empty()).then_some((difference, name_hashes)),
+            );
         }
         digests = remainder;
     }

@@ -259,7 +259,7 @@ fn check_quotes_are_syntax(
 }
 
 /// Tells the rows that a quoted `cell` at `index` encloses from text such as a postal address. Either
-/// each quote would be a cell of its own, or the second follows a digit in a row like the first.
+/// each quote would be a cell of its own, or the second is an inch mark in a row like the first.
 fn has_literal_quotes(cell: &str, first_cell: &str, delimiter: u8, index: usize) -> bool {
     let boundaries = [char::from(delimiter), '\r', '\n'];
     let list_character_classes = |text: &str| {
@@ -273,7 +273,10 @@ fn has_literal_quotes(cell: &str, first_cell: &str, delimiter: u8, index: usize)
     let last_line = cell.rsplit(['\r', '\n']).next().unwrap_or_default();
     (cell.starts_with(boundaries) && cell.ends_with(boundaries))
         || (index >= 2
-            && cell.ends_with(char::is_numeric)
+            && matches!(
+                cell.bytes().rev().take_while(u8::is_ascii_digit).count(),
+                1 | 2
+            )
             && list_character_classes(last_line) == list_character_classes(first_cell))
 }
 

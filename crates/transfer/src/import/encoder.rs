@@ -134,12 +134,7 @@ impl<'a> RowEncoder<'a> {
         if self.is_comparing.load(Ordering::Relaxed) {
             let mut digest = RowDigest::new(line, &key, &columns);
             if self.options.if_exists == IfExists::Merge {
-                digest.limit_to_columns(
-                    columns
-                        .iter()
-                        .map(|column| column.0)
-                        .chain(row.null_columns),
-                );
+                digest.limit_to_columns(&columns, &row.null_columns);
             }
             batch.digests.push(digest);
         }

@@ -30,7 +30,11 @@ pub async fn create_table(client: &Client) -> Result<()> {
 pub async fn has_earlier_import(client: &Client, jobs: &[Job]) -> Result<bool> {
     for jobs in jobs.chunks(1).chain((jobs.len() > 1).then_some(jobs)) {
         let scan = Scan::new(TABLE, 1).with_prefix(build_key_prefix(jobs));
-        if read_on_primary(client, Query::scan(&scan)).await?.is_some() {
+        if read_on_primary(client, &[Query::scan(&scan)])
+            .await?
+            .take_row::<Row>(0)?
+            .is_some()
+        {
             return Ok(true);
         }
     }
@@ -45,22 +49,30 @@ pub async fn find_import_lsns(
     options: &ImportOptions,
 ) -> Result<Vec<Option<Lsn>>> {
     // Earlier releases wrote one receipt for all files of an import.
-    if jobs.len() > 1
-        && let Some(hashes) = content_hashes.iter().copied().collect::<Option<Vec<_>>>()
-        && let receipt = Receipt::new(jobs, &hashes, options)
-        && receipt.key.len() <= MAX_KEY_BYTES
-        && let Some(lsn) = receipt.find(client).await?
-    {
-        return Ok(vec![Some(lsn); jobs.len()]);
+    let all_hashes = content_hashes.iter().copied().collect::<Option<Vec<_>>>();
+    let combined = all_hashes.map(|hashes| Receipt::new(jobs, &hashes, options));
+    let combined = combined.filter(|receipt| receipt.key.len() <= MAX_KEY_BYTES);
+    let receipts = (jobs.chunks(1).zip(content_hashes))
+        .map(|(job, &hash)| Some(Receipt::new(job, &[hash?], options)));
+    let receipts: Vec<_> = receipts.chain([combined]).collect();
+    let queries: Vec<_> = (receipts.iter().flatten())
+        .map(|receipt| Query::get(TABLE, &receipt.key))
+        .collect();
+    if queries.is_empty() {
+        return Ok(vec![None; jobs.len()]);
     }
-    let mut lsns = Vec::new();
-    for (job, hash) in jobs.chunks(1).zip(content_hashes) {
-        lsns.push(match *hash {
-            Some(hash) => Receipt::new(job, &[hash], options).find(client).await?,
-            None => None,
-        });
-    }
-    Ok(lsns)
+    // One read sees all receipts of a concurrent import, or none.
+    let mut results = read_on_primary(client, &queries).await?.results.into_iter();
+    // The commit has one frame, so a receipt's version is the commit's LSN.
+    let mut lsns: Vec<_> = (receipts.iter())
+        .map(|receipt| {
+            receipt
+                .as_ref()
+                .and_then(|_| Some(results.next()?.first()?.version))
+        })
+        .collect();
+    let combined_lsn = lsns.pop().flatten();
+    Ok(lsns.into_iter().map(|lsn| lsn.or(combined_lsn)).collect())
 }
 
 fn build_key_prefix(jobs: &[Job]) -> String {
@@ -69,11 +81,10 @@ fn build_key_prefix(jobs: &[Job]) -> String {
     tables.join(",") + "/"
 }
 
-async fn read_on_primary(client: &Client, query: Query) -> Result<Option<Row>> {
-    let queries = [query];
+async fn read_on_primary(client: &Client, queries: &[Query]) -> Result<ReadReply> {
     let mut command = Command::new("READ");
-    let reply = client.execute_on_primary(command.add_queries(&queries));
-    Ok(ReadReply::parse(reply.await?, &queries)?.take_row(0)?)
+    let reply = client.execute_on_primary(command.add_queries(queries));
+    Ok(ReadReply::parse(reply.await?, queries)?)
 }
 
 pub struct Receipt {
@@ -116,12 +127,5 @@ impl Receipt {
         let mut transaction = Transaction::new();
         transaction.insert(TABLE, &self.key, &columns);
         transaction
-    }
-
-    /// Returns the LSN of the earlier import that has this receipt.
-    async fn find(&self, client: &Client) -> Result<Option<Lsn>> {
-        let row = read_on_primary(client, Query::get(TABLE, &self.key)).await?;
-        // The commit has one frame, so the row's version is the commit's LSN.
-        Ok(row.map(|row| row.version))
     }
 }

@@ -4,9 +4,9 @@ use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
-use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use flate2::read::MultiGzDecoder;
 use xxhash_rust::xxh3::Xxh3;
@@ -18,9 +18,8 @@ const HASH_BUFFER_BYTES: usize = 128 << 10;
 
 /// A file or pipe.
 pub struct Source {
-    path: PathBuf,
-    /// A named pipe is opened at its first read, since its writer may first fill an earlier input.
-    file: OnceLock<File>,
+    /// A named pipe is opened on its own thread, so that its writer can open the inputs in any order.
+    file: Arc<OnceLock<io::Result<File>>>,
     metadata: Metadata,
 }
 
@@ -39,18 +38,16 @@ impl Source {
         if metadata.is_dir() {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        Ok(Self {
-            path: path.to_owned(),
-            file: file.map(OnceLock::from).unwrap_or_default(),
-            metadata,
-        })
+        let file = Arc::new(file.map(Ok).map(OnceLock::from).unwrap_or_default());
+        if file.get().is_none() {
+            let (file, path) = (file.clone(), path.to_owned());
+            std::thread::spawn(move || drop(file.set(File::open(path))));
+        }
+        Ok(Self { file, metadata })
     }
 
     fn get_file(&self) -> io::Result<&File> {
-        match self.file.get() {
-            Some(file) => Ok(file),
-            None => File::open(&self.path).map(|file| self.file.get_or_init(|| file)),
-        }
+        (self.file.wait().as_ref()).map_err(|error| io::Error::new(error.kind(), error.to_string()))
     }
 
     /// Returns `None` for a pipe.

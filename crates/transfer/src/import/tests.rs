@@ -102,6 +102,8 @@ fn keeps_text_that_only_resembles_a_notation() {
         ("NULL", "NULL"),
         ("'3.2E+17", "3.2E+17"),
         ("1E5", "1E5"),
+        ("x'A';'-'", "x'A';'-'"),
+        ("\"1 Main St\nM, FL, 33101\"", "1 Main St\nM, FL, 33101"),
         ("\\x00", "\\x00"),
         ("5\" box", "5\" box"),
         ("\"a,\"\"b\"\"\r\nc\"", "a,\"b\"\r\nc"),

@@ -152,8 +152,8 @@ async fn export_imports_back_unchanged() {
     let raw = fs::read_to_string(fixture.get_path("raw.csv")).unwrap();
     assert!(raw.starts_with("\u{feff}_key,key,=n,b\n") && raw.contains("\n=1+1,=1+1,"));
     for (format, expected) in [
-        ("csv", "\n\"x;'=1,y\",\"x;'=1,y\","),
-        ("tsv", "\nx;'=1,y\tx;'=1,y\t"),
+        ("csv", "\n\"x;'\u{2060}=1,y\",\"x;'\u{2060}=1,y\","),
+        ("tsv", "\nx;'\u{2060}=1,y\tx;'\u{2060}=1,y\t"),
     ] {
         let file = fs::read_to_string(fixture.get_path(&format!("rows.{format}"))).unwrap();
         assert_contains(&file, expected);

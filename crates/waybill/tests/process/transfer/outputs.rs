@@ -1,10 +1,12 @@
 //! The files, pipes and descriptors to which an export writes.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::process::Stdio;
 
 use rustix::fs::{CWD, Mode, XattrFlags, getxattr, mkfifoat, setxattr};
 use rustix::process::Signal;
+use waybill_testkit::Process;
 
 use super::{Fixture, generate_csv};
 use crate::harness::{
@@ -111,4 +113,44 @@ async fn replaced_file_keeps_its_acl() {
     let mut stored = vec![0; acl.len()];
     getxattr(&path, ATTRIBUTE, &mut stored[..]).unwrap();
     assert_eq!(stored, acl);
+}
+
+#[tokio::test]
+async fn import_accepts_a_writer_that_first_opens_all_named_pipes() {
+    let fixture = Fixture::start().await;
+    for name in ["u", "v"] {
+        fixture.cluster.create_table(name).await;
+        mkfifoat(CWD, fixture.get_path(name), Mode::RWXU).unwrap();
+    }
+    let paths = ["u", "v"].map(|name| fixture.get_path(name));
+    std::thread::spawn(move || {
+        for mut pipe in paths.map(|path| File::create(path).unwrap()) {
+            pipe.write_all(b"key,n\na,1\n").unwrap();
+        }
+    });
+    let mut import = Process::spawn(
+        fixture
+            .build_command("import u u v v")
+            .stdout(Stdio::null()),
+    )
+    .unwrap();
+    wait_until("the import exits", || {
+        import.get_exit_status().unwrap().is_some()
+    });
+    assert!(import.wait_for_exit().unwrap().success());
+}
+
+#[tokio::test]
+async fn export_advances_the_offset_of_an_inherited_descriptor() {
+    let fixture = Fixture::start().await;
+    let script = "{ \"$0\" export t /dev/fd/3 --address \"$1\"; echo end >&3; } 3>rows";
+    let mut shell = std::process::Command::new("sh");
+    shell.args([
+        "-c",
+        script,
+        env!("CARGO_BIN_EXE_waybill"),
+        &fixture.cluster.addresses[0],
+    ]);
+    run_command(shell.current_dir(&fixture.files));
+    assert_eq!(fs::read(fixture.get_path("rows")).unwrap(), b"key,n\nend\n");
 }

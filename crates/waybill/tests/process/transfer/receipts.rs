@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::Fixture;
-use crate::harness::{Connection, assert_contains};
+use crate::harness::{Connection, Output, assert_contains};
 
 #[tokio::test]
 async fn file_applies_once_whatever_the_other_files_are() {
@@ -66,4 +66,48 @@ async fn repetition_compares_only_the_last_duplicate() {
         &import().expect_status(1).stderr,
         "line 50002 now has other values",
     );
+}
+
+#[tokio::test]
+async fn duplicate_in_a_merge_supersedes_only_its_own_columns() {
+    let fixture = Fixture::start().await;
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    connection.execute_for_number("TABLE.ADDCOLUMN t m INT");
+    let file = b"{\"key\":\"a\",\"n\":1,\"m\":1}\n{\"key\":\"a\",\"m\":2}\n";
+    let import =
+        || fixture.run_with_input("import t - --if-exists merge --allow-duplicate-keys", file);
+    import().expect_status(0);
+    assert_contains(&import().expect_status(0).stdout, "already imported");
+    connection.execute_for_number("COMMIT - INCR t a n 1");
+    assert_contains(
+        &import().expect_status(1).stderr,
+        "line 1 now has other values",
+    );
+}
+
+#[tokio::test]
+async fn concurrent_imports_of_many_tables_succeed_and_apply_once() {
+    let fixture = Fixture::start().await;
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    let mut pairs = String::new();
+    for name in (0..130).map(|index| format!("t{index}")) {
+        connection.execute_for_number(&format!("TABLE.CREATE {name} n INT"));
+        fs::write(fixture.get_path(&name), "key,n\na,1\n").unwrap();
+        pairs += &format!(" {name} {name}");
+    }
+    for run_id in 0..5 {
+        let imports = [(); 4].map(|()| fixture.spawn(&format!("import {pairs} --run-id {run_id}")));
+        let reports = imports.map(|import| {
+            Output::from(import.wait_with_output().unwrap())
+                .expect_status(0)
+                .stdout
+        });
+        assert_eq!(
+            reports
+                .iter()
+                .filter(|report| report.starts_with("imported"))
+                .count(),
+            1
+        );
+    }
 }

@@ -13,7 +13,7 @@ async fn rows_that_resemble_syntax_import_back() {
         (&[], &[","], "tsv", ""),
         (&["note"], &["a", "Leave at:\n\tback door"], "tsv", ""),
         (&["note"], &["a", "\nb,"], "csv", ""),
-        (&["note"], &["a", "x;'=1\r\n\"+2\t-"], "csv", ""),
+        (&["note"], &["a", "x;'=1;'\u{2060}=1\r\n\"+2\t-"], "csv", ""),
         (&["depot"], &["AMS/1", "AMS"], "csv", "--key Depot,id"),
         (&["depot"], &["SUM/1", "SUM"], "csv", "--key depot,id"),
         (&["depot"], &["/1", ""], "jsonl", "--key depot,id"),
