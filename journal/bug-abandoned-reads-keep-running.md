@@ -12,3 +12,5 @@ while all permits are in use. `DB.DIGEST` ends with its client too. A fixed boun
 **Test.** `limits::long_read_ends_with_its_client_or_when_it_keeps_others_waiting`.
 
 **Limit.** One scan is not interrupted while it skips deleted rows.
+
+The digest has its own test, `contention::digest_stops_reading_when_its_client_is_gone`.

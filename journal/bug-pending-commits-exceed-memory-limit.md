@@ -12,3 +12,7 @@ would quote. The two loads peak at 87 and 90 MiB.
 **Test.** `exhaustion::commits_that_wait_for_a_quorum_count_their_allocations_and_their_errors`.
 
 **Cost.** At 512 MiB, back-pressure begins at about 15,000 pending batches. The ledger load has at most 4,800.
+
+A tester suspected that the larger charge fills the budget of abandoned writes too early. At 512 MiB, 300 clients each sent 16 commits and disconnected.
+With the synchronous follower frozen, the next commit got `TRYAGAIN`, where it could only have waited, and one succeeded 31 ms after the follower resumed.
+With the follower running, the next commit succeeded. We left the budget as it is.

@@ -14,3 +14,4 @@ Charging the blocks to the connections' budget was rejected: one such scan excee
 **Test.** `limits::scans_of_large_rows_stay_within_the_memory_limit`, in which the earlier binary takes 1,313 MiB.
 
 **Cost.** Reads of over 4 MiB of rows above 128 KiB run one at a time up to a limit of 1 GiB, and four at a time at 4 GiB.
+That [proved too costly](bug-long-read-blocks-large-reads.md), and the permit was divided.

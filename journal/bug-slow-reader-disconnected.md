@@ -11,3 +11,5 @@
 **Test.** `limits::slow_but_steady_reader_stays_connected_while_memory_is_short`.
 
 **Limit.** A server sees a read only when the client's kernel reopens its window.
+
+**Cost.** A slow reader keeps its memory, which [at first refused the replies of others](bug-slow-readers-refuse-other-replies.md).

@@ -18,6 +18,6 @@ import of 200 MB of random bytes took 9.6 to 9.8 s, and that follower's lag peak
 ## A slow upload can keep the overdraft
 
 A request that does not fit the connections' budget takes the only overdraft permit, and keeps it while it sends 16 KiB per 5 s. If other unfinished requests
-fill the budget meanwhile, they wait for it, and replies above 16 KiB can get `TRYAGAIN`. This is from reading, and was not run.
+fill the budget meanwhile, they wait for it, and replies above 256 KiB can get `TRYAGAIN`. This is from reading, and was not run.
 
 We rejected a higher minimum rate for that request. Behind slow links it would disconnect each steady client in turn, as [once happened to slow readers](bug-slow-reader-disconnected.md).

@@ -23,6 +23,16 @@ impl Password {
     /// none if neither is given. A source without any password is an error, so that a missing
     /// secret never turns authentication off.
     pub fn load_all(file: Option<&Path>, variable: &str) -> Result<Vec<Self>, LoadError> {
+        Self::reload_all(file, variable, &[])
+    }
+
+    /// As [`Self::load_all`], but an empty source yields `piped_passwords`, if there are any: those
+    /// that an earlier call has drained from the pipe `file`.
+    pub fn reload_all(
+        file: Option<&Path>,
+        variable: &str,
+        piped_passwords: &[Self],
+    ) -> Result<Vec<Self>, LoadError> {
         let (origin, text) = match (file, std::env::var_os(variable)) {
             (Some(path), _) => {
                 let text = std::fs::read(path).map_err(|error| LoadError::new(path, error))?;
@@ -31,6 +41,9 @@ impl Password {
             (None, Some(value)) => (Path::new(variable), value.into_encoded_bytes()),
             (None, None) => return Ok(Vec::new()),
         };
+        if text.is_empty() && !piped_passwords.is_empty() {
+            return Ok(piped_passwords.to_vec());
+        }
         parse_lines(&text).map_err(|reason| LoadError::new(origin, reason))
     }
 

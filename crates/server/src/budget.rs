@@ -3,8 +3,9 @@
 //! A large buffer is reserved before it is allocated. A request that does not fit waits, and a reply
 //! that does not fit is refused. One request and one reply may overdraw the budget, so that each
 //! can reach its size limit. While the budget is exceeded, every connection still executes one
-//! small request at a time.
+//! small request at a time, and medium requests and replies have an allowance beyond the budget.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,18 +15,31 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use waybill_protocol::{Error, ErrorCode};
 
+use crate::waiter_count::WaiterCount;
+
 /// Usage is rounded down to this, so that small changes do not write to the shared counter.
 pub const GRANULARITY_BYTES: usize = 4 << 10;
 /// A request or a reply up to this size needs no reservation before it is allocated.
 pub const SMALL_BUFFER_BYTES: usize = 16 << 10;
+const MAX_MEDIUM_REPLY_BYTES: usize = 256 << 10;
+/// The sizes of the reservations that count against the allowance. They include all that a medium
+/// request or reply takes, with unused capacity and TLS buffers.
+const MEDIUM_RESERVATION_BYTES: RangeInclusive<usize> = SMALL_BUFFER_BYTES + 1..=1 << 20;
+/// The allowances, as fractions of the budget. That of requests is lower, because large requests
+/// keep their part of it while they wait.
+const REPLY_ALLOWANCE_DIVISOR: usize = 4;
+const REQUEST_ALLOWANCE_DIVISOR: usize = 8;
 /// How often a waiting connection checks the budget. Polling keeps wake-ups out of `resize`.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    /// The part of `used_bytes` in reservations of `MEDIUM_RESERVATION_BYTES`.
+    medium_bytes: AtomicUsize,
     /// Has one permit, to receive a request that does not fit.
     overdraft: Arc<Semaphore>,
+    pub request_waiters: WaiterCount,
 }
 
 impl MemoryBudget {
@@ -33,7 +47,9 @@ impl MemoryBudget {
         Arc::new(Self {
             limit_bytes,
             used_bytes: AtomicUsize::new(0),
+            medium_bytes: AtomicUsize::new(0),
             overdraft: Arc::new(Semaphore::new(1)),
+            request_waiters: WaiterCount::default(),
         })
     }
 
@@ -56,6 +72,8 @@ impl MemoryBudget {
 pub struct Reservation {
     budget: Arc<MemoryBudget>,
     size_bytes: usize,
+    /// Whether [`Self::reserve_reply`] may use the allowance.
+    pub has_reply_allowance: bool,
 }
 
 impl Reservation {
@@ -63,6 +81,7 @@ impl Reservation {
         Self {
             budget,
             size_bytes: 0,
+            has_reply_allowance: false,
         }
     }
 
@@ -79,8 +98,37 @@ impl Reservation {
             self.budget
                 .used_bytes
                 .fetch_add(size_bytes.wrapping_sub(self.size_bytes), Relaxed);
+            let previous_medium_bytes = self.get_medium_bytes();
             self.size_bytes = size_bytes;
+            let difference = self.get_medium_bytes().wrapping_sub(previous_medium_bytes);
+            if difference != 0 {
+                self.budget.medium_bytes.fetch_add(difference, Relaxed);
+            }
         }
+    }
+
+    fn get_medium_bytes(&self) -> usize {
+        match MEDIUM_RESERVATION_BYTES.contains(&self.size_bytes) {
+            true => self.size_bytes,
+            false => 0,
+        }
+    }
+
+    /// Returns whether the other medium reservations take at most 1 / `divisor` of the budget.
+    fn fits_allowance(&self, divisor: usize) -> bool {
+        self.budget.medium_bytes.load(Relaxed) - self.get_medium_bytes()
+            <= self.budget.limit_bytes / divisor
+    }
+
+    /// Sets the size for a medium request if the allowance holds it.
+    pub fn try_reserve_medium_request(&mut self, size_bytes: usize) -> bool {
+        let previous_bytes = self.size_bytes;
+        self.resize(size_bytes);
+        let fits = self.fits_allowance(REQUEST_ALLOWANCE_DIVISOR);
+        if !fits {
+            self.resize(previous_bytes);
+        }
+        fits
     }
 
     /// Sets the size if the budget holds it.
@@ -99,7 +147,8 @@ impl Reservation {
     pub async fn reserve_request(&mut self, size_bytes: usize) -> Option<OwnedSemaphorePermit> {
         let mut permit = pin!(self.budget.overdraft.clone().acquire_owned());
         while !self.try_resize(size_bytes) {
-            if let Ok(result) = timeout(POLL_INTERVAL, &mut permit).await {
+            let wait = timeout(POLL_INTERVAL, &mut permit);
+            if let Ok(result) = self.budget.request_waiters.count_wait(wait).await {
                 self.resize(size_bytes);
                 return result.ok();
             }
@@ -108,13 +157,17 @@ impl Reservation {
     }
 
     /// Grows the reservation for a reply of `length` bytes in a buffer that doubles. Fails if the
-    /// other holders alone exceed the budget.
+    /// other holders alone exceed the budget, unless the allowance holds the reply.
     pub fn reserve_reply(&mut self, length: usize) -> Result<(), Error> {
         if length <= SMALL_BUFFER_BYTES.max(self.size_bytes) {
             return Ok(());
         }
         self.resize(length.next_power_of_two());
-        if self.budget.get_used_bytes() - self.size_bytes > self.budget.limit_bytes {
+        if self.budget.get_used_bytes() - self.size_bytes > self.budget.limit_bytes
+            && !(self.has_reply_allowance
+                && length <= MAX_MEDIUM_REPLY_BYTES
+                && self.fits_allowance(REPLY_ALLOWANCE_DIVISOR))
+        {
             let message = "the node has no memory for another large reply";
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
@@ -125,5 +178,35 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allowance_is_bounded_and_reusable() {
+        let budget = MemoryBudget::new(8 << 20);
+        let mut large = Reservation::new(budget.clone());
+        large.resize(9 << 20);
+        let reserve_all = |reserve: fn(&mut Reservation) -> bool| -> Vec<_> {
+            let reserve_one = |_| {
+                let mut reservation = Reservation::new(budget.clone());
+                reservation.has_reply_allowance = true;
+                reserve(&mut reservation).then_some(reservation)
+            };
+            (0..100).filter_map(reserve_one).collect()
+        };
+        assert!(
+            Reservation::new(budget.clone())
+                .reserve_reply(256 << 10)
+                .is_err()
+        );
+        for _ in 0..2 {
+            let requests = reserve_all(|request| request.try_reserve_medium_request(256 << 10));
+            let replies = reserve_all(|reply| reply.reserve_reply(256 << 10).is_ok());
+            assert_eq!([requests.len(), replies.len()], [5, 4]);
+        }
     }
 }

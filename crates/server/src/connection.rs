@@ -140,6 +140,10 @@ async fn run_requests(
                 is_input_open = receive.await?;
             }
             Ok(Parsed::Request(length)) => {
+                // The request borrows the buffer, and may wait for long.
+                if input.has_excess_capacity() {
+                    session.transport.release_input(&mut input);
+                }
                 let backlog_bytes = session.transport.replies.get_backlog_bytes();
                 let request = parser.get_arguments(input.get_bytes());
                 match session.execute(request).await? {

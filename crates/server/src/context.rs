@@ -132,8 +132,10 @@ impl ServerContext {
         connector: &Connector,
     ) -> Result<(), Box<dyn std::error::Error>> {
         let (options, (sender, receiver)) = (self.options.security.clone(), oneshot::channel());
+        let previous = self.get_security();
+        let load = move || drop(sender.send(Security::load(&options, Some(&previous))));
         // A named pipe or a hung mount must block neither this thread nor the shutdown of its runtime.
-        std::thread::Builder::new().spawn(move || drop(sender.send(Security::load(&options))))?;
+        std::thread::Builder::new().spawn(load)?;
         let result = tokio::time::timeout(RELOAD_TIMEOUT, receiver).await;
         let (security, new_connector) =
             result.map_err(|_| create_timeout_error("reading the files", RELOAD_TIMEOUT))???;

@@ -4,6 +4,8 @@ use crate::budget::{GRANULARITY_BYTES, SMALL_BUFFER_BYTES};
 
 /// A large request is held three times: as input, as a copy for a blocking thread, and bound.
 const LARGE_REQUEST_COPY_COUNT: usize = 3;
+/// The capacity that a request of 64 KiB can reach, as the buffer grows by half.
+pub const MAX_MEDIUM_INPUT_BYTES: usize = 96 << 10;
 
 #[derive(Default)]
 pub struct InputBuffer {
@@ -49,6 +51,12 @@ impl InputBuffer {
         self.buffer.drain(..std::mem::take(&mut self.start_offset));
         self.buffer.reserve_exact(capacity - self.buffer.len());
         &mut self.buffer
+    }
+
+    /// Returns whether the buffer counts against the budget only because of its unused capacity.
+    #[inline]
+    pub fn has_excess_capacity(&self) -> bool {
+        self.get_length() < GRANULARITY_BYTES && self.get_capacity() >= GRANULARITY_BYTES
     }
 
     /// Releases the allocation if most of it is unused, so that an idle connection holds none.

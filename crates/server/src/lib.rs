@@ -33,6 +33,7 @@ mod slow_log;
 mod snapshots;
 mod table_sizes;
 mod transport;
+mod waiter_count;
 mod watchdog;
 mod write_stall;
 
@@ -122,7 +123,7 @@ impl ServerError {
 /// global allocator return its free memory to the kernel.
 pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<(), ServerError> {
     let limits = ResourceLimits::detect(&options)?;
-    let (security, connector) = Security::load(&options.security)?;
+    let (security, connector) = Security::load(&options.security, None)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

@@ -24,13 +24,39 @@ pub type DeferredReply = (Vec<u8>, [Reservation; 2]);
 
 /// A submitted write.
 pub struct PendingWrite {
-    pub outcomes: PendingOutcomes,
+    pub state: WriteState,
     pub request_bytes: usize,
     /// What the write counts against the budget until its outcomes arrive.
     pub memory_bytes: usize,
     /// When its prefetch began.
     pub start_time: Instant,
-    pub _guard: WriteGuard,
+}
+
+pub enum WriteState {
+    Undecided {
+        outcomes: PendingOutcomes,
+        _guard: WriteGuard,
+    },
+    Decided(Vec<Result<Outcome, Error>>),
+}
+
+impl WriteState {
+    /// Returns the outcomes, or registers for their arrival.
+    fn poll_outcomes(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Option<&mut Vec<Result<Outcome, Error>>> {
+        if let Self::Undecided { outcomes, .. } = self
+            && let Poll::Ready(outcomes) = Pin::new(outcomes).poll(context)
+        {
+            counters::record_write_outcomes(&outcomes);
+            *self = Self::Decided(outcomes);
+        }
+        match self {
+            Self::Undecided { .. } => None,
+            Self::Decided(outcomes) => Some(outcomes),
+        }
+    }
 }
 
 enum PendingReply {
@@ -156,6 +182,27 @@ impl ReplyQueue {
         self.output.mark_sent(length);
     }
 
+    /// Receives the outcomes of the writes behind a pending read, which would otherwise count as blocked.
+    fn poll_queued_writes(&mut self, context: &mut Context<'_>) {
+        let writes = self.pending.iter_mut().filter_map(|reply| match reply {
+            PendingReply::Write(write) => Some(write),
+            _ => None,
+        });
+        for write in writes.take(self.write_count) {
+            if write.state.poll_outcomes(context).is_none() {
+                return;
+            }
+        }
+    }
+
+    /// Returns an empty reservation for the reply to the current request. Only a connection's sole
+    /// reply may use the allowance, because a long backlog does not count against it.
+    pub fn create_reservation(&self) -> Reservation {
+        let mut reservation = Reservation::new(self.context.budget.clone());
+        reservation.has_reply_allowance = self.is_empty();
+        reservation
+    }
+
     /// Moves the replies that have become ready to the output, and registers for the next one.
     pub fn collect_replies(&mut self, context: &mut Context<'_>) {
         loop {
@@ -167,13 +214,13 @@ impl ReplyQueue {
                     self.output.append_buffer(std::mem::take(buffer));
                 }
                 Some(PendingReply::Write(write)) => {
-                    let Poll::Ready(outcomes) = Pin::new(&mut write.outcomes).poll(context) else {
+                    let Some(outcomes) = write.state.poll_outcomes(context) else {
                         return;
                     };
+                    let outcomes = std::mem::take(outcomes);
                     let is_commit = |outcome: &&_| matches!(outcome, Ok(Outcome::Committed(_)));
                     let commit_count = outcomes.iter().filter(is_commit).count();
                     let latency = write.start_time.elapsed();
-                    counters::record_write_outcomes(&outcomes);
                     counters::record_commits(commit_count as u64, latency);
                     self.context
                         .slow_log
@@ -199,7 +246,7 @@ impl ReplyQueue {
                 }
                 Some(PendingReply::Read(task)) => {
                     let Poll::Ready(result) = Pin::new(task).poll(context) else {
-                        return;
+                        return self.poll_queued_writes(context);
                     };
                     let (buffer, _reservation) = result.expect("a read has panicked");
                     self.output.append_buffer(buffer);
@@ -242,8 +289,10 @@ impl Drop for ReplyQueue {
         let mut reservation = Reservation::new(self.context.abandoned_write_budget.clone());
         reservation.resize(self.write_bytes + GRANULARITY_BYTES);
         tokio::spawn(async move {
-            for mut write in writes {
-                counters::record_write_outcomes(&(&mut write.outcomes).await);
+            for write in writes {
+                if let WriteState::Undecided { outcomes, _guard } = write.state {
+                    counters::record_write_outcomes(&outcomes.await);
+                }
             }
             drop(reservation);
         });

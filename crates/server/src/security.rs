@@ -1,8 +1,10 @@
 //! Who may connect, and which commands each role may run.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -132,7 +134,7 @@ impl fmt::Display for Role {
 impl SecurityOptions {
     /// Returns how this node connects to the other nodes of its cluster.
     pub fn load_connector(&self) -> Result<Connector, ServerError> {
-        Ok(Security::load(self)?.1)
+        Ok(Security::load(self, None)?.1)
     }
 
     fn build_connector(&self, admin_password: Option<&Password>) -> Result<Connector, ServerError> {
@@ -152,6 +154,8 @@ impl SecurityOptions {
 pub struct Security {
     /// Digests have one length, so that a comparison does not reveal that of a password.
     password_digests: Vec<(Role, Digest)>,
+    /// The contents of the password files that are pipes, which a reload cannot read again.
+    piped_passwords: HashMap<PathBuf, Vec<Password>>,
     tls: Option<TlsAcceptor>,
     pub certificate_validity: Option<Validity>,
     allows_open_access: bool,
@@ -159,9 +163,24 @@ pub struct Security {
 
 impl Security {
     /// Also returns how this node connects to others. Each password file is read once, so it can be a pipe.
-    pub fn load(options: &SecurityOptions) -> Result<(Self, Connector), ServerError> {
-        let load_passwords =
-            |file: &Option<PathBuf>, name| Password::load_all(file.as_deref(), name);
+    /// A drained pipe keeps the passwords that it has in `previous`.
+    pub fn load(
+        options: &SecurityOptions,
+        previous: Option<&Self>,
+    ) -> Result<(Self, Connector), ServerError> {
+        let mut piped_passwords = HashMap::new();
+        let is_pipe =
+            |path: &&PathBuf| path.metadata().is_ok_and(|file| file.file_type().is_fifo());
+        let mut load_passwords = |file: &Option<PathBuf>, name| {
+            let Some(path) = file.as_ref().filter(is_pipe) else {
+                return Password::load_all(file.as_deref(), name);
+            };
+            let drained = previous.and_then(|security| security.piped_passwords.get(path));
+            let passwords =
+                Password::reload_all(Some(path), name, drained.map_or(&[], Vec::as_slice))?;
+            piped_passwords.insert(path.clone(), passwords.clone());
+            Ok(passwords)
+        };
         let admin = load_passwords(&options.admin_password_file, "WAYBILL_ADMIN_PASSWORD")?;
         let admin_password = admin.first().cloned();
         let write = load_passwords(&options.write_password_file, "WAYBILL_WRITE_PASSWORD")?;
@@ -188,6 +207,7 @@ impl Security {
         let tls = tls.transpose()?;
         let security = Self {
             password_digests,
+            piped_passwords,
             certificate_validity: tls.as_ref().and_then(Validity::read),
             tls,
             allows_open_access: options.insecure_no_auth,
@@ -270,6 +290,7 @@ mod tests {
             let password_digest = has_password.then(|| (Role::Admin, digest(&SHA256, b"secret")));
             let security = Security {
                 password_digests: password_digest.into_iter().collect(),
+                piped_passwords: HashMap::new(),
                 tls: None,
                 certificate_validity: None,
                 allows_open_access,

@@ -18,7 +18,9 @@ use waybill_replication::PeerStream;
 use crate::budget::{GRANULARITY_BYTES, Reservation};
 use crate::clients::Client;
 use crate::context::ServerContext;
-use crate::input_buffer::{InputBuffer, estimate_input_memory, is_large_input};
+use crate::input_buffer::{
+    InputBuffer, MAX_MEDIUM_INPUT_BYTES, estimate_input_memory, is_large_input,
+};
 use crate::io_threads::with_current_thread;
 use crate::reply_queue::ReplyQueue;
 use crate::watchdog::{Blocker, Watchdog};
@@ -33,6 +35,8 @@ const MAX_PENDING_WRITE_BYTES: usize = 4 << 20;
 /// What a TLS stream holds when it accepts no more output.
 const TLS_OUTPUT_BYTES: usize = 64 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest pause inside the request that holds the overdraft, while other requests wait for it.
+const OVERDRAFT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\n";
 
 pub struct Transport {
@@ -131,11 +135,37 @@ impl Transport {
             input.prepare_receive(capacity);
             self.input_capacity = capacity;
         }
+        if self.overdraft_permit.is_some() {
+            return Box::pin(self.receive_with_overdraft(input)).await;
+        }
+        self.wait_for_input(input).await
+    }
+
+    async fn wait_for_input(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
         poll_fn(|context| {
             self.send_replies(context)?;
             self.poll_receive(context, input)
         })
         .await
+    }
+
+    async fn receive_with_overdraft(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
+        loop {
+            if let Ok(result) = timeout(OVERDRAFT_STALL_TIMEOUT, self.wait_for_input(input)).await {
+                return result;
+            }
+            if self
+                .input_reservation
+                .get_budget()
+                .request_waiters
+                .has_waiters()
+            {
+                tracing::warn!(
+                    "disconnecting a client whose unfinished request keeps others waiting"
+                );
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
     }
 
     fn plan_input_capacity(&self, input: &InputBuffer) -> usize {
@@ -146,6 +176,13 @@ impl Transport {
         let size_bytes = estimate_input_memory(capacity);
         if self.overdraft_permit.is_some() {
             self.input_reservation.resize(size_bytes);
+            return Ok(());
+        }
+        if capacity <= MAX_MEDIUM_INPUT_BYTES
+            && self
+                .input_reservation
+                .try_reserve_medium_request(size_bytes)
+        {
             return Ok(());
         }
         let empty = Reservation::new(self.input_reservation.get_budget().clone());

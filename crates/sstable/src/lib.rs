@@ -77,7 +77,8 @@ pub enum IoMode {
     /// As `CacheOnly`, but starts the missing read, so that a later `Blocking` one waits less.
     /// Starting it can block on a busy device.
     ReadAhead,
-    /// Reads from the device if necessary.
+    /// Reads from the device if necessary. It fails with [`ReadError::WouldBlock`] only if the
+    /// observer of [`waybill_vfs::observe_large_reads`] refuses a block.
     Blocking,
 }
 

@@ -62,11 +62,10 @@ impl ExtentReader {
     pub fn read_extent(&self, extent: Extent, mode: IoMode) -> Result<Bytes, ReadError> {
         let mut bytes = Vec::new();
         let read_pages = |bytes: &mut Vec<u8>, pages: Extent| {
-            if pages.get_length() > MAX_CACHE_ONLY_BYTES {
-                if mode == IoMode::CacheOnly {
-                    return Err(ReadError::WouldBlock);
-                }
-                announce_large_read(pages.get_length());
+            if pages.get_length() > MAX_CACHE_ONLY_BYTES
+                && (mode == IoMode::CacheOnly || !announce_large_read(pages.get_length()))
+            {
+                return Err(ReadError::WouldBlock);
             }
             self.descriptor.read_pages(bytes, pages, mode)
         };

@@ -2,16 +2,16 @@
 
 use std::cell::RefCell;
 
-type Observer = Box<dyn FnMut(usize)>;
+type Observer = Box<dyn FnMut(usize) -> bool>;
 
 thread_local! {
     static OBSERVER: RefCell<Option<Observer>> = const { RefCell::new(None) };
 }
 
 /// Calls `operation`, and `observer` with the length of each large read that it announces on this
-/// thread. `observer` may block until there is memory for it, and is dropped after `operation`.
+/// thread. `observer` returns whether there is memory for it, and is dropped after `operation`.
 pub fn observe_large_reads<T>(
-    observer: impl FnMut(usize) + 'static,
+    observer: impl FnMut(usize) -> bool + 'static,
     operation: impl FnOnce() -> T,
 ) -> T {
     OBSERVER.set(Some(Box::new(observer)));
@@ -20,7 +20,9 @@ pub fn observe_large_reads<T>(
     output
 }
 
-/// Must be called before a large buffer of `length` bytes is allocated for a read.
-pub fn announce_large_read(length: usize) {
-    OBSERVER.with_borrow_mut(|observer| observer.iter_mut().for_each(|observe| observe(length)));
+/// Must be called before a large buffer of `length` bytes is allocated for a read. Returns
+/// `false` if the observer of this thread refuses it.
+#[must_use]
+pub fn announce_large_read(length: usize) -> bool {
+    OBSERVER.with_borrow_mut(|observer| observer.iter_mut().all(|observe| observe(length)))
 }

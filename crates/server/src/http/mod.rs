@@ -8,7 +8,9 @@ mod metrics;
 mod observation;
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, yield_now};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use waybill_net::{get_tls_socket, parse_address};
 use waybill_protocol::parse_duration;
 
@@ -34,6 +36,8 @@ use observation::Observation;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Bounds a whole connection, which carries one request.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A burst of connections waits this long for free slots before it evicts any.
+const EVICTION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const PLAIN_TEXT_REPLY: &[u8] =
     b"HTTP/1.1 400 Bad Request\r\ncontent-length: 30\r\n\r\nthis port accepts only https.\n";
 /// Only the node's own files load or run, even if text were ever mistaken for markup.
@@ -68,13 +72,29 @@ pub async fn serve_http(listener: Option<Listener>, context: &Arc<ServerContext>
     let Some(mut listener) = listener else {
         return std::future::pending().await;
     };
-    let permits = Arc::new(Semaphore::new(context.limits.descriptors.http_count));
+    let slot_count = context.limits.descriptors.http_count;
+    let permits = Arc::new(Semaphore::new(slot_count));
     let tasks: Arc<Mutex<EvictionQueue<AbortHandle>>> = Arc::default();
     let mut id = 0;
+    let mut burst_start_time = Instant::now();
     loop {
-        // Answers the requests that have arrived, so that a burst of them evicts none.
+        // Answers the requests that have arrived, so that they are not evicted.
         yield_now().await;
-        let (socket, address) = listener.accept_socket().await;
+        let (mut accept, mut was_backlog_empty) = (pin!(listener.accept_socket()), false);
+        let (socket, address) = poll_fn(|context| {
+            let result = accept.as_mut().poll(context);
+            was_backlog_empty |= result.is_pending();
+            result
+        })
+        .await;
+        // A flood thus gets one grace period, however long it lasts.
+        if was_backlog_empty && permits.available_permits() > slot_count / 2 {
+            burst_start_time = Instant::now();
+        }
+        let deadline = burst_start_time + EVICTION_GRACE_PERIOD;
+        if Instant::now() < deadline {
+            drop(timeout_at(deadline, permits.acquire()).await);
+        }
         if permits.available_permits() == 0
             && let Some(evicted) = tasks.lock().pop_connection()
         {

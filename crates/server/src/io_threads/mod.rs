@@ -129,6 +129,11 @@ impl IoThreads {
         Ok(Arc::new(Self { runtimes, scaler }))
     }
 
+    #[cfg(test)]
+    pub fn get_first_runtime(&self) -> &Handle {
+        &self.runtimes[0]
+    }
+
     /// Runs `connection` until it ends or `client` is closed.
     pub fn spawn_connection(self: &Arc<Self>, client: &Arc<Client>, connection: Connection) {
         let index = self.scaler.choose_thread(client.id);

@@ -1,34 +1,41 @@
 //! Bounds the memory and the duration of the reads on blocking threads.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::observe_large_reads;
 
 use crate::io_threads::{Cancellation, run_cancellable};
+use crate::waiter_count::WaiterCount;
 
 /// What a read may load in large blocks without a wide permit: one row of the maximum size.
 const MAX_NARROW_READ_BYTES: usize = MAX_ROW_BYTES + (64 << 10);
-/// A scan holds a block of every sorted run, and each can have a row of the maximum size.
-const WIDE_READ_BYTES: usize = 32 * MAX_ROW_BYTES;
-/// A read that has run for this long ends as soon as all permits are in use.
+/// The most that one read needs. A scan holds a block of every sorted run, and each can have a row
+/// of the maximum size.
+const MAX_WIDE_PERMIT_COUNT: usize = 32;
+/// A read that has run for this long ends as soon as others need its permits.
 const CONTENDED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct BlockingReads {
     /// Each read loads a row before it knows its size.
     permits: Arc<Semaphore>,
-    /// Held in addition by a read that has loaded over `MAX_NARROW_READ_BYTES` in large blocks.
+    /// Each stands for `MAX_ROW_BYTES` of large blocks beyond `MAX_NARROW_READ_BYTES`.
     wide_permits: Arc<Semaphore>,
+    wide_waiters: Arc<WaiterCount>,
 }
 
 /// Tells a running read whether it may continue.
 pub struct ReadLimit {
     cancellation: Cancellation,
     permits: Arc<Semaphore>,
+    wide_waiters: Arc<WaiterCount>,
+    /// The total length of the large blocks that the read has requested.
+    requested_bytes: Rc<Cell<usize>>,
     start_time: Instant,
 }
 
@@ -36,42 +43,92 @@ impl BlockingReads {
     pub fn new(budget_bytes: usize, blocking_thread_count: usize) -> Self {
         // The other threads remain for commits, feeds and digests.
         let read_count = (budget_bytes.div_ceil(MAX_ROW_BYTES)).min(blocking_thread_count * 3 / 4);
+        let wide_count = budget_bytes
+            .div_ceil(MAX_ROW_BYTES)
+            .next_multiple_of(MAX_WIDE_PERMIT_COUNT);
         Self {
             permits: Arc::new(Semaphore::new(read_count)),
-            wide_permits: Arc::new(Semaphore::new(budget_bytes.div_ceil(WIDE_READ_BYTES))),
+            wide_permits: Arc::new(Semaphore::new(wide_count)),
+            wide_waiters: Arc::default(),
         }
     }
 
-    /// Waits for a permit, and calls `read` on a blocking thread.
-    pub async fn run_read<T: Send + 'static>(
+    /// Waits for a permit, and calls `read` with `state` on a blocking thread. `read` returns `None`
+    /// if it was refused a large block. It then waits for wide permits, holding nothing, and restarts.
+    pub async fn run_read<S: Send + 'static, T: Send + 'static>(
         &self,
-        read: impl FnOnce(&ReadLimit) -> T + Send + 'static,
-    ) -> T {
-        let (permits, wide_permits) = (self.permits.clone(), self.wide_permits.clone());
-        let permit = permits.clone().acquire_owned().await;
-        let (mut loaded_bytes, mut wide_permit) = (0, None);
-        let admit_large_read = move |length| {
-            loaded_bytes += length;
-            if loaded_bytes > MAX_NARROW_READ_BYTES {
-                let acquire_permit =
-                    || Handle::current().block_on(wide_permits.clone().acquire_owned());
-                wide_permit.get_or_insert_with(acquire_permit);
-            }
-        };
-        run_cancellable(move |cancellation| {
-            let _permit = permit;
-            let limit = ReadLimit {
-                cancellation,
-                permits,
-                start_time: Instant::now(),
+        mut state: S,
+        read: fn(&mut S, &ReadLimit) -> Option<T>,
+    ) -> (S, T) {
+        let mut wide_count = 0;
+        loop {
+            let acquisition = self
+                .wide_permits
+                .clone()
+                .acquire_many_owned(wide_count as u32);
+            let wide_permit = match wide_count {
+                0 => acquisition.await,
+                _ => self.wide_waiters.count_wait(acquisition).await,
             };
-            observe_large_reads(admit_large_read, || read(&limit))
-        })
-        .await
+            let mut wide_permit = wide_permit.expect("wide_permits is never closed");
+            let (permits, wide_waiters) = (self.permits.clone(), self.wide_waiters.clone());
+            let permit = permits.clone().acquire_owned().await;
+            let attempt = run_cancellable(move |cancellation| {
+                let _permit = permit;
+                let requested_bytes = Rc::new(Cell::new(0));
+                let limit = ReadLimit {
+                    cancellation,
+                    permits,
+                    wide_waiters,
+                    requested_bytes: requested_bytes.clone(),
+                    start_time: Instant::now(),
+                };
+                let admit_large_read = move |length| {
+                    requested_bytes.set(requested_bytes.get() + length);
+                    try_grow_permit(&mut wide_permit, count_wide_permits(requested_bytes.get()))
+                };
+                let output = observe_large_reads(admit_large_read, || read(&mut state, &limit));
+                (state, output, limit.requested_bytes.get())
+            });
+            let (output, requested_bytes);
+            (state, output, requested_bytes) = attempt.await;
+            if let Some(output) = output {
+                return (state, output);
+            }
+            assert!(
+                requested_bytes > MAX_NARROW_READ_BYTES,
+                "a blocking read has stopped without a refusal"
+            );
+            // Doubling bounds the number of restarts.
+            wide_count = (2 * count_wide_permits(requested_bytes)).min(MAX_WIDE_PERMIT_COUNT);
+        }
     }
 }
 
+fn count_wide_permits(requested_bytes: usize) -> usize {
+    let wide_bytes = requested_bytes.saturating_sub(MAX_NARROW_READ_BYTES);
+    wide_bytes
+        .div_ceil(MAX_ROW_BYTES)
+        .min(MAX_WIDE_PERMIT_COUNT)
+}
+
+/// Returns whether `permit` holds at least `permit_count` permits afterwards.
+fn try_grow_permit(permit: &mut OwnedSemaphorePermit, permit_count: usize) -> bool {
+    let missing_count = permit_count.saturating_sub(permit.num_permits()) as u32;
+    let result = permit
+        .semaphore()
+        .clone()
+        .try_acquire_many_owned(missing_count);
+    result.map(|added| permit.merge(added)).is_ok()
+}
+
 impl ReadLimit {
+    fn is_contended(&self) -> bool {
+        self.permits.available_permits() == 0
+            || (self.requested_bytes.get() > MAX_NARROW_READ_BYTES
+                && self.wide_waiters.has_waiters())
+    }
+
     /// Fails if the client has gone, or if the read keeps others waiting for too long.
     pub fn check_read(&self) -> Result<(), Error> {
         if self.cancellation.is_cancelled() {
@@ -80,14 +137,68 @@ impl ReadLimit {
                 "the client has gone before its reply",
             ));
         }
-        if self.permits.available_permits() == 0
-            && self.start_time.elapsed() > CONTENDED_READ_TIMEOUT
-        {
+        if self.is_contended() && self.start_time.elapsed() > CONTENDED_READ_TIMEOUT {
             let message = format_args!(
                 "the read has run for {CONTENDED_READ_TIMEOUT:?} while others wait; use fewer queries or a lower LIMIT"
             );
             return Err(Error::new(ErrorCode::TryAgain, message));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use waybill_vfs::announce_large_read;
+
+    use super::*;
+    use crate::io_threads::IoThreads;
+
+    const MAX_READ_BYTES: usize = MAX_NARROW_READ_BYTES + MAX_WIDE_PERMIT_COUNT * MAX_ROW_BYTES;
+
+    fn wait_until(condition: impl Fn() -> bool) {
+        let start_time = Instant::now();
+        while !condition() {
+            assert!(start_time.elapsed() < Duration::from_secs(120));
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    #[test]
+    fn waiter_holds_no_permit_can_be_cancelled_and_ends_a_long_holder() {
+        let threads = IoThreads::start(1, 8).unwrap();
+        let reads = Arc::new(BlockingReads::new(4 * MAX_ROW_BYTES, 8));
+        let (sender, receiver) = mpsc::channel();
+        let spawn_read = |read: fn(&mut mpsc::Sender<()>, &ReadLimit) -> Option<()>| {
+            let (reads, sender) = (reads.clone(), sender.clone());
+            threads
+                .get_first_runtime()
+                .spawn(async move { reads.run_read(sender, read).await })
+        };
+        let spawn_waiter = || spawn_read(|_, _| announce_large_read(MAX_READ_BYTES).then_some(()));
+        let holder = spawn_read(|sender, limit| {
+            let is_admitted = announce_large_read(MAX_READ_BYTES);
+            sender.send(()).unwrap();
+            assert!(is_admitted);
+            wait_until(|| limit.check_read().is_err());
+            Some(())
+        });
+        receiver.recv().unwrap();
+
+        let waiter = spawn_waiter();
+        wait_until(|| reads.wide_waiters.has_waiters());
+        assert_eq!(reads.permits.available_permits(), 3);
+        waiter.abort();
+        wait_until(|| !reads.wide_waiters.has_waiters());
+
+        for task in [spawn_waiter(), holder] {
+            threads.get_first_runtime().block_on(task).unwrap();
+        }
+        assert_eq!(
+            reads.wide_permits.available_permits(),
+            MAX_WIDE_PERMIT_COUNT
+        );
     }
 }

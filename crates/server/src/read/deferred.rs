@@ -34,10 +34,10 @@ impl DeferredRead {
         context: &Arc<ServerContext>,
         client: &Arc<Client>,
         misses: CacheMisses,
+        mut reservation: Reservation,
     ) -> Result<JoinHandle<DeferredReply>, Error> {
         let admit_read = || context.read_admission.admit_read();
         let permit = misses.has_pending_reads().then(admit_read).transpose()?;
-        let mut reservation = Reservation::new(context.budget.clone());
         reservation.resize(self.queries.get_size_bytes());
         let mut waiting_reservation = Reservation::new(context.waiting_read_budget.clone());
         waiting_reservation.resize(SMALL_BUFFER_BYTES);
@@ -60,7 +60,7 @@ impl DeferredRead {
         context: &ServerContext,
         misses: CacheMisses,
         mut permit: Option<ReadPermit>,
-        [mut reservation, waiting_reservation]: [Reservation; 2],
+        [reservation, waiting_reservation]: [Reservation; 2],
     ) -> (Self, DeferredReply) {
         let state = (self, Vec::with_capacity(TYPICAL_REPLY_BYTES));
         let repetition = context
@@ -75,13 +75,19 @@ impl DeferredRead {
         };
         // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
         permit.take_if(|_| context.cold_reader.has_rings());
-        let task = context.blocking_reads.run_read(move |limit| {
-            let _permit = permit;
-            let queries = read.queries.get_arguments();
-            let output =
-                write_read_reply(&read.view, queries, read.version, &mut reservation, limit);
-            (read, (output, [reservation, waiting_reservation]))
-        });
-        task.await
+        let state = (read, reservation, waiting_reservation, permit);
+        let task = context
+            .blocking_reads
+            .run_read(state, |(read, reservation, ..), limit| {
+                let queries = read.queries.get_arguments();
+                let output =
+                    write_read_reply(&read.view, queries, read.version, reservation, limit);
+                if output.is_none() {
+                    reservation.resize(read.queries.get_size_bytes());
+                }
+                output
+            });
+        let ((read, reservation, waiting_reservation, _), output) = task.await;
+        (read, (output, [reservation, waiting_reservation]))
     }
 }

@@ -107,14 +107,15 @@ fn try_write_read_reply(view: &View, queries: Arguments<'_>, writer: &mut ReplyW
     read.write_inline_reply(&mut group, writer, SMALL_BUFFER_BYTES)
 }
 
-/// Returns the encoded reply, whose memory `reservation` accounts for. Blocks on the disk.
+/// Returns the encoded reply, whose memory `reservation` accounts for, or `None` if a large block
+/// was refused. Blocks on the disk.
 fn write_read_reply(
     view: &View,
     queries: Arguments<'_>,
     version: ProtocolVersion,
     reservation: &mut Reservation,
     limit: &ReadLimit,
-) -> Vec<u8> {
+) -> Option<Vec<u8>> {
     let check_length = |length| {
         if length > MAX_REPLY_BYTES {
             let message = format_args!(
@@ -130,10 +131,12 @@ fn write_read_reply(
     let read = group.add_read(queries);
     group.look_up(|_| {});
     let mut writer = ReplyWriter::new(&mut output, version);
-    assert!(read.write_reply(&mut group, &mut writer, check_length));
+    if !read.write_reply(&mut group, &mut writer, check_length) {
+        return None;
+    }
     if output.len() < output.capacity() / 2 {
         output.shrink_to_fit();
     }
     reservation.resize(output.capacity());
-    output
+    Some(output)
 }

@@ -10,7 +10,7 @@ use waybill_protocol::{
 };
 
 use super::{Failure, Session};
-use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::budget::SMALL_BUFFER_BYTES;
 use crate::io_threads::spawn_blocking;
 use crate::read::{write_columns, write_value};
 
@@ -60,7 +60,8 @@ impl Session<'_> {
             {
                 return Err(reject_partial_change(table).into());
             }
-            Reservation::new(self.context.budget.clone()).reserve_reply(page.output.len())?;
+            let mut reservation = self.transport.replies.create_reservation();
+            reservation.reserve_reply(page.output.len())?;
             if page.transaction_count > 0 || Instant::now() >= deadline {
                 let mut writer = self.get_writer();
                 writer.begin_array(2);

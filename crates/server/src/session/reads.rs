@@ -11,7 +11,7 @@ use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions,
 
 use super::feed::write_column_definition;
 use super::{Failure, Session};
-use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::budget::SMALL_BUFFER_BYTES;
 use crate::counters;
 use crate::io_threads::run_cancellable;
 use crate::read::{DeferredRead, FirstAttempts, MAX_INLINE_REPLY_BYTES};
@@ -117,7 +117,8 @@ impl Session<'_> {
                         version,
                         start_time,
                     };
-                    match read.spawn_task(self.context, &self.slot.client, misses) {
+                    let reservation = self.transport.replies.create_reservation();
+                    match read.spawn_task(self.context, &self.slot.client, misses, reservation) {
                         Ok(task) => self.transport.replies.push_read(task),
                         Err(error) => counters::write_error(&mut self.get_writer(), &error),
                     }
@@ -221,7 +222,7 @@ impl Session<'_> {
     pub(super) async fn list_tables(&mut self) -> Result<(), Failure> {
         let view = self.get_database().await?.get_view();
         let tables = view.get_schema().list_tables();
-        let mut reservation = Reservation::new(self.context.budget.clone());
+        let mut reservation = self.transport.replies.create_reservation();
         let mut output = Vec::new();
         let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
         writer.begin_array(2);
@@ -242,7 +243,7 @@ impl Session<'_> {
 
     pub(super) async fn list_table_sizes(&mut self) -> Result<(), Failure> {
         let tables = list_table_sizes(&*self.get_database().await?);
-        let mut reservation = Reservation::new(self.context.budget.clone());
+        let mut reservation = self.transport.replies.create_reservation();
         let mut output = Vec::new();
         let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
         writer.begin_array(tables.len());

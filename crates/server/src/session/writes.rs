@@ -12,7 +12,7 @@ use waybill_vfs::CacheMisses;
 use super::{Failure, Session};
 use crate::counters::WriteGuard;
 use crate::io_threads::{spawn_blocking, with_current_thread};
-use crate::reply_queue::PendingWrite;
+use crate::reply_queue::{PendingWrite, WriteState};
 
 /// A request with more arguments is processed on a blocking thread, as it takes about 1 ms.
 const MAX_INLINE_ARGUMENT_COUNT: usize = 20_000;
@@ -191,11 +191,13 @@ impl Session<'_> {
             database.submit_with_queue(request, &thread.completion_queue)
         });
         self.transport.replies.push_write(PendingWrite {
-            outcomes,
+            state: WriteState::Undecided {
+                outcomes,
+                _guard: WriteGuard::new(),
+            },
             request_bytes,
             memory_bytes,
             start_time,
-            _guard: WriteGuard::new(),
         });
     }
 

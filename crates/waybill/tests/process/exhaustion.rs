@@ -249,3 +249,26 @@ fn commits_that_wait_for_a_quorum_count_their_allocations_and_their_errors() {
         });
     }
 }
+
+#[test]
+fn burst_of_http_probes_waits_for_slots() {
+    let mut primary = Node::create_primary("--http-listen 127.0.0.1:0");
+    primary.kill();
+    // This leaves at most 12 slots.
+    primary.descriptor_limit = Some(400);
+    primary.start();
+
+    // On a slow machine, an attempt can outlast the grace period.
+    wait_until("a whole burst is answered", || {
+        let sockets = [(); 40].map(|()| TcpStream::connect(primary.get_http_address()).unwrap());
+        // The round trips of a TLS handshake delay the request likewise.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        let request = b"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        sockets
+            .iter()
+            .all(|mut socket| socket.write_all(request).is_ok())
+            && sockets.iter().all(|socket| {
+                std::io::read_to_string(socket).is_ok_and(|text| text.starts_with("HTTP/1.1 200"))
+            })
+    });
+}

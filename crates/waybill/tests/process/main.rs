@@ -7,6 +7,7 @@ mod chains;
 mod change_feed;
 mod cluster_commands;
 mod cold_reads;
+mod contention;
 mod data_directory;
 mod exhaustion;
 mod failover;

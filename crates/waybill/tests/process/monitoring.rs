@@ -5,6 +5,7 @@ use std::net::TcpStream;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use waybill_client::Connector;
+use waybill_faultfs::{Fault, Operation};
 
 use crate::harness::{
     Browser, Disk, Node, Proxy, Secrets, assert_contains, build_command, flip_bit,
@@ -210,6 +211,27 @@ fn primary_is_failing_while_a_sync_blocks_a_commit_whose_client_has_gone() {
     drop(hold);
     wait_for_page(&primary, "/ready/primary", 200, "ok");
     assert_eq!(primary.connect().get_info("health"), "ok");
+}
+
+#[test]
+fn node_is_degraded_while_its_checkpoints_fail() {
+    let Some(primary) = Node::create_faulty_primary("") else {
+        return;
+    };
+    let (mut client, file_system) = (primary.connect(), primary.disk.get_file_system());
+    client.put_rows("a", 1);
+    file_system.inject_fault(Fault::new(Operation::Create, ".sst").with_failure_count(u64::MAX));
+
+    client.send(&["DB.CHECKPOINT"]);
+
+    primary.wait_for_info("health", "degraded");
+    assert_contains(
+        &primary.connect().get_info("problem0"),
+        "background work is failing",
+    );
+    file_system.clear_faults();
+    client.send(&["DB.CHECKPOINT"]);
+    primary.wait_for_info("health", "ok");
 }
 
 #[test]

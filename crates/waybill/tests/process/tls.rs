@@ -1,5 +1,9 @@
 //! TLS between clients, subcommands and nodes.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::fd::AsRawFd;
+
 use tempfile::tempdir;
 use waybill_client::{Client, ColumnType, Connection, Connector, ErrorCode, Row, Transaction};
 
@@ -357,4 +361,67 @@ fn hangup_reloads_certificates_and_passwords_and_reports_an_expiry() {
         run_command(&mut build_command(&arguments)).status == Some(0)
     });
     assert!(!follower.has_exited());
+}
+
+#[test]
+fn hangup_renews_the_certificate_and_keeps_the_password_of_a_drained_pipe() {
+    let secrets = Secrets::generate();
+    let mut node = secrets.start_node("");
+    node.kill();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let password_path = secrets.get_path("admin");
+    writer
+        .write_all(&std::fs::read(&password_path).unwrap())
+        .unwrap();
+    drop(writer);
+    let pipe_path = format!("/proc/{}/fd/{}", std::process::id(), reader.as_raw_fd());
+    node.arguments = node.arguments.replace(&password_path, &pipe_path);
+    node.spawn();
+    secrets.wait_until_serving(&node);
+    secrets.issue_expiring_tls_options(node.address.split_once(':').unwrap().0, 3000);
+
+    for reload_count in 1..=2 {
+        node.send_signal(rustix::process::Signal::HUP);
+        wait_until("the reload ends", || {
+            node.read_stderr()
+                .matches("passwords and certificates")
+                .count()
+                == reload_count
+        });
+    }
+
+    assert_eq!(
+        node.read_stderr().matches("certificates reloaded").count(),
+        2
+    );
+    let output = run_client(&secrets, "admin", &node, "status --json").expect_status(0);
+    assert_eq!(
+        output.parse_json_lines()[0]["certificate_expiry_time"],
+        32_503_680_000_u64
+    );
+}
+
+#[test]
+fn unfinished_record_counts_against_the_budget() {
+    let secrets = Secrets::generate();
+    let node = secrets.start_node("");
+    let connector = secrets.get_connector("read");
+    let mut tls = connector.start_tls(&node.address).unwrap().unwrap();
+    let mut socket = TcpStream::connect(&node.address).unwrap();
+    tls.writer()
+        .write_all(&connector.encode_auth_request().unwrap())
+        .unwrap();
+    while tls.process_new_packets().unwrap().plaintext_bytes_to_read() == 0 {
+        assert_ne!(tls.complete_io(&mut socket).unwrap(), (0, 0));
+    }
+
+    // The first 15,000 bytes of a record of 16,000.
+    socket
+        .write_all(&[&[23, 3, 3, 0x3e, 0x80][..], &[0; 15_000]].concat())
+        .unwrap();
+
+    wait_until("the record is counted", || {
+        let output = run_client(&secrets, "read", &node, "status --json");
+        output.parse_json_lines()[0]["connection_buffer_bytes"].as_u64() >= Some(12 << 10)
+    });
 }
