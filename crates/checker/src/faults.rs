@@ -15,7 +15,7 @@ use waybill_testkit::{Damage, Direction, Image, Proxy};
 
 use crate::cluster::{Cluster, Node, PRIMARY};
 use crate::connection::{Info, wait_until};
-use crate::load::{Recorder, choose_item, join_thread};
+use crate::load::{RECOVERY_TIMEOUT, Recorder, choose_item, join_thread};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FaultKind {
@@ -384,12 +384,19 @@ fn start_primary_on_old_disk(nodes: &mut [&mut Node], random: &mut SmallRng) -> 
     );
     primary.crash(false)?;
     primary.disk.replace_image(current_image)?;
-    // A follower may stop permanently when it is ahead of its primary.
-    for follower in followers {
-        follower.may_exit = true;
-        follower.crash(false)?;
-        follower.start()?;
-    }
     primary.start()?;
+    // A follower that has halted must resume without a restart.
+    for follower in followers {
+        let has_resumed = wait_until(RECOVERY_TIMEOUT, || {
+            Ok(primary.check_health()?
+                && Info::fetch(follower.address).is_ok_and(|info| info.is_serving()))
+        })?;
+        ensure!(
+            has_resumed,
+            "the follower does not resume after the primary's current disk has returned: {:?}{}",
+            Info::fetch(follower.address),
+            follower.read_last_output()
+        );
+    }
     Ok(true)
 }

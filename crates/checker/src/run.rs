@@ -65,7 +65,8 @@ pub struct RunArguments {
 
 impl RunArguments {
     /// Calls `run` with a new cluster, whose nodes are not started, and its working directory.
-    /// `default_arguments` are `waybill serve` options as `--name=value`.
+    /// `default_arguments` are `waybill serve` options as `--name=value`. Fails also if a node has
+    /// exceeded its memory limit.
     pub fn with_cluster(
         &self,
         follower_count: usize,
@@ -106,7 +107,9 @@ impl RunArguments {
                 "  skipped: power loss, I/O errors and block-level snapshots, which need FUSE"
             );
         }
-        let result = run(&cluster, directory.path());
+        let result = run(&cluster, directory.path()).and_then(|()| {
+            (cluster.nodes.iter()).try_for_each(|node| node.lock().check_peak_memory())
+        });
         if result.is_err() {
             let directory = directory.keep();
             if let Err(error) = save_stopped_disks(&cluster, &directory) {

@@ -13,7 +13,7 @@ use crate::reads::check_whole_view;
 use crate::violation::{ensure, violation};
 use crate::workload::{Client, Importer};
 use crate::world::World;
-use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings};
+use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings, WAITS_FOR_LOST_NODES};
 
 /// A machine is scheduled this many times as often as all clients together.
 const MACHINE_WEIGHT: usize = 4;
@@ -72,12 +72,21 @@ impl Cluster {
         description: &str,
         mut condition: impl FnMut(&Self) -> bool,
     ) -> Result {
-        let deadline = self.world.get_time() + PROGRESS_TIMEOUT;
+        let mut deadline = self.world.get_time() + PROGRESS_TIMEOUT;
+        let mut has_forced_promotion = false;
         let mut next_declaration_at = self.world.get_time() + DECLARATION_INTERVAL;
         while !condition(self) {
             if self.world.get_time() >= next_declaration_at {
                 next_declaration_at += DECLARATION_INTERVAL;
                 self.declare_lost_nodes();
+            }
+            if self.world.get_time() >= deadline && !has_forced_promotion && self.awaits_lost_node()
+            {
+                let description = self.describe_nodes();
+                (self.world).record_event(WAITS_FOR_LOST_NODES, format_args!("{description}"));
+                self.force_promotion();
+                has_forced_promotion = true;
+                deadline += PROGRESS_TIMEOUT;
             }
             ensure!(
                 self.world.get_time() < deadline,

@@ -38,8 +38,9 @@ mod world;
 
 pub use bit_flips::sweep_bit_flips;
 pub use cluster::Cluster;
+pub use lost_nodes::WAITS_FOR_LOST_NODES;
 pub use node::{CrashKind, DiskFault};
-pub use runner::{Failure, WAITS_FOR_LOST_NODES, run_cases, run_seed};
+pub use runner::{Failure, run_cases, run_seed};
 pub use settings::Settings;
 pub use sweep::sweep_disk_faults;
 pub use violation::{Check, Violation};

@@ -7,10 +7,13 @@ use std::collections::BTreeSet;
 
 use waybill_engine::{Membership, Peer};
 use waybill_replication::protocol::MemberState;
-use waybill_replication::{AdminCommand, NodeStatus, State};
+use waybill_replication::{AdminCommand, PromoteOptions};
 
 use crate::Cluster;
 use crate::node::Machine;
+
+/// The event of a cluster that rightly waits for a lost node until the operator forces a promotion.
+pub const WAITS_FOR_LOST_NODES: &str = "waits for a lost node";
 
 /// The states of all nodes that exist.
 struct Nodes(Vec<MemberState>);
@@ -48,15 +51,6 @@ impl Nodes {
         lost.len() > usize::from(has_replacement)
             && voters.len() - uncounted_count < election_size.max(sync_follower_count + 1)
     }
-
-    /// Returns whether the restart of `primary`, or each of its followers, needs a lost follower.
-    fn lacks_follower(&self, primary: &MemberState, status: &NodeStatus) -> bool {
-        let sets = self.0.iter().map(|state| &state.followers);
-        let newest = (sets.filter(|set| set.primary_id == Some(primary.peer.node_id)))
-            .max_by_key(|set| set.get_rank());
-        let is_awaited = status.state == State::WaitingForFollowers || status.followers.is_empty();
-        is_awaited && newest.is_some_and(|set| set.peers.iter().any(|peer| self.is_lost(peer)))
-    }
 }
 
 /// Returns the node ids for which `message` advises `member remove --lost`.
@@ -88,6 +82,19 @@ impl Cluster {
         }
     }
 
+    /// Promotes the most advanced node with all overrides. No fault destroys the only copy of a
+    /// commit, so the history must still only grow.
+    pub(crate) fn force_promotion(&mut self) {
+        let options = PromoteOptions {
+            accepts_data_loss: true,
+            ignores_majority: true,
+        };
+        let get_log_rank = |machine: &&Machine| machine.describe_member()?.log;
+        if let Some(machine) = self.machines.iter().max_by_key(get_log_rank) {
+            self.submit_command(machine.index, AdminCommand::Promote(options));
+        }
+    }
+
     /// Returns whether only an override lets the cluster go on.
     pub(crate) fn awaits_lost_node(&self) -> bool {
         let states = self.machines.iter().map(Machine::describe_member);
@@ -103,9 +110,8 @@ impl Cluster {
         if database.is_synchronous() {
             return memberships.any(|membership| nodes.lacks_quorum(membership));
         }
-        if let Some(index) = self.find_primary() {
-            let status = self.machines[index].get_status();
-            return status.is_some_and(|status| nodes.lacks_follower(&nodes.0[index], &status));
+        if self.find_primary().is_some() {
+            return false;
         }
         // A lossless promotion needs the last primary, and after its restart every voter.
         memberships.any(|membership| {

@@ -1,6 +1,6 @@
 //! Promotions, membership changes, new addresses and lost disks in a cluster with failover.
 //!
-//! The operator never accepts data loss, and loses a disk only while every node is an intact
+//! The operator forces no promotion here, and loses a disk only while every node is an intact
 //! voter. So the model's history must keep growing, whatever else fails meanwhile.
 
 use std::time::Duration;
@@ -97,8 +97,7 @@ impl Cluster {
             return Ok(());
         };
         let name = match (index == primary_index, is_copy) {
-            // One of two voters cannot elect itself.
-            (true, _) if !is_synchronous || self.machines.len() == 2 => return Ok(()),
+            (true, _) if !is_synchronous => return Ok(()),
             (true, false) => "primaries destroyed",
             (true, true) => "old disks on the primary",
             (false, false) => "empty disks on a follower",

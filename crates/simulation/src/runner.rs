@@ -7,7 +7,7 @@ use std::sync::Once;
 use parking_lot::Mutex;
 
 use crate::faults::{FaultInjector, choose_disk_fault};
-use crate::{Check, Cluster, Counters, Report, Result, Settings, Violation};
+use crate::{Cluster, Counters, Report, Result, Settings, Violation};
 
 thread_local! {
     static CURRENT_CASE: RefCell<Option<String>> = const { RefCell::new(None) };
@@ -23,18 +23,10 @@ pub struct Failure {
     pub violation: Violation,
 }
 
-/// The event of a run that ends early, because its cluster rightly waits for a lost node.
-pub const WAITS_FOR_LOST_NODES: &str = "waits for a lost node";
-
 /// Runs a cluster under random faults, lets it converge, and finally damages a disk.
 pub fn run_seed(settings: Settings) -> Result<Report> {
     let mut cluster = Cluster::new(settings);
-    match run_faults(&mut cluster) {
-        Err(violation) if violation.check == Check::Progress && cluster.awaits_lost_node() => {
-            (cluster.world).record_event(WAITS_FOR_LOST_NODES, format_args!(""));
-        }
-        result => result?,
-    }
+    run_faults(&mut cluster)?;
     Ok(cluster.get_report().clone())
 }
 

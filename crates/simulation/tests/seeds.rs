@@ -15,7 +15,7 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
     let run_case = |seed| run_seed(create_settings(seed)).map(|report| report.counters);
     let counters =
         run_cases(seeds, THREAD_COUNT, run_case).unwrap_or_else(|failure| panic!("{failure}"));
-    // Fewer than 1% of all seeds end so. More would hide a cluster that waits needlessly.
+    // Fewer than 1% of all seeds need a forced promotion. More would hide a cluster that waits needlessly.
     let wait_count = counters.get_count(WAITS_FOR_LOST_NODES);
     assert!(wait_count <= seed_count / 20, "{counters}");
     for name in expected_events {

@@ -87,6 +87,7 @@ impl Cluster {
                 output_path: options.directory.join(format!("node-{index}.log")),
                 may_exit: false,
                 peak_memory_bytes: 0,
+                memory_limit_bytes: 0,
                 process: None,
             }));
         }
@@ -125,6 +126,7 @@ impl Cluster {
             output_path: original.output_path.with_file_name("clone.log"),
             may_exit: true,
             peak_memory_bytes: 0,
+            memory_limit_bytes: original.memory_limit_bytes,
             process: None,
         })
     }

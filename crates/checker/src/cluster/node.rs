@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use waybill_faultfs::FaultFileSystem;
 use waybill_testkit::{Disk, DumpedFrame, Process, Proxy, visit_frames};
@@ -17,6 +18,10 @@ use crate::load::RECOVERY_TIMEOUT;
 
 pub const CORRUPTION_STATUS: i32 = 3;
 const PANIC_STATUS: i32 = 101;
+/// The lowest `--memory-limit`. It also bounds a node with a lower `--test-memory-limit`.
+const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
+/// Longer than the default election timeout, after which a running primary drops a follower.
+const WAIT_CHECK_DURATION: Duration = Duration::from_secs(1);
 
 pub struct Node {
     /// Declared before `disk`, so that it is killed before the disk is unmounted.
@@ -36,6 +41,8 @@ pub struct Node {
     pub may_exit: bool,
     /// The highest result of `measure_peak_memory` over all processes of this node.
     pub peak_memory_bytes: u64,
+    /// The value in the last `INFO` reply to `check_health`.
+    pub memory_limit_bytes: u64,
 }
 
 impl Node {
@@ -166,12 +173,16 @@ impl Node {
             self.crash(false)?;
             self.start()?;
         }
-        match Info::fetch(self.address) {
-            Ok(info) if info.get_text("state") == "halted" => {
-                bail!("the node has halted: {info:?}{}", self.read_last_output())
-            }
-            info => Ok(info.is_ok_and(|info| info.is_serving())),
-        }
+        let Ok(info) = Info::fetch(self.address) else {
+            return Ok(false);
+        };
+        self.memory_limit_bytes = info.get_number("memory_limit_bytes")?;
+        ensure!(
+            info.get_text("state") != "halted",
+            "the node has halted: {info:?}{}",
+            self.read_last_output()
+        );
+        Ok(info.is_serving())
     }
 
     pub fn wait_until_serving(&mut self) -> Result<Info> {
@@ -183,6 +194,29 @@ impl Node {
             self.read_last_output()
         );
         info
+    }
+
+    /// Fails unless this restarted primary recovers within `timeout`, names the stopped `follower`
+    /// in its `progress`, and then does not serve. Returns the duration of the recovery.
+    pub fn check_wait_for_follower(
+        &mut self,
+        follower: &Node,
+        timeout: Duration,
+    ) -> Result<Duration> {
+        let (start, address) = (Instant::now(), follower.address.to_string());
+        let has_recovered = wait_until(timeout, || {
+            Ok(self.check_health()?
+                || Info::fetch(self.address)
+                    .is_ok_and(|info| info.get_text("progress").contains(&address)))
+        })?;
+        let duration = start.elapsed();
+        ensure!(
+            has_recovered && !wait_until(WAIT_CHECK_DURATION, || self.check_health())?,
+            "the primary does not wait for the stopped follower at {address}: {:?}{}",
+            Info::fetch(self.address),
+            self.read_last_output()
+        );
+        Ok(duration)
     }
 
     /// Returns the last lines that were written since the last start, each after a line break.
@@ -209,6 +243,19 @@ impl Node {
         let bytes = process.get_peak_memory_bytes()?;
         self.peak_memory_bytes = self.peak_memory_bytes.max(bytes);
         Some(bytes)
+    }
+
+    /// Fails if any process of this node has had more memory resident than its limit.
+    pub fn check_peak_memory(&mut self) -> Result<()> {
+        self.measure_peak_memory();
+        let limit_bytes = self.memory_limit_bytes.max(MIN_MEMORY_LIMIT_BYTES);
+        ensure!(
+            self.peak_memory_bytes <= limit_bytes,
+            "the node at {} used {} bytes with a memory limit of {limit_bytes}",
+            self.address,
+            self.peak_memory_bytes
+        );
+        Ok(())
     }
 
     /// Calls `visit` for each frame in the log of the stopped node.

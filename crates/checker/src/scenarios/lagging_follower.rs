@@ -4,6 +4,7 @@
 //! The history check shows that none skips or repeats a commit. In addition, a follower that
 //! resumed must not have re-seeded, and its own log must hold every LSN exactly once.
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -37,6 +38,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
         arguments
             .check_under_load(cluster, directory, load, |recorder| {
                 resume_followers(cluster, recorder, lag_count)?;
+                restart_primary_without_follower(cluster, recorder)?;
                 reseed_follower(cluster, recorder)
             })
             .map(drop)
@@ -107,19 +109,41 @@ fn check_resumed(follower: &mut Node, before: &Info) -> Result<()> {
     follower.start()
 }
 
+/// Stops the primary and the last follower together. The primary must wait until that one returns.
+fn restart_primary_without_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
+    let [mut primary, mut follower] =
+        [PRIMARY, FOLLOWER_COUNT].map(|index| cluster.nodes[index].lock());
+    primary.crash(true)?;
+    follower.crash(true)?;
+    primary.start()?;
+    primary.check_wait_for_follower(&follower, RECOVERY_TIMEOUT)?;
+    follower.start()?;
+    wait_for_recovery(recorder).map(drop)
+}
+
 /// Stops the last follower until a primary with minimal retention has dropped its next LSN.
 fn reseed_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
     let (mut primary, mut follower) = (
         cluster.nodes[PRIMARY].lock(),
         cluster.nodes[FOLLOWER_COUNT].lock(),
     );
-    // A restarted primary waits for all of its followers, so this precedes the crash.
+    follower.crash(true)?;
+    let follower_lsn = Info::fetch(primary.address)?.get_number("durable_lsn")?;
+    // A follower blocks no restart once the primary has dropped it from the set in its node file.
+    let node_file_path = primary.disk.get_data_directory().join("node");
+    let address = follower.address.to_string();
+    let is_dropped = wait_until(RECOVERY_TIMEOUT, || {
+        Ok(fs::read(&node_file_path)
+            .is_ok_and(|bytes| !String::from_utf8_lossy(&bytes).contains(&address)))
+    })?;
+    ensure!(
+        is_dropped,
+        "{node_file_path:?} still names the stopped follower at {address}"
+    );
     primary.shut_down()?;
     primary.arguments.push("--log-retention=1MiB".to_owned());
     primary.start()?;
     primary.wait_until_serving()?;
-    follower.crash(true)?;
-    let follower_lsn = Info::fetch(primary.address)?.get_number("durable_lsn")?;
     let mut connection = Connection::open(primary.address, RECOVERY_TIMEOUT)?;
     let is_truncated = wait_until(RECOVERY_TIMEOUT, || {
         connection.execute_command("DB.CHECKPOINT")?;

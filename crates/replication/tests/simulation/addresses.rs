@@ -98,7 +98,12 @@ fn deposed_primary_with_a_new_upstream_accepts_no_write_before_that_answers() {
     }
 
     cluster.machines[successor].options.follow = None;
-    cluster.restart_trusted_node(successor);
+    cluster.restart_node(successor, None);
+    cluster.assert_node_waits(successor, "positions of followers 0, 3, 4");
+    for index in [PRIMARY, 3, 4] {
+        cluster.machines[index].options.follow = Some(format_new_address(successor));
+        cluster.start_node(index).unwrap();
+    }
     cluster.wait_until(|cluster| {
         assert!(cluster.get_node(PROMOTED).get_writable().is_err());
         has_same_data(cluster, PROMOTED, successor)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use waybill_engine::DiskLevel;
+use waybill_replication::AdminCommand;
 
 use crate::cluster::PRIMARY;
 use crate::failover::create_cluster;
@@ -49,13 +50,15 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
         (&[0, 1, 2, 3], 1),
     ];
     for (low_indexes, expected_term) in cases {
-        let mut cluster = create_cluster(4, 1);
+        let mut cluster = create_cluster(4, 0);
         let reserve_bytes = 64 << 20;
         for index in 0..5 {
             cluster.machines[index].options.database.disk_reserve_bytes = reserve_bytes;
-            cluster.restart_trusted_node(index);
+            cluster.restart_node(index, None);
             cluster.run_for(Duration::from_secs(1));
         }
+        let command = AdminCommand::SetSyncFollowerCount(1);
+        cluster.run_admin_command(PRIMARY, command).unwrap();
         for &index in low_indexes.iter().rev() {
             cluster.run_for(Duration::from_secs(1));
             let disk = &cluster.machines[index].disk;

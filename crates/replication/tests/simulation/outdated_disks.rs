@@ -256,7 +256,9 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
         let digest = get_digest(&cluster.get_database(FOLLOWER));
         cluster.crash_node(FOLLOWER);
         cluster.restart_node(PRIMARY, Some(backup));
-        cluster.restart_trusted_node(PRIMARY);
+        cluster.assert_node_waits(PRIMARY, "remove --lost");
+        // The declaration is wrong: the follower returns.
+        cluster.declare_lost(PRIMARY, FOLLOWER);
         cluster.wait_for_state(PRIMARY, State::Serving);
         cluster.commit_rows("other", 40, 10);
         if is_truncated {

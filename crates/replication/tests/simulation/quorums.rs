@@ -113,9 +113,13 @@ fn voter_of_an_earlier_membership_leaves_its_relay_until_the_change_is_committed
 
     cluster.set_reachable(PRIMARY, false);
     cluster.machines[voter].options.follow = Some(relay.to_string());
-    cluster.restart_trusted_node(voter);
+    cluster.restart_node(voter, None);
     wait_for_membership_count(&mut cluster, voter, 2);
     cluster.set_reachable(PRIMARY, true);
+    // The restarted `voter` counts only if all voters take part.
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.get_database(PRIMARY).get_memberships().len(), 2);
+    cluster.start_node(absent_voter).unwrap();
     wait_for_membership_count(&mut cluster, PRIMARY, 1);
 }
 

@@ -2,8 +2,8 @@
 //! a long loss of the quorum.
 //!
 //! Each scenario starts and ends with a converged cluster, so at most one disk is wrong at a time.
-//! Any other fault may accompany it. The operator uses no override, so the history must only grow
-//! and the cluster must converge by itself, unless it waits for a node that was destroyed.
+//! Any other fault may accompany it. The history must only grow, and the cluster must converge. The
+//! operator uses an override only if the cluster waits for a node that was destroyed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -55,11 +55,6 @@ struct Roles {
 }
 
 impl Roles {
-    /// A primary that restarts takes the follower count from its command line.
-    fn stays_synchronous(&self, cluster: &Cluster) -> bool {
-        self.membership.is_synchronous() && cluster.world.settings.failover != Some(0)
-    }
-
     fn is_target_asynchronous_primary(&self) -> bool {
         self.target == self.primary && !self.membership.is_synchronous()
     }
@@ -86,8 +81,15 @@ impl FaultInjector {
         };
         let choice = SCENARIOS.choose_weighted(&mut cluster.world.random, |(_, weight)| *weight);
         let (run_scenario, _) = choice.expect("the weights are positive");
+        // A restarted primary takes the count from `--sync-followers`, so the operator updates it.
+        let configured_count = cluster.world.settings.failover;
+        if configured_count == Some(0) {
+            cluster.world.settings.failover = Some(roles.membership.sync_follower_count);
+        }
         run_scenario(self, cluster, &roles)?;
-        cluster.check_liveness()
+        cluster.check_liveness()?;
+        cluster.world.settings.failover = configured_count;
+        Ok(())
     }
 
     /// Rolls the target back to before commits that only a minimal quorum holds, and then often
@@ -107,7 +109,7 @@ impl FaultInjector {
         }
         // The target may have become an asynchronous primary, with commits that no follower holds.
         let model = &cluster.world.model;
-        if !(roles.stays_synchronous(cluster) || roles.is_target_asynchronous_primary())
+        if !(roles.membership.is_synchronous() || roles.is_target_asynchronous_primary())
             && model.get_last_epoch_id() != initial_epoch_id
         {
             cluster.check_liveness()?;
@@ -143,7 +145,7 @@ impl FaultInjector {
     fn run_clone(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let disk = self.choose_snapshot(cluster, roles.target);
         cluster.run_for_up_to(100)?;
-        let stays_synchronous = roles.stays_synchronous(cluster);
+        let stays_synchronous = roles.membership.is_synchronous();
         // An asynchronous primary commits while it is cut off, and a clone that replaces it cannot
         // be told from a restart. So only a clone beside a reachable one must not take over.
         if roles.target == roles.primary && !stays_synchronous {
@@ -188,18 +190,20 @@ impl FaultInjector {
         let running_count = statuses
             .filter(|status| roles.membership.find_voter(status.node_id).is_some())
             .count();
-        if roles.target == roles.primary
-            || voter_count != cluster.machines.len()
-            || running_count != voter_count
-        {
+        if roles.target == roles.primary || voter_count != cluster.machines.len() {
             return Ok(());
         }
         let disk = create_disk(&mut cluster.world);
         cluster.world.settings.upstreams[roles.target] = Some(roles.primary);
         cluster.replace_disk(roles.target, disk, "voters emptied and restarted at once")?;
         cluster.machines[roles.target].suspended_until = cluster.world.choose_deadline(20);
+        // Beside a voter that is gone, some node has no vote, so only convergence can be expected.
+        if running_count != voter_count {
+            (cluster.world).record_event("nodes emptied beside a lost voter", format_args!(""));
+            return Ok(());
+        }
         // With k = 0 the node must follow the primary, which a pending promotion can have changed.
-        if !roles.stays_synchronous(cluster) {
+        if !roles.membership.is_synchronous() {
             cluster.check_liveness()?;
             if let Some(primary) = cluster.find_primary()
                 && ![roles.primary, roles.target].contains(&primary)
@@ -396,7 +400,7 @@ impl Cluster {
         clone_index
     }
 
-    /// Destroys the clone or its original. The other restarts at the original's address.
+    /// Destroys the clone or its original. The other continues at the original's address.
     fn end_clone(&mut self, index: NodeIndex, keeps_clone: bool) -> Result {
         self.crash_node(self.machines.len() - 1, CrashKind::Kill)?;
         let clone = self.machines.pop().expect("the clone is the last machine");
@@ -412,8 +416,12 @@ impl Cluster {
                 .record_event("clones destroyed", format_args!(""));
             self.machines[index].suspended_until = Duration::ZERO;
             self.run_for(ENROLLMENT_TIME)?;
-            // A superseded process may stay refused until the operator restarts it.
-            self.crash_node(index, CrashKind::Kill)?;
+            // A superseded process must also rejoin without a restart.
+            if self.world.random.random() {
+                self.check_liveness()?;
+            } else {
+                self.crash_node(index, CrashKind::Kill)?;
+            }
         }
         self.world.cloned_indexes.clear();
         Ok(())

@@ -130,10 +130,7 @@ fn cluster_does_not_replace_a_lost_primary() {
 fn verify_reports_one_differing_value_at_equal_lsn() {
     let mut original = Node::create_primary("");
     original.kill();
-    let mut copy = Node::new(
-        original.disk.copy_to_plain_disk(),
-        "--trust-copied-directory",
-    );
+    let mut copy = Node::new(original.disk.take_snapshot(), "");
     for (value, node) in [&mut original, &mut copy].into_iter().enumerate() {
         node.start();
         assert_eq!(

@@ -26,12 +26,6 @@ pub fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str
     nodes.try_into().ok().expect("there are N nodes")
 }
 
-/// Two restarted voters would otherwise wait for the third, as one of them may have an old disk.
-fn spawn_with_current_disk(node: &mut Node) {
-    node.arguments += " --trust-copied-directory";
-    node.spawn();
-}
-
 fn promote_node(node: &Node, flags: &str) -> Output {
     run_command(&mut build_command(&format!(
         "promote --address {} {flags}",
@@ -228,8 +222,8 @@ fn each_voter_watches_for_the_exit_of_the_current_primary() {
 
 #[test]
 fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
-    let [primary, mut first, mut second] = start_cluster(1, "");
-    [&mut first, &mut second].into_iter().for_each(Node::kill);
+    let [primary, mut followers @ ..] = start_cluster::<5>(2, "");
+    followers.iter_mut().for_each(Node::kill);
     let mut writer = primary.connect();
     let applied_lsn = writer.get_info_number("applied_lsn");
     writer.send(&["COMMIT lost PUT t lost 1 n 1"]);
@@ -237,10 +231,8 @@ fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
         primary.connect().get_info_number("durable_lsn") > applied_lsn
     });
     primary.send_signal(Signal::STOP);
-    [&mut first, &mut second]
-        .into_iter()
-        .for_each(spawn_with_current_disk);
-    let successor = wait_for_primary([&first, &second]);
+    followers.iter_mut().for_each(Node::spawn);
+    let successor = wait_for_primary(&followers);
     successor
         .connect()
         .execute_for_number("COMMIT kept PUT t kept 1 n 1");
@@ -262,8 +254,8 @@ fn paused_primary_acknowledges_nothing_and_saves_its_suffix() {
 
 #[test]
 fn read_behind_a_commit_with_an_unknown_outcome_is_not_answered() {
-    let [primary, mut first, mut second] = start_cluster(1, "");
-    [&mut first, &mut second].into_iter().for_each(Node::kill);
+    let [primary, mut followers @ ..] = start_cluster::<5>(2, "");
+    followers.iter_mut().for_each(Node::kill);
     let mut writer = primary.connect();
     let applied_lsn = writer.get_info_number("applied_lsn");
     writer.send(&["COMMIT unknown PUT t k 1 n 1", "READ GET t k"]);
@@ -271,10 +263,8 @@ fn read_behind_a_commit_with_an_unknown_outcome_is_not_answered() {
         primary.connect().get_info_number("durable_lsn") > applied_lsn
     });
     primary.send_signal(Signal::STOP);
-    [&mut first, &mut second]
-        .into_iter()
-        .for_each(spawn_with_current_disk);
-    wait_for_primary([&first, &second]);
+    followers.iter_mut().for_each(Node::spawn);
+    wait_for_primary(&followers);
 
     primary.send_signal(Signal::CONT);
     assert_contains(&writer.receive(), "UNKNOWN");

@@ -49,8 +49,8 @@ fn restore_backup(version: u32, arguments: &str) -> Node {
 
 /// Starts an extracted data directory, which is a copy.
 fn start_primary(disk: Disk) -> Node {
-    let mut node = Node::new(disk, "--trust-copied-directory");
-    node.start();
+    let mut node = Node::new(disk, "");
+    node.start_unconfirmed_copy();
     node
 }
 

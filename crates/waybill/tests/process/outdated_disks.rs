@@ -198,6 +198,7 @@ fn reinitialized_primary_does_not_wipe_follower() {
     assert_halts_and_keeps_data(&mut follower, "database", &digest);
 }
 
+/// The operator passes `--trust-copied-directory` although the disk is old.
 #[test]
 fn follower_detects_fork_after_restored_primary_has_passed_its_lsn() {
     for is_log_truncated in [false, true] {
@@ -212,8 +213,7 @@ fn follower_detects_fork_after_restored_primary_has_passed_its_lsn() {
         follower.kill();
         primary.kill();
         primary.disk = backup;
-        primary.arguments += " --trust-copied-directory";
-        primary.start();
+        primary.start_unconfirmed_copy();
         let mut client = primary.connect();
         while client.put_rows("other", 1) <= follower_lsn {}
         if is_log_truncated {

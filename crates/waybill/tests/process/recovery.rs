@@ -160,7 +160,7 @@ fn flipped_bit_in_any_file_gives_an_error_or_the_right_data() {
     primary.kill();
     let files = primary.disk.read_files();
     // Each sample starts from restored files.
-    primary.arguments += " --trust-copied-directory";
+    let snapshot = primary.disk.take_snapshot();
     let mut random = SmallRng::seed_from_u64(1);
     let (mut error_count, mut success_count) = (0, 0);
     let holds_data = |path: &Path| !path.ends_with("lock") && !path.ends_with("reserve");
@@ -200,6 +200,7 @@ fn flipped_bit_in_any_file_gives_an_error_or_the_right_data() {
                 None => success_count += 1,
             }
             primary.kill();
+            primary.disk.link_node_file(&snapshot);
             primary.disk.restore_files(&files);
         }
     }

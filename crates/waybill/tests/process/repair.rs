@@ -140,10 +140,7 @@ fn primary_keeps_commits_that_follower_lacks_or_refuses() {
 fn frames_of_forked_or_foreign_history_are_refused() {
     let mut primary = Node::create_primary("");
     primary.kill();
-    let mut fork = Node::new(
-        primary.disk.copy_to_plain_disk(),
-        "--trust-copied-directory",
-    );
+    let mut fork = Node::new(primary.disk.take_snapshot(), "");
     for node in [&mut primary, &mut fork] {
         node.start();
         node.connect().put_rows("a/", 1);
@@ -298,14 +295,10 @@ fn lost_witness_is_repaired_beside_follower_that_is_behind() {
 }
 
 /// Returns a stopped primary whose last frames lack their quorum, and its successor and the
-/// other follower, which have other frames at those LSNs.
-pub fn depose_with_uncommitted_frames() -> (Node, [Node; 2]) {
-    let mut primary = Node::create_primary("");
-    let mut followers = [(); 2].map(|()| Node::create_follower(&primary.address));
+/// other followers, which have other frames at those LSNs.
+pub fn depose_with_uncommitted_frames() -> (Node, [Node; 4]) {
+    let [mut primary, mut followers @ ..] = crate::failover::start_cluster::<5>(2, "");
     let mut connection = primary.connect();
-    wait_until("replication is synchronous", || {
-        !connection.execute("CLUSTER.SYNC 1").starts_with(['E', 'T'])
-    });
     let lsn = connection.put_rows("acknowledged/", 1);
     followers
         .iter()
@@ -316,13 +309,9 @@ pub fn depose_with_uncommitted_frames() -> (Node, [Node; 2]) {
         primary.connect().get_info_number("durable_lsn") >= lsn + 30
     });
     primary.kill();
-    for node in &mut followers {
-        // Two restarted voters elect no primary without the third.
-        node.arguments += " --trust-copied-directory";
-        node.spawn();
-    }
+    followers.iter_mut().for_each(Node::spawn);
     wait_until("a follower is elected", || {
-        followers.swap(0, 1);
+        followers.rotate_left(1);
         followers[0]
             .connect()
             .execute("COMMIT - PUT t new 0")
@@ -334,7 +323,7 @@ pub fn depose_with_uncommitted_frames() -> (Node, [Node; 2]) {
 
 #[test]
 fn former_primary_with_uncommitted_frames_is_repaired() {
-    let (mut former, [successor, _follower]) = depose_with_uncommitted_frames();
+    let (mut former, [successor, _followers @ ..]) = depose_with_uncommitted_frames();
     let frames = former.dump_frames();
     frames
         .iter()
@@ -372,7 +361,7 @@ fn log_before_checkpoint_is_given_up_only_with_consent() {
 
 #[test]
 fn discarded_frames_before_lost_segment_are_not_salvaged() {
-    let (mut former, [successor, _follower]) = depose_with_uncommitted_frames();
+    let (mut former, [successor, _followers @ ..]) = depose_with_uncommitted_frames();
     former.start();
     for _ in 0..50 {
         successor.connect().put_rows("later/", 1);

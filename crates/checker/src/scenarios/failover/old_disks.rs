@@ -152,6 +152,7 @@ impl Injector<'_> {
         thread::sleep(ELECTION_DURATION / 2);
         cluster.partition_nodes(&minority);
         thread::sleep(LAG_DURATION);
+        clone.check_peak_memory()?;
         drop(clone);
         self.crash_node(primary)?;
         let mut node = cluster.nodes[original].lock();
@@ -174,6 +175,7 @@ impl Injector<'_> {
         let mut clone = self.cluster.create_clone(primary, image, false)?;
         clone.start()?;
         thread::sleep(ELECTION_DURATION);
+        clone.check_peak_memory()?;
         drop(clone);
         // A superseded process may be refused until it restarts.
         self.cluster.nodes[primary].lock().may_exit = true;

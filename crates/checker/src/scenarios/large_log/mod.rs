@@ -27,7 +27,6 @@ use crate::run::RunArguments;
 use setup::{Log, list_files, read_state, write_log};
 
 const LOG_BYTES: f64 = 20e9;
-const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 
 pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     let arguments = RunArguments {
@@ -39,7 +38,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
     arguments.with_cluster(
         1,
         Topology::Star,
-        &[format!("--memory-limit={}MiB", MEMORY_LIMIT_BYTES >> 20)],
+        &["--memory-limit=1GiB".to_owned()],
         |cluster, directory| {
             let (mut primary, mut follower) = (cluster.nodes[0].lock(), cluster.nodes[1].lock());
             primary.arguments.push(format!(
@@ -56,11 +55,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<()> {
             let store = primary.disk.get_data_directory().join("store");
             fs::remove_dir_all(&store)?;
             copy_directory(&empty_store, &store)?;
-            // Otherwise each restart would wait for the stopped follower.
-            primary
-                .arguments
-                .push("--trust-copied-directory".to_owned());
-            check_recovery(&mut primary, &log, &mut random)?;
+            check_recovery(&mut primary, &follower, &log, &mut random)?;
             check_streaming(cluster, &mut primary, &mut follower, &log, &mut random)
         },
     )
@@ -113,8 +108,13 @@ fn expect_halt(primary: &mut Node, frame: &DumpedFrame) -> Result<()> {
     Ok(())
 }
 
-/// Leaves the primary serving `log.state`.
-fn check_recovery(primary: &mut Node, log: &Log, random: &mut SmallRng) -> Result<()> {
+/// Leaves the primary recovered, and waiting for the stopped `follower`.
+fn check_recovery(
+    primary: &mut Node,
+    follower: &Node,
+    log: &Log,
+    random: &mut SmallRng,
+) -> Result<()> {
     for frame in &log.synced_frames {
         let bit_index = random.random_range(0..frame.length * 8);
         frame.flip_bit_at(bit_index)?;
@@ -133,37 +133,19 @@ fn check_recovery(primary: &mut Node, log: &Log, random: &mut SmallRng) -> Resul
             .open(path)?
             .write_all_at(contents, 0)?;
     }
-    let start = Instant::now();
     primary.start()?;
-    let is_serving = wait_until(10 * RECOVERY_TIMEOUT, || primary.check_health())?;
-    ensure!(
-        is_serving,
-        "recovery did not finish{}",
-        primary.read_last_output()
-    );
-    let (duration, peak_bytes) = (
-        start.elapsed(),
-        primary
-            .measure_peak_memory()
-            .context("cannot read the peak memory")?,
-    );
-    let state = read_state(primary)?;
-    ensure!(
-        state == log.state,
-        "recovery gave {state:?}, expected {:?}",
-        log.state
-    );
+    let duration = primary.check_wait_for_follower(follower, 10 * RECOVERY_TIMEOUT)?;
+    let peak_bytes = primary
+        .measure_peak_memory()
+        .context("cannot read the peak memory")?;
     println!(
         "  the same damage in an unsynced tail was trimmed; replay took {duration:.1?} and {} MiB of memory",
         peak_bytes >> 20
     );
-    ensure!(
-        peak_bytes <= MEMORY_LIMIT_BYTES,
-        "recovery used {peak_bytes} bytes with a memory limit of {MEMORY_LIMIT_BYTES}"
-    );
     Ok(())
 }
 
+/// The primary must serve `log.state` once the follower runs.
 /// The follower must stop before each damaged frame with an error on both sides, without a re-seed,
 /// and must continue once the frame is repaired and both nodes are restarted.
 fn check_streaming(
@@ -173,15 +155,17 @@ fn check_streaming(
     log: &Log,
     random: &mut SmallRng,
 ) -> Result<()> {
-    // After this, recovery no longer needs the frames that will be damaged.
-    Connection::open(primary.address, RECOVERY_TIMEOUT)?.execute_command("DB.CHECKPOINT")?;
     for frame in &log.streamed_frames {
-        primary.shut_down()?;
-        primary.start()?;
-        primary.wait_until_serving()?;
         let bit_index = random.random_range(0..frame.length * 8);
         frame.flip_bit_at(bit_index)?;
         follower.start()?;
+        primary.wait_until_serving()?;
+        let state = read_state(primary)?;
+        ensure!(
+            state == log.state,
+            "recovery gave {state:?}, expected {:?}",
+            log.state
+        );
         let file_name = get_file_name(frame)?;
         let reports_damage = |&address| {
             Info::fetch(address).is_ok_and(|info| info.get_text("last_error").contains(file_name))
@@ -213,10 +197,13 @@ fn check_streaming(
         );
         follower.crash(false)?;
         frame.flip_bit_at(bit_index)?;
+        // After this, recovery does not need the frames that will be damaged.
+        Connection::open(primary.address, RECOVERY_TIMEOUT)?.execute_command("DB.CHECKPOINT")?;
+        primary.shut_down()?;
+        primary.start()?;
+        primary.check_wait_for_follower(follower, RECOVERY_TIMEOUT)?;
     }
-    primary.shut_down()?;
     follower.start()?;
-    primary.start()?;
     follower.wait_until_serving()?;
     let state = read_state(follower)?;
     ensure!(

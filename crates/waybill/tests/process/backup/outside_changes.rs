@@ -103,14 +103,13 @@ fn forked_history_is_refused_also_behind_gap() {
         Node::create_primary("--log-retention 0"),
     );
     primary.kill();
-    let old_files = primary.disk.read_files();
+    let snapshot = primary.disk.take_snapshot();
     primary.start();
     let lsn = primary.connect().put_rows("first/", 1);
     repository.back_up(&primary, "");
     let digest = primary.connect().get_digest();
     primary.kill();
-    primary.disk.restore_files(&old_files);
-    primary.arguments += " --trust-copied-directory";
+    primary.disk = snapshot;
     primary.start();
     primary.connect().put_rows("second/", 1);
     for _ in 0..2 {

@@ -74,11 +74,11 @@ fn interrupted_backup_of_new_history_keeps_earlier_end() {
 #[test]
 fn uncommitted_frames_of_former_primary_are_no_fork() {
     let repository = Repository::create();
-    let (mut former, [mut successor, mut follower]) =
+    let (mut former, [mut successor, mut followers @ ..]) =
         crate::repair::depose_with_uncommitted_frames();
     repository.back_up(&successor, "");
+    followers.iter_mut().for_each(Node::kill);
     successor.kill();
-    follower.kill();
     former.spawn();
     wait_until("the log is open", || {
         former.connect().get_info("state") != "recovering"
@@ -93,10 +93,7 @@ fn forked_history_is_refused_also_behind_jump() {
     for has_checkpoint in [false, true] {
         let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
         primary.kill();
-        let mut fork = Node::new(
-            primary.disk.copy_to_plain_disk(),
-            "--trust-copied-directory",
-        );
+        let mut fork = Node::new(primary.disk.take_snapshot(), "");
         primary.start();
         for _ in 0..50 {
             primary.connect().put_rows("a/", 1);

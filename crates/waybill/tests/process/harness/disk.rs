@@ -112,6 +112,21 @@ impl Disk {
         copy
     }
 
+    /// Copies the files of a stopped node so that it cannot recognize the copy, as a block-level
+    /// snapshot would.
+    pub fn take_snapshot(&self) -> Self {
+        let snapshot = self.copy_to_plain_disk();
+        snapshot.link_node_file(self);
+        snapshot
+    }
+
+    /// Replaces the node file with a hard link to that of `source`, which keeps its file identity.
+    pub fn link_node_file(&self, source: &Self) {
+        let [source_path, path] = [source, self].map(|disk| disk.get_data_directory().join("node"));
+        fs::remove_file(&path).unwrap();
+        fs::hard_link(source_path, path).unwrap();
+    }
+
     fn list_data_files(&self) -> impl Iterator<Item = PathBuf> {
         ["", "wal", "store"]
             .into_iter()

@@ -9,8 +9,8 @@ use waybill_faultfs::{FaultFileSystem, Survival};
 use waybill_testkit::Process;
 
 use super::{
-    Connection, Disk, DumpedFrame, build_command, dump_frames, generate_listen_address,
-    run_in_directory, send_signal, wait_until,
+    Connection, Disk, DumpedFrame, assert_contains, build_command, check_repeatedly, dump_frames,
+    generate_listen_address, run_in_directory, send_signal, wait_until,
 };
 
 /// A primary enrolls followers until it has this many voters.
@@ -132,6 +132,21 @@ impl Node {
     pub fn start(&mut self) {
         self.spawn();
         self.wait_for_info("state", "serving");
+    }
+
+    /// Starts a copied primary that no follower can confirm. Asserts that it waits and advises
+    /// `--trust-copied-directory`, and then passes that flag for one start.
+    #[track_caller]
+    pub fn start_unconfirmed_copy(&mut self) {
+        const FLAG: &str = "--trust-copied-directory";
+        self.spawn();
+        self.wait_for_info("progress", FLAG);
+        check_repeatedly(|| assert_contains(&self.connect().execute("TABLE.LIST"), "LOADING"));
+        self.kill();
+        let arguments = self.arguments.clone();
+        self.arguments = format!("{arguments} {FLAG}");
+        self.start();
+        self.arguments = arguments;
     }
 
     /// Sends SIGKILL. Unsynced writes stay readable and unsynced, and injected faults end.
