@@ -12,7 +12,7 @@ use crate::directory::{
     read_record, remove_seed_directories, remove_subdirectory, rename_seed_directories,
     restrict_access,
 };
-use crate::node_file::{Contents, NodeRecord};
+use crate::node_file::{Contents, NodeRecord, Resumption};
 use crate::{NodeError, NodeId, Role};
 
 /// The locked directory of a primary whose database is being written. No node starts in it before
@@ -137,7 +137,8 @@ impl StoppedNode {
     }
 
     /// Switches to the replacements that exist, and returns where the old files are kept. If the new
-    /// log `may_be_outdated`, the node starts as one in a copied directory does.
+    /// log `may_be_outdated`, the node starts as one in a copied directory does, and a primary
+    /// jumps past the LSNs that it may have lost.
     pub fn switch_to_replacements(
         mut self,
         may_be_outdated: bool,
@@ -150,6 +151,9 @@ impl StoppedNode {
         let has_peers =
             self.record.role == Role::Follower || !self.record.followers.peers.is_empty();
         self.record.may_be_outdated |= may_be_outdated && has_peers;
+        if may_be_outdated && self.record.role == Role::Primary {
+            self.record.resumption = Some(Resumption::LostFrames);
+        }
         self.write_contents(Contents::Switching(self.database_id))?;
         self.finish_switch()?;
         Ok(damaged_directory)

@@ -411,7 +411,7 @@ impl FailureDetector {
         let is_incumbent =
             own.is_resuming && self.node.needs_votes() && membership.primary_id == node_id;
         if !((is_incumbent
-            || is_deposed_primary(own)
+            || (is_deposed_primary(own) && is_last_candidate_present(&support))
             || (1..membership.voters.len()).contains(&membership.sync_follower_count))
             && membership.find_voter(node_id).is_some()
             && support.includes(node_id)
@@ -457,6 +457,18 @@ impl FailureDetector {
             others.cloned().collect()
         })
     }
+}
+
+/// Returns whether a supporter has started the highest term, or that is the term of the log. Any
+/// other term may have a primary that needed none of their votes.
+fn is_last_candidate_present(support: &Support<'_>) -> bool {
+    let terms = support.supporters.iter().map(|state| state.term);
+    let term = terms.fold(support.log_term, u64::max);
+    let has_started_term = |state: &&MemberState| {
+        (state.votes.iter())
+            .any(|vote| vote.term == term && vote.candidate.node_id == state.peer.node_id)
+    };
+    term == support.log_term || support.supporters.iter().any(has_started_term)
 }
 
 /// Returns for whom a synchronous cluster without a working primary waits.

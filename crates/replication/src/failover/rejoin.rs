@@ -25,6 +25,8 @@ pub(crate) enum Rejoin {
     RequiresSeed { epoch_id: u64 },
     /// The node keeps its data, for this reason.
     Refused(String),
+    /// The log of the upstream precedes the term of this node. Nothing has changed.
+    OutdatedUpstream,
     /// The frames could not be saved. Nothing has changed.
     Postponed(StorageError),
 }
@@ -59,6 +61,10 @@ impl NodeState {
             .any(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);
         let has_committed_suffix = database.get_quorum_lsn() > fork_lsn;
         if has_committed_suffix && !has_jump {
+            // A later primary can commit frames that it has inherited, and that this log lacks.
+            if (epochs.iter()).all(|epoch| epoch.term < self.get_record().term) {
+                return Ok(Rejoin::OutdatedUpstream);
+            }
             return Ok(Rejoin::Refused(format!(
                 "forked history: the upstream lacks the committed frames after LSN {fork_lsn}, although no promotion has accepted their loss"
             )));

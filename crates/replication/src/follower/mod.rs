@@ -315,6 +315,7 @@ impl Follower {
                 self.adopted_epoch_id = Some(epoch_id);
                 self.saved_position = self.get_appended_position();
             }
+            Ok(Rejoin::OutdatedUpstream) => {}
             Ok(Rejoin::Refused(reason)) => self.record_error(reason, Some(Unavailable::Refused)),
             Ok(Rejoin::Postponed(error)) => {
                 self.selector

@@ -197,3 +197,21 @@ fn former_primary_seeds_itself_without_follow_after_its_database_is_discarded() 
         cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, 1));
     }
 }
+
+#[test]
+fn primary_reuses_no_lsn_after_a_repair_that_may_have_lost_frames() {
+    for follower_count in [0, 1] {
+        let mut cluster = create_cluster(follower_count, 0);
+        let last_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+        cluster.crash_node(PRIMARY);
+        let file_system = cluster.machines[PRIMARY].disk.to_shared();
+        let node = waybill_replication::StoppedNode::open(&file_system, Path::new(DATA_DIRECTORY));
+        node.unwrap().switch_to_replacements(true).unwrap();
+        cluster.start_node(PRIMARY).unwrap();
+        assert_eq!(cluster.wait_for_primary(), PRIMARY);
+        (cluster
+            .get_database(PRIMARY)
+            .check_lsn_is_in_history(last_lsn + 1))
+        .unwrap_err();
+    }
+}

@@ -81,7 +81,12 @@ fn late_answers_of_a_resumed_primary_do_not_delay_the_next_election() {
 }
 
 /// Makes `voter_indexes` vote for the node at `candidate_index`, which never counts the votes.
-fn cast_votes(cluster: &mut Cluster, term: u64, candidate_index: usize, voter_indexes: &[usize]) {
+pub fn cast_votes(
+    cluster: &mut Cluster,
+    term: u64,
+    candidate_index: usize,
+    voter_indexes: &[usize],
+) {
     let candidate = Peer {
         node_id: cluster.get_status(candidate_index).node_id,
         address: (cluster.machines[candidate_index].options.advertise_address).clone(),

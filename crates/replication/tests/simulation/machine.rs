@@ -64,11 +64,13 @@ struct Connection {
 struct VirtualClock {
     elapsed_us: Arc<AtomicU64>,
     origin: Duration,
+    stopped_us: AtomicU64,
 }
 
 impl Clock for VirtualClock {
     fn get_monotonic_time(&self) -> Duration {
-        self.origin + Duration::from_micros(self.elapsed_us.load(Relaxed))
+        self.origin
+            + Duration::from_micros(self.elapsed_us.load(Relaxed) - self.stopped_us.load(Relaxed))
     }
 
     fn get_unix_time(&self) -> Duration {
@@ -106,7 +108,11 @@ impl Machine {
             is_log_stalled: false,
             is_supervisor_stalled: false,
             state: None,
-            clock: Arc::new(VirtualClock { elapsed_us, origin }),
+            clock: Arc::new(VirtualClock {
+                elapsed_us,
+                origin,
+                stopped_us: AtomicU64::new(0),
+            }),
             supervisor: None,
             jobs: VecDeque::new(),
             connection: None,
@@ -146,6 +152,11 @@ impl Machine {
 
     pub fn get_time(&self) -> Duration {
         self.clock.get_monotonic_time()
+    }
+
+    /// Makes all clocks of this machine miss the last `duration`.
+    pub fn discard_clock_time(&self, duration: Duration) {
+        (self.clock.stopped_us).fetch_add(duration.as_micros() as u64, Relaxed);
     }
 
     pub fn get_listener(&self) -> Listener {

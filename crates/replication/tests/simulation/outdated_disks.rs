@@ -277,6 +277,7 @@ fn late_follower_detects_fork_whether_or_not_log_is_retained() {
 #[test]
 fn refusal_survives_restart_until_follower_is_declared_lost() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
+    let lost_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.wait_for_state(PRIMARY, State::Halted);
     cluster.crash_node(FOLLOWER);
@@ -291,6 +292,10 @@ fn refusal_survives_restart_until_follower_is_declared_lost() {
     cluster.assert_node_waits(PRIMARY, "member remove --lost");
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.wait_for_state(PRIMARY, State::Serving);
+    (cluster
+        .get_database(PRIMARY)
+        .check_lsn_is_in_history(lost_lsn))
+    .unwrap_err();
     cluster.wait_for_convergence(FOLLOWER);
 }
 
@@ -402,4 +407,21 @@ fn running_follower_reveals_a_rollback_to_before_the_first_follower() {
     cluster.restart_node(PRIMARY, Some(backup));
     assert_eq!(cluster.wait_for_primary(), PRIMARY);
     assert_eq!(get_digest(&cluster.get_database(PRIMARY)), digest);
+}
+
+/// An expected failure: see `journal/limit-rollback-without-followers.md`.
+#[test]
+#[should_panic(expected = "an old disk serves")]
+fn rollback_to_before_the_first_follower_is_noticed_while_that_is_down() {
+    let mut cluster = Cluster::new();
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.commit_rows("acknowledged", 5, 10);
+    cluster.add_follower(PRIMARY);
+    cluster.crash_node(FOLLOWER);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.run_for(Duration::from_secs(1));
+    assert!(
+        cluster.get_node(PRIMARY).get_readable().is_err(),
+        "an old disk serves"
+    );
 }

@@ -220,3 +220,21 @@ fn followers_enroll_after_many_starts_of_a_synchronous_primary_without_any() {
     cluster.add_follower(PRIMARY);
     cluster.wait_for_state(PRIMARY, State::Serving);
 }
+
+#[test]
+fn deposed_sole_voter_does_not_resume_while_its_successor_is_unreachable() {
+    let mut cluster = Cluster::new();
+    let successor = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[successor].options.declines_vote = true;
+    cluster.start_node(successor).unwrap();
+    cluster.wait_for_convergence(successor);
+    cluster.crash_node(PRIMARY);
+    cluster
+        .run_admin_command(successor, PROMOTE_WITHOUT_MAJORITY)
+        .unwrap();
+    cluster.restart_trusted_node(PRIMARY);
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).role == Role::Follower);
+    cluster.set_reachable(successor, false);
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.get_status(PRIMARY).role, Role::Follower);
+}

@@ -9,7 +9,7 @@ use waybill_replication::State;
 use waybill_wal::{LogPosition, LogScanner, Lsn};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{FORCE_PROMOTE, create_cluster, has_same_data};
+use crate::failover::{FORCE_PROMOTE, cast_votes, create_cluster, has_same_data};
 use crate::support::{DATA_DIRECTORY, format_put, get_digest};
 
 /// Spans several segments.
@@ -233,4 +233,32 @@ fn seed_replaces_no_frame_that_arrived_after_the_diverged_ones_were_saved() {
             .contains(&format!("-{}-", last.lsn)),
         "{directory:?}"
     );
+}
+
+#[test]
+fn follower_with_inherited_frames_does_not_take_a_relay_of_an_earlier_term_for_a_fork() {
+    let mut cluster = create_cluster(2, 1);
+    let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[index].options.declines_vote = true;
+    cluster.start_node(index).unwrap();
+    cluster.wait_for_convergence(index);
+    (1..3).for_each(|voter| cluster.set_reachable(voter, false));
+    let last_lsn = log_uncommitted_frames(&cluster) + LOST_COMMIT_COUNT;
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(PRIMARY);
+    // A primary of term 3 has committed those frames, but its epoch frame has not arrived.
+    cluster.get_database(index).advance_quorum_lsn(last_lsn);
+    cluster.run_for(Duration::from_secs(1));
+    cast_votes(&mut cluster, 3, index, &[index]);
+    cluster.crash_node(index);
+    (1..3).for_each(|voter| cluster.set_reachable(voter, true));
+    let successor = cluster.wait_for_primary();
+    cluster.crash_node(successor);
+
+    cluster.machines[index].options.follow = Some((3 - successor).to_string());
+    cluster.start_node(index).unwrap();
+    cluster.wait_until(|cluster| !cluster.get_last_error(index).is_empty());
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(cluster.get_status(index).state, State::CatchingUp);
+    assert_eq!(cluster.get_database(index).get_applied_lsn(), last_lsn);
 }

@@ -239,3 +239,19 @@ fn waiting_read_ends_the_send_interval() {
         assert!(cluster.has_converged(follower), "key_prefix={key_prefix}");
     }
 }
+
+/// An expected failure: see `journal/limit-stopped-clocks.md`.
+#[test]
+#[should_panic(expected = "the lag omits the pause")]
+fn lag_includes_a_pause_that_stops_all_clocks() {
+    let (mut cluster, pause_time) = (Cluster::new(), Duration::from_secs(5));
+    let follower = cluster.add_follower(PRIMARY);
+    cluster.machines[follower].is_frozen = true;
+    cluster.commit_rows("missed", 1, 10);
+    cluster.run_for(pause_time);
+    cluster.machines[follower].discard_clock_time(pause_time);
+    assert!(
+        cluster.get_status(follower).lag >= pause_time,
+        "the lag omits the pause"
+    );
+}
