@@ -19,7 +19,8 @@ rolled back, A confirms the old disk. That is one old disk and no lost one, so p
 Seed 178 of the extended model never got a primary. A follower is a member from before its first seed, and without a database it answered no request, so
 only the address rule had ended the wait for it. It now answers the start-up request. That was not enough, because it had also moved: relays now pass on the address in each `Hello`, and the primary keeps
 asking members that have reported. A third attempt was needed because the primary kept addresses only for the set on its own disk, and not for the later one that it had learned.
-Seeds 89 and 170 of the `failover` simulation then showed the same wait in a lossless promotion, so an empty node answers surveys too.
+Seeds 89 and 170 of the `failover` simulation then showed the same wait in a lossless promotion, so an empty node answers surveys too. Seed 10003203 of `old-disks` waited for a lost voter
+that only an uncommitted membership named, and `progress` listed only the oldest one.
 
 ## Cost
 

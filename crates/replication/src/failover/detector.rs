@@ -10,8 +10,8 @@ use rand::Rng;
 use waybill_wal::Lsn;
 
 use super::format_loss_advice;
-use super::proof::describe_restarts;
-use super::quorum::{Standing, Support, Tally};
+use super::proof::describe_absent_voters;
+use super::quorum::Support;
 use super::survey::Survey;
 use crate::follower::Follower;
 use crate::node_file::Resumption;
@@ -140,6 +140,15 @@ impl FailureDetector {
             }
             None if self.is_asynchronous_primary(&own, answers) => {
                 self.next_poll_at = now + timings.reconnect_interval;
+                // The stored set can be that of an earlier primary, which names this node.
+                for state in answers
+                    .iter()
+                    .filter(|state| shows_lost_promotion(state, &own))
+                {
+                    self.node.stage_record(|record| {
+                        record.followers.adopt_if_later(&state.followers);
+                    });
+                }
                 return self.fetch_lost_frames(now, &own, survey, follower);
             }
             // One unanswered survey does not show that the primary is down, and a serving follower
@@ -177,13 +186,6 @@ impl FailureDetector {
     fn is_asynchronous_primary(&self, own: &MemberState, answers: &[MemberState]) -> bool {
         let node_id = Some(own.peer.node_id);
         let own_log_term = own.log.map_or(u64::MAX, |log| log.term);
-        let is_promotion_lost = |state: &MemberState| {
-            state.followers.primary_id == node_id
-                && state.followers.term == state.term
-                && state
-                    .log
-                    .is_some_and(|log| log.term == state.term && log.term > own_log_term)
-        };
         let membership = self.node.shared.lock().get_membership();
         let is_named = membership.map(|membership| membership.primary_id) == node_id;
         let has_later_term = answers
@@ -191,7 +193,7 @@ impl FailureDetector {
             .chain([own])
             .any(|state| state.term > own_log_term);
         !self.node.needs_votes()
-            && (answers.iter().any(is_promotion_lost)
+            && (answers.iter().any(|state| shows_lost_promotion(state, own))
                 || (own.is_resuming && is_named && !has_later_term))
     }
 
@@ -459,6 +461,14 @@ impl FailureDetector {
     }
 }
 
+/// Returns whether `state` follows `own` in a term of which `own` has no frame.
+fn shows_lost_promotion(state: &MemberState, own: &MemberState) -> bool {
+    state.followers.primary_id == Some(own.peer.node_id)
+        && state.followers.term == state.term
+        && (state.log.zip(own.log))
+            .is_some_and(|(log, own_log)| log.term == state.term && log.term > own_log.term)
+}
+
 /// Returns whether a supporter has started the highest term, or that is the term of the log. Any
 /// other term may have a primary that needed none of their votes.
 fn is_last_candidate_present(support: &Support<'_>) -> bool {
@@ -475,17 +485,9 @@ fn is_last_candidate_present(support: &Support<'_>) -> bool {
 fn describe_wait(own: &MemberState, survey: &Survey, support: &Support<'_>) -> String {
     let states = survey.get_answers().iter().chain([own]);
     let answers = states.map(|state| (&state.peer, state.process));
-    // The oldest membership that is in force has the most restarted voters.
-    let tally = Tally::new(
-        &support.memberships[0].membership,
-        answers,
-        support.lost_ids,
-    );
     format!(
-        "waiting for enough voters to have a primary that can commit (absent: {}){}{}",
-        survey.describe_addresses(&tally.list_missing_addresses()),
-        describe_restarts(&tally),
-        format_loss_advice(tally.list_voters(Standing::Absent))
+        "waiting for enough voters to have a primary that can commit {}",
+        describe_absent_voters(support.memberships, answers, support.lost_ids, survey)
     )
 }
 

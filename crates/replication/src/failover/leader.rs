@@ -15,9 +15,7 @@ use super::enrollment::{
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
 use super::handover::{Handover, ResignationCause};
-use super::lost_members::format_loss_advice;
-use super::proof::describe_restarts;
-use super::quorum::{Standing, Tally};
+use super::proof::describe_absent_voters;
 use super::survey::{StartedCall, Survey};
 use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
 use crate::node_file::Resumption;
@@ -292,12 +290,10 @@ impl Leader {
         if wait_time < self.node.options.timings.election_timeout {
             return None;
         }
-        // The oldest membership that is in force has the most restarted voters.
         let (memberships, own_peer) = (self.database.get_memberships(), self.node.get_peer());
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
         let answers = answers.chain([(&own_peer, self.node.process)]);
-        let tally = Tally::new(&memberships.first()?.membership, answers, &[]);
-        let absent = survey.describe_addresses(&tally.list_missing_addresses());
+        let absent = describe_absent_voters(&memberships, answers, &[], survey);
         let newest = &memberships.last()?.membership;
         Some(if newest.sync_follower_count >= newest.voters.len() {
             format!(
@@ -307,16 +303,11 @@ impl Leader {
                 newest.voters.len() - 1
             )
         } else if self.database.is_synchronous() {
-            format!(
-                "commits wait for more voters (absent: {absent}){}{}",
-                describe_restarts(&tally),
-                format_loss_advice(tally.list_voters(Standing::Absent))
-            )
+            format!("commits wait for more voters {absent}")
         } else {
             format!(
                 "MAXLAG is refused until more voters answer, as they may have promoted another \
-                 node (absent: {absent}){}",
-                format_loss_advice(tally.list_voters(Standing::Absent))
+                 node {absent}"
             )
         })
     }

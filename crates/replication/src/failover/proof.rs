@@ -1,11 +1,11 @@
 //! Which votes a promotion needs, given the risks that the operator accepts.
 
-use waybill_engine::{Database, Membership, NodeId};
+use waybill_engine::{Database, LoggedMembership, Membership, NodeId, Peer};
 
-use super::PromoteOptions;
 use super::quorum::{Standing, Support, Tally, get_election_size};
 use super::voter::get_log_rank;
-use crate::protocol::MemberState;
+use super::{PromoteOptions, Survey, format_loss_advice};
+use crate::protocol::{MemberState, Process};
 
 /// The votes that make the candidate the primary.
 #[derive(Clone)]
@@ -93,7 +93,7 @@ fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
 }
 
 /// Returns a clause that names the restarted voters in `tally` and the override, if there are any.
-pub fn describe_restarts(tally: &Tally<'_>) -> String {
+fn describe_restarts(tally: &Tally<'_>) -> String {
     let addresses = tally.list_addresses(Standing::Restarted);
     if addresses.is_empty() {
         return String::new();
@@ -102,5 +102,32 @@ pub fn describe_restarts(tally: &Tally<'_>) -> String {
         "; one more voter is needed because a restarted one may have an old disk (restarted: {}), \
          unless those with a current data directory are started with --trust-copied-directory",
         addresses.join(", ")
+    )
+}
+
+/// Names the voters of any of `memberships` that are not among `answers`, and the remedies.
+pub fn describe_absent_voters<'a>(
+    memberships: &[LoggedMembership],
+    answers: impl Iterator<Item = (&'a Peer, Process)> + Clone,
+    lost_ids: &[NodeId],
+    survey: &Survey,
+) -> String {
+    let tallies: Vec<_> = (memberships.iter())
+        .map(|logged| Tally::new(&logged.membership, answers.clone(), lost_ids))
+        .collect();
+    let mut voters: Vec<&Peer> = (tallies.iter())
+        .flat_map(|tally| tally.list_voters(Standing::Absent))
+        .collect();
+    voters.sort_by_key(|peer| (&peer.address, peer.node_id));
+    voters.dedup();
+    let addresses: Vec<&str> = voters.iter().map(|peer| &*peer.address).collect();
+    // The oldest membership that is in force has the most restarted voters.
+    let is_synchronous = (memberships.iter()).any(|logged| logged.membership.is_synchronous());
+    let restarts = (tallies.first().filter(|_| is_synchronous)).map(describe_restarts);
+    format!(
+        "(absent: {}){}{}",
+        survey.describe_addresses(&addresses),
+        restarts.unwrap_or_default(),
+        format_loss_advice(voters)
     )
 }

@@ -268,6 +268,9 @@ impl NodeState {
             record.role = Role::Primary;
             record.follows_primary = true;
             record.primary = None;
+            // An earlier primary has made any set that names this node.
+            let node_id = record.node_id;
+            (record.followers.peers).retain(|peer| peer.node_id != node_id);
         })?;
         let check = self.create_startup_check(now);
         self.update_shared(|shared| {

@@ -454,3 +454,21 @@ fn leaf_that_has_moved_blocks_no_restart() {
         cluster.wait_for_state(PRIMARY, State::Serving);
     }
 }
+
+#[test]
+fn election_names_a_lost_voter_of_an_uncommitted_membership() {
+    let mut cluster = create_cluster(1, 1);
+    cluster.machines[FOLLOWER].is_log_stalled = true;
+    let voter = cluster.start_follower(PRIMARY);
+    let node_id = cluster.get_status(voter).node_id;
+    cluster.run_for(ABSENCE_TIME);
+    assert_eq!(cluster.get_database(PRIMARY).get_memberships().len(), 2);
+    cluster.crash_node(voter);
+    cluster.machines[FOLLOWER].is_log_stalled = false;
+    [PRIMARY, FOLLOWER]
+        .into_iter()
+        .for_each(|index| cluster.restart_node(index, None));
+    cluster.assert_node_waits(PRIMARY, &format!("({node_id} at 2)"));
+    cluster.declare_lost(PRIMARY, voter);
+    cluster.wait_for_primary();
+}

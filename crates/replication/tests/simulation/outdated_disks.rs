@@ -425,3 +425,20 @@ fn rollback_to_before_the_first_follower_is_noticed_while_that_is_down() {
         "an old disk serves"
     );
 }
+
+#[test]
+fn primary_that_is_rolled_back_to_before_a_switchover_is_not_its_own_follower() {
+    let (mut cluster, successor) = (create_cluster(1, 0), FOLLOWER);
+    let backup = cluster.machines[successor].disk.clone_disk();
+    cluster.run_admin_command(successor, PROMOTE).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    // The former primary only answers, so no `Hello` carries its follower set.
+    cluster.machines[PRIMARY].is_supervisor_stalled = true;
+    cluster.restart_node(successor, Some(backup));
+    cluster.wait_until(|cluster| {
+        cluster.get_status(successor).role == waybill_replication::Role::Primary
+    });
+    cluster.assert_node_waits(successor, "followers 0,");
+    cluster.machines[PRIMARY].is_supervisor_stalled = false;
+    assert_eq!(cluster.wait_for_primary(), successor);
+}

@@ -92,3 +92,21 @@ fn silent_primary_keeps_its_role_for_two_fifths_of_a_long_election_timeout() {
     assert!((1..3).all(|index| cluster.get_status(index).term == term));
     wait_for_successor(&mut cluster);
 }
+
+#[test]
+fn forced_promotion_discards_no_commit_of_a_primary_that_answers() {
+    for is_candidate_stalled in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        cluster.machines[1].is_log_stalled = is_candidate_stalled;
+        cluster.commit_rows("received", 1, 10);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.machines[1].link.bytes_per_tick = Some(0);
+        cluster.commit_rows("unsent", 5, 10);
+        let mut reply = cluster.get_node(1).submit_command(FORCE_PROMOTE);
+        cluster.run_for(Duration::from_secs(8));
+        cluster.machines[1].is_log_stalled = false;
+        cluster.machines[1].link.bytes_per_tick = None;
+        wait_for_successor(&mut cluster);
+        assert!(!reply.try_recv().unwrap().unwrap().may_lose_commits);
+    }
+}

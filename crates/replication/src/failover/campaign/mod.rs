@@ -46,6 +46,8 @@ struct OperatorRequest {
     initial_term: Option<u64>,
     /// Whether a primary may have stepped down for this request.
     has_taken_effect: bool,
+    /// The log of this node when a supporter first stalled at it, and that time.
+    first_stall: Option<(LogRank, Duration)>,
 }
 
 enum Stage {
@@ -102,6 +104,7 @@ impl Campaign {
             deadline: now + PROMOTION_TIMEOUT,
             initial_term: None,
             has_taken_effect: has_stepped_down,
+            first_stall: None,
         };
         Self {
             node,
@@ -231,12 +234,17 @@ impl Campaign {
             } => {
                 if last_progress.0 != own_rank {
                     *last_progress = (own_rank, now);
+                    (self.node.shared.lock().stalled_process_ids)
+                        .retain(|&id| Some(id) != plan.source_id);
                 } else if now >= last_progress.1 + timings.election_timeout {
                     let error = AttemptError::Transient(format!(
                         "cannot fetch the log from LSN {} through LSN {}",
                         own_rank.lsn, target.lsn
                     ));
-                    let source_id = plan.source_id;
+                    // Otherwise the disk of this node has stopped the fetch.
+                    let can_receive =
+                        database.has_append_capacity() && follower.are_received_frames_durable();
+                    let source_id = plan.source_id.filter(|_| can_receive);
                     self.record_stalled_processes(source_id);
                     return Err(error);
                 }

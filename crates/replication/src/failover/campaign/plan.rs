@@ -5,7 +5,7 @@ use std::time::Duration;
 use waybill_engine::{NodeId, Peer, ProcessId};
 use waybill_wal::Lsn;
 
-use super::{AttemptError, Campaign, PROMOTION_TIMEOUT, Stage};
+use super::{AttemptError, Campaign, OperatorRequest, PROMOTION_TIMEOUT, Stage};
 use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::{Support, find_standing};
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
@@ -30,6 +30,33 @@ pub(super) struct Plan {
     pub source_id: Option<ProcessId>,
 }
 
+impl OperatorRequest {
+    /// Returns whether a lossy proof may do without the `stalled` nodes: they have long sent nothing,
+    /// and `own_log` holds each commit that they have applied.
+    fn can_omit_stalled(
+        &mut self,
+        now: Duration,
+        own_log: Option<LogRank>,
+        stalled: &[MemberState],
+    ) -> bool {
+        let own_log = own_log.filter(|_| !stalled.is_empty());
+        self.first_stall.take_if(|(log, _)| Some(*log) != own_log);
+        let Some(own_log) = own_log else {
+            return false;
+        };
+        let (_, stalled_at) = *self.first_stall.get_or_insert((own_log, now));
+        let has_no_further_commit = |state: &MemberState| {
+            (state.log).is_none_or(|log| {
+                LogRank {
+                    lsn: state.applied_lsn,
+                    ..log
+                } <= own_log
+            })
+        };
+        now >= stalled_at + PROMOTION_TIMEOUT / 2 && stalled.iter().all(has_no_further_commit)
+    }
+}
+
 impl Campaign {
     /// Chooses the term and the proof from `answers`, and starts fetching the most advanced log.
     pub(super) fn plan_attempt(
@@ -41,11 +68,13 @@ impl Campaign {
         let terms = answers.iter().map(|state| state.term);
         let highest_term = terms.fold(self.node.get_record().term, u64::max);
         let primary = find_primary(answers, highest_term);
+        let stalled_ids = self.node.shared.lock().stalled_process_ids.clone();
+        let (stalled, responsive): (Vec<_>, Vec<_>) =
+            (answers.iter().cloned()).partition(|state| stalled_ids.contains(&state.process.id));
         let (mut options, mut options_without_stalled) = Default::default();
         if let Some(request) = &mut self.request {
             options = request.options;
-            // A short stall must not discard commits.
-            if now + PROMOTION_TIMEOUT / 2 >= request.deadline {
+            if request.can_omit_stalled(now, self.node.describe_member(now).log, &stalled) {
                 options_without_stalled = options;
             }
             let initial_term = *request.initial_term.get_or_insert(highest_term);
@@ -56,9 +85,6 @@ impl Campaign {
                 )));
             }
         }
-        let stalled_ids = self.node.shared.lock().stalled_process_ids.clone();
-        let mut responsive = answers.to_vec();
-        responsive.retain(|state| !stalled_ids.contains(&state.process.id));
         let mut start_fetch = |answers, options| {
             self.start_fetch(
                 now,
