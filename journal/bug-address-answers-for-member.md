@@ -22,6 +22,9 @@ asking members that have reported. A third attempt was needed because the primar
 Seeds 89 and 170 of the `failover` simulation then showed the same wait in a lossless promotion, so an empty node answers surveys too. Seed 10003203 of `old-disks` waited for a lost voter
 that only an uncommitted membership named, and `progress` listed only the oldest one.
 
+An independent tester (a model) found that `member remove --lost` did not reach the voters through a follower without a vote, and that the runbook named the wrong step for two lost voters.
+Those may have elected a primary before they were lost, so that case needs a forced promotion.
+
 ## Cost
 
 These need `member remove --lost`, and did not before:

@@ -15,10 +15,10 @@ use crate::failover::{
     StartedCall, Survey, Takeover, get_log_rank,
 };
 use crate::follower::Follower;
-use crate::protocol::{Action, Channel, FollowerSet, LogRank, MemberState, Message, ReportedRole};
+use crate::protocol::{Action, Channel, FollowerSet, MemberState, Message, ReportedRole};
 use crate::wait_log::WaitLog;
 use crate::{
-    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, ProcessId, Role, SeedJob,
+    AdminCommand, AdminError, Call, CallId, NodeError, NodeState, Peer, Role, SeedJob,
     SeedJobResult,
 };
 
@@ -62,8 +62,6 @@ pub struct Supervisor {
     role_state: RoleState,
     wait_log: WaitLog,
     next_file_check_at: Duration,
-    /// A process of the primary that had started before the current connection was opened.
-    confirmed_process_id: Option<ProcessId>,
 }
 
 enum RoleState {
@@ -93,7 +91,6 @@ impl Supervisor {
             role_state,
             wait_log: WaitLog::default(),
             next_file_check_at: now,
-            confirmed_process_id: None,
         }
     }
 
@@ -348,24 +345,6 @@ impl Supervisor {
         }
     }
 
-    /// Returns a state whose log no earlier process of the primary `process_id` can extend.
-    fn confirm_position(&mut self, now: Duration, process_id: ProcessId) -> MemberState {
-        // A clone must not interrupt the stream from its original. It ignores such an answer.
-        let mut state = self.node.describe_member(now);
-        if !state.has_live_primary && self.confirmed_process_id != Some(process_id) {
-            self.confirmed_process_id = Some(process_id);
-            self.follower.close_link(None);
-        }
-        if state.is_empty() {
-            state.log = Some(LogRank { term: 0, lsn: 0 });
-        }
-        // A seed can hold frames that the log lacks.
-        if self.follower.is_seeding() && !self.follower.are_received_frames_durable() {
-            state.log = None;
-        }
-        state
-    }
-
     /// Handles a request from the primary of `term`. A follower on an old disk may know neither
     /// that node nor any current address, even if it has entered that term.
     fn handle_primary(&mut self, now: Duration, primary: &Peer, term: u64) {
@@ -409,7 +388,12 @@ impl Supervisor {
             }
             (Action::PauseWrites, _) => return,
             (Action::ConfirmPosition(process_id), _) => {
-                return drop(reply.send(self.confirm_position(now, process_id)));
+                let mut state = self.node.confirm_position(now, process_id);
+                // A seed can hold frames that the log lacks.
+                if self.follower.is_seeding() && !self.follower.are_received_frames_durable() {
+                    state.log = None;
+                }
+                return drop(reply.send(state));
             }
             (Action::StoreFollowers(followers), _) => self.node.try_update_record(|record| {
                 if record.role == Role::Follower && followers.contains(record.node_id) {

@@ -91,7 +91,7 @@ impl NodeState {
     pub(crate) fn post_event(&self, event: Event) {
         let mut events = self.events.lock();
         events.retain(|queued| match (queued, &event) {
-            // A starting primary repeats this request for as long as this node recovers.
+            // A starting primary repeats this request until it gets an answer.
             (Event::Request(Action::ConfirmPosition(_), reply), _) => !reply.is_closed(),
             // A voter that stored each ballot on a slow disk would never reach the current one.
             (Event::Request(Action::Vote(queued), _), Event::Request(Action::Vote(ballot), _)) => {

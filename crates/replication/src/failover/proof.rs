@@ -124,8 +124,18 @@ pub fn describe_absent_voters<'a>(
     // The oldest membership that is in force has the most restarted voters.
     let is_synchronous = (memberships.iter()).any(|logged| logged.membership.is_synchronous());
     let restarts = (tallies.first().filter(|_| is_synchronous)).map(describe_restarts);
+    let has_several_missing = tallies
+        .iter()
+        .any(|tally| tally.list_missing_addresses().len() > 1);
+    let last_resort = match is_synchronous && has_several_missing {
+        true => {
+            "; if several are lost and that does not suffice, run `waybill promote \
+                 --accept-data-loss --without-majority`"
+        }
+        false => "",
+    };
     format!(
-        "(absent: {}){}{}",
+        "(absent: {}){}{}{last_resort}",
         survey.describe_addresses(&addresses),
         restarts.unwrap_or_default(),
         format_loss_advice(voters)

@@ -12,10 +12,10 @@ use super::LEASE_DURATION;
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Ballot, FollowerSet, LogRank, MemberState, ReportedRole, Vote};
-use crate::{NodeState, Role};
+use crate::{NodeState, ProcessId, Role};
 
-/// How far a promotion that may discard commits jumps. A lost primary would need a month at
-/// 400,000 frames a second to get there, and 8,191 jumps fit below 2^53.
+/// The minimum jump of a promotion that may discard commits. A lost primary would need a month at
+/// 400,000 frames a second to get there, and thousands of jumps fit below 2^53.
 pub const JUMP_LENGTH: Lsn = 1 << 40;
 
 /// The waits of an election double with each further one, up to this many times.
@@ -45,7 +45,7 @@ impl NodeState {
         }
     }
 
-    /// Returns the target of a jump from `last_lsn`, if a history that this node does not know may
+    /// Returns the target of a jump from `last_lsn`. A history that this node does not know may
     /// have jumped too. The remainder by [`JUMP_LENGTH`] is the time in microseconds, which advances
     /// faster than any log.
     pub(super) fn choose_unique_jump_lsn(&self, last_lsn: Lsn) -> Lsn {
@@ -152,6 +152,21 @@ impl NodeState {
                 }
             },
         }
+    }
+
+    /// Returns a state whose log no earlier process of the starting primary `process_id` can extend,
+    /// except through a seed.
+    pub(crate) fn confirm_position(&self, now: Duration, process_id: ProcessId) -> MemberState {
+        let mut confirmed_process_id = self.confirmed_process_id.lock();
+        let mut state = self.describe_member(now);
+        // A clone must not interrupt the stream from its original. It ignores such an answer.
+        if !state.has_live_primary {
+            *confirmed_process_id = Some(process_id);
+        }
+        if state.is_empty() {
+            state.log = Some(LogRank { term: 0, lsn: 0 });
+        }
+        state
     }
 
     /// Durably enters the term of `ballot`, which must be above the node's, and votes for its

@@ -364,8 +364,7 @@ impl Follower {
         }
     }
 
-    /// Closes the connection. The next one goes to the same target.
-    pub fn close_link(&mut self, close_reason: Option<CloseReason>) {
+    fn close_link(&mut self, close_reason: Option<CloseReason>) {
         self.link = match std::mem::replace(&mut self.link, Link::Disconnected) {
             Link::Connected(receiver) => {
                 let mut channel = receiver.channel;

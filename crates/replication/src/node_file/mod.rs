@@ -7,7 +7,6 @@
 mod version_1;
 
 use std::io;
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -20,8 +19,10 @@ use crate::{NodeId, Peer};
 
 pub(crate) const NODE_FILE_NAME: &str = "node";
 
-/// The share of the reserve file that one write takes. The rest stays for the next start.
+/// The share of the reserve file that one write takes.
 const RESERVE_DIVISOR: u64 = 64;
+/// Leaves more than half of the reserve file for the next start.
+pub(crate) const MAX_RESERVE_USE_COUNT: u64 = RESERVE_DIVISOR / 2;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
@@ -193,23 +194,8 @@ impl NodeRecord {
         Ok(Some((record, identity != recorded_identity)))
     }
 
-    /// Durably and atomically replaces the record in `directory`. A full disk must prevent neither
-    /// a vote nor the admission of a follower, so the reserve file provides the space.
+    /// Durably and atomically replaces the record in `directory`.
     pub fn write(
-        &self,
-        file_system: &dyn FileSystem,
-        directory: &Path,
-    ) -> Result<(), StorageError> {
-        match self.replace_file(file_system, directory) {
-            Err(error) if matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded)) => {
-                shrink_reserve_file(file_system, directory).map_err(|_| error)?;
-                self.replace_file(file_system, directory)
-            }
-            result => result,
-        }
-    }
-
-    fn replace_file(
         &self,
         file_system: &dyn FileSystem,
         directory: &Path,
@@ -226,7 +212,10 @@ impl NodeRecord {
     }
 }
 
-fn shrink_reserve_file(file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
+pub(crate) fn shrink_reserve_file(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> io::Result<()> {
     let path = directory.join(LOG_DIRECTORY_NAME).join("reserve");
     let file = file_system.open(&path, OpenMode::Write)?;
     let length = file.get_length()?;

@@ -9,6 +9,7 @@ mod report;
 mod shared;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,9 @@ use waybill_wal::DatabaseId;
 
 use crate::directory::{self, DirectoryLock};
 use crate::failover::Event;
-use crate::node_file::{Contents, NodeRecord, Resumption};
+use crate::node_file::{
+    Contents, MAX_RESERVE_USE_COUNT, NodeRecord, Resumption, shrink_reserve_file,
+};
 use crate::protocol::Process;
 use crate::revocable_file_system::RevocableFileSystem;
 use crate::{NodeError, NodeId, NodeOptions, Peer, ProcessId, Role, Unavailable};
@@ -52,6 +55,9 @@ pub struct NodeState {
     written_record: Mutex<Option<NodeRecord>>,
     pub(crate) shared: Mutex<Shared>,
     access: ArcSwap<Access>,
+    /// The last starting primary that was told this node's position. Locked while frames are
+    /// appended, which only a connection opened since then may do.
+    pub(crate) confirmed_process_id: Mutex<Option<ProcessId>>,
     pub(crate) events: Mutex<VecDeque<Event>>,
     pub(crate) event_signal: Notify,
     resources: Mutex<Option<DatabaseResources>>,
@@ -90,6 +96,7 @@ impl NodeState {
         let shared = Shared::new(&record, random, opened_at);
         Ok(Arc::new(Self {
             access: ArcSwap::from_pointee(shared.derive_access(&options)),
+            confirmed_process_id: Mutex::default(),
             events: Mutex::default(),
             event_signal: Notify::new(),
             file_system,
@@ -256,11 +263,28 @@ impl NodeState {
         if written_record.as_ref() != Some(&record) {
             // After a failure, the file may hold either record.
             *written_record = None;
-            record.write(&*self.file_system, &self.options.data_directory)?;
+            self.write_record(&record)?;
             self.record.store(Arc::new(record.clone()));
             *written_record = Some(record);
         }
         Ok(())
+    }
+
+    /// A full disk must prevent neither a vote nor the admission of a follower, so the reserve file
+    /// provides the space.
+    fn write_record(&self, record: &NodeRecord) -> Result<(), StorageError> {
+        let (file_system, directory) = (&*self.file_system, &self.options.data_directory);
+        let Err(error) = record.write(file_system, directory) else {
+            return Ok(());
+        };
+        if !matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded))
+            || self.shared.lock().reserve_use_count == MAX_RESERVE_USE_COUNT
+            || shrink_reserve_file(file_system, directory).is_err()
+        {
+            return Err(error);
+        }
+        self.shared.lock().reserve_use_count += 1;
+        record.write(file_system, directory)
     }
 
     /// Changes the record in memory. The next `update_record` stores the change.

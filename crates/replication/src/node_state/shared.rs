@@ -70,6 +70,8 @@ pub(crate) struct Shared {
     pub transit_error: Option<String>,
     pub transit_error_count: u64,
     pub reseed_count: u64,
+    /// The writes of the node file that have taken space from the reserve file.
+    pub reserve_use_count: u64,
     /// The connected followers, by the id of their [`Sender`](crate::Sender).
     pub followers: BTreeMap<u64, FollowerStatus>,
     /// For each of `followers` that has been silent since then: when a newer one took its address.
@@ -152,6 +154,7 @@ impl Shared {
             transit_error: None,
             transit_error_count: 0,
             reseed_count: 0,
+            reserve_use_count: 0,
             followers: BTreeMap::new(),
             superseded_at: BTreeMap::new(),
             next_sender_id: 0,

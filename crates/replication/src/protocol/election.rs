@@ -38,7 +38,7 @@ pub enum Action {
     },
     /// Keep the connection open after the answer, so that its end shows the exit of the process.
     WatchExit,
-    /// Close any connection that may still deliver frames of an earlier process of the starting
+    /// Accept nothing more on a connection that may lead to an earlier process of the starting
     /// primary, whose process is given. Since protocol version 3.
     ConfirmPosition(ProcessId),
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use waybill_engine::DiskLevel;
 use waybill_store::Checkpoint;
 use waybill_vfs::StorageError;
@@ -25,7 +26,7 @@ use crate::protocol::{
     Channel, CloseReason, DecodeError, FollowerSet, Heartbeat, Message, SeedOffer, Timestamp,
 };
 use crate::seed::{Seed, SeedFailure};
-use crate::{NodeId, NodeState, Peer, Role};
+use crate::{NodeId, NodeState, Peer, ProcessId, Role};
 pub(crate) use hello::create_hello;
 
 /// Why a connection ends.
@@ -55,6 +56,8 @@ pub(crate) struct Receiver {
     is_preferred_upstream: bool,
     /// The node that has accepted the follower, and its role.
     pub upstream: Option<(NodeId, Role)>,
+    /// The value of [`NodeState::confirmed_process_id`] when the connection was opened.
+    confirmed_process_id: Option<ProcessId>,
     stage: Stage,
     /// The last time at which a message had arrived or the follower was not reading.
     last_received_at: Duration,
@@ -95,7 +98,9 @@ impl Receiver {
     ) -> Self {
         let mut channel = Channel::for_follower();
         channel.output.push_message(hello);
+        let confirmed_process_id = *node.confirmed_process_id.lock();
         Self {
+            confirmed_process_id,
             channel,
             address,
             node,
@@ -159,6 +164,7 @@ impl Receiver {
             self.received_bytes = received_bytes;
             self.last_received_at = now;
         }
+        drop(self.lock_position()?);
         while let Some((message, attachment)) = self.decode_message()? {
             self.handle_message(now, message, attachment, seed)?;
         }
@@ -206,6 +212,14 @@ impl Receiver {
             return Err(Interruption::Connection(reason.to_owned()));
         }
         Ok(())
+    }
+
+    /// Keeps the node from confirming its position. Fails if it has since this connection opened.
+    fn lock_position(&self) -> Result<MutexGuard<'_, Option<ProcessId>>, Interruption> {
+        let process_id = self.node.confirmed_process_id.lock();
+        (*process_id == self.confirmed_process_id)
+            .then_some(process_id)
+            .ok_or_else(|| Interruption::Connection("the primary has restarted".to_owned()))
     }
 
     fn decode_message(&mut self) -> Result<Option<(Message, Bytes)>, Interruption> {
@@ -397,7 +411,9 @@ impl Receiver {
                 .node
                 .get_database()
                 .expect("a streaming follower has a database");
-            database.append_frames(verify_after(database.get_appended_position())?);
+            let batch = verify_after(database.get_appended_position())?;
+            let _position = self.lock_position()?;
+            database.append_frames(batch);
             database.advance_quorum_lsn(
                 self.last_heartbeat
                     .map_or(0, |heartbeat| heartbeat.quorum_lsn),

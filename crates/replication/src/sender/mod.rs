@@ -15,6 +15,7 @@ use waybill_vfs::StorageError;
 use crate::admission::{Admission, check_address};
 use crate::failover::Event;
 use crate::lag::ClockOffset;
+use crate::node_state::Phase;
 use crate::protocol::{
     Action, Channel, CloseReason, DecodeError, Hello, MemberState, Message, PROTOCOL_VERSIONS,
     Purpose,
@@ -311,11 +312,20 @@ impl Sender {
 
     fn start_answer(&mut self, now: Duration, action: Action) {
         let (reply, answer) = oneshot::channel();
+        let is_seeding = || matches!(self.node.shared.lock().phase, Phase::Reseeding(_));
         self.is_exit_watch = action == Action::WatchExit;
         match action {
             // Answered here, because the supervisor may be recovering.
             Action::Describe | Action::WatchExit => {
                 drop(reply.send(self.node.describe_member(now)))
+            }
+            // The supervisor may be blocked by its disk, but only it knows the state of a seed.
+            Action::ConfirmPosition(process_id)
+                if !is_seeding()
+                    && let state = self.node.confirm_position(now, process_id)
+                    && !is_seeding() =>
+            {
+                drop(reply.send(state))
             }
             Action::ProbeDisk => return self.stage = Stage::ProbingDisk,
             action => self.node.post_event(Event::Request(action, reply)),

@@ -438,7 +438,12 @@ fn primary_that_is_rolled_back_to_before_a_switchover_is_not_its_own_follower() 
     cluster.wait_until(|cluster| {
         cluster.get_status(successor).role == waybill_replication::Role::Primary
     });
-    cluster.assert_node_waits(successor, "followers 0,");
+    let now = cluster.machines[successor].get_time();
+    let followers = cluster.get_node(successor).describe_member(now).followers;
+    assert!(
+        followers.peers.iter().map(|peer| &peer.address).eq(["0"]),
+        "{followers:?}"
+    );
     cluster.machines[PRIMARY].is_supervisor_stalled = false;
     assert_eq!(cluster.wait_for_primary(), successor);
 }

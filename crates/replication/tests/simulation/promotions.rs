@@ -238,3 +238,39 @@ fn deposed_sole_voter_does_not_resume_while_its_successor_is_unreachable() {
     cluster.run_for(SETTLING_TIME);
     assert_eq!(cluster.get_status(PRIMARY).role, Role::Follower);
 }
+
+#[test]
+fn survivors_keep_their_last_frames_if_no_election_can_have_replaced_them() {
+    for (follower_count, survivor_count) in [(2, 1), (4, 2), (4, 3)] {
+        let mut cluster = create_cluster(follower_count, 1);
+        (survivor_count + 1..=follower_count).for_each(|index| cluster.crash_node(index));
+        cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+        let last = cluster.get_database(PRIMARY).get_appended_position();
+        cluster.wait_until(|cluster| cluster.get_database(1).get_appended_position() == last);
+        cluster.crash_node(PRIMARY);
+        assert!(cluster.get_status(1).quorum_lsn < last.lsn);
+        if survivor_count == 1 {
+            promote_survivor(&mut cluster, 1);
+        } else {
+            cluster
+                .run_admin_command(1, PROMOTE_WITHOUT_MAJORITY)
+                .unwrap();
+        }
+        assert_eq!(cluster.get_database(1).get_view().get_lsn(), last.lsn);
+    }
+}
+
+#[test]
+fn promotion_shares_no_lsn_with_that_of_a_node_which_is_declared_lost() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.crash_node(PRIMARY);
+    let first = cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
+    cluster.crash_node(1);
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.declare_lost(PRIMARY, 1);
+    let index = cluster.add_follower(PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    cluster.crash_node(PRIMARY);
+    let second = cluster.run_admin_command(index, FORCE_PROMOTE).unwrap();
+    assert!(first.lsn.abs_diff(second.lsn) > 1_000_000);
+}

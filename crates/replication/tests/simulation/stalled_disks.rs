@@ -110,3 +110,11 @@ fn forced_promotion_discards_no_commit_of_a_primary_that_answers() {
         assert!(!reply.try_recv().unwrap().unwrap().may_lose_commits);
     }
 }
+
+#[test]
+fn follower_whose_supervisor_is_blocked_by_its_disk_confirms_a_restarted_primary() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.machines[2].is_supervisor_stalled = true;
+    cluster.restart_node(PRIMARY, None);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}

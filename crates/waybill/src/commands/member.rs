@@ -1,5 +1,6 @@
 //! `waybill member`
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -59,9 +60,15 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         }
     };
     let connector = nodes.load_connector()?;
+    let is_discovery_enabled = nodes.is_discovery_enabled();
     let nodes = nodes.discover_database(&connector).await?;
-    let running_nodes = nodes.iter().filter(|node| node.info.is_ok());
-    let addresses: Vec<String> = running_nodes.map(|node| node.address.clone()).collect();
+    let infos = nodes.iter().filter_map(|node| node.info.as_ref().ok());
+    let voters = infos
+        .flat_map(|info| info.list_peers("voter"))
+        .filter(|_| is_discovery_enabled);
+    let addresses: BTreeSet<String> = (voters.map(|(address, _)| address.to_owned()))
+        .chain(nodes.iter().map(|node| node.address.clone()))
+        .collect();
     let (address, mut info) = find_newest_node(nodes)?;
     if let Some((name, argument)) = change {
         let mut command = Command::new(name);
@@ -73,8 +80,10 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         // Without a primary, any voter may be the one that can win the election.
         if is_lost && !info.is_primary() {
             for other_address in addresses.iter().filter(|other| **other != address) {
-                if let Ok(reply) =
-                    execute_cluster_command(other_address, &connector, &command).await
+                let other_info = fetch_info(other_address, &connector).await;
+                if other_info.is_ok_and(|other| other.get("database_id") == info.get("database_id"))
+                    && let Ok(reply) =
+                        execute_cluster_command(other_address, &connector, &command).await
                 {
                     result = Ok(reply);
                 }

@@ -493,3 +493,20 @@ fn restarted_cluster_with_an_emptied_voter_serves_once_that_is_declared_lost() {
         assert_all_count(&nodes, 1);
     }
 }
+
+#[test]
+fn declaration_of_a_lost_primary_reaches_the_voters_through_a_follower_without_a_vote() {
+    let [mut primary, mut first, mut second] = start_cluster(1, "");
+    let mut reader = Node::create_follower_on(Disk::create_plain(), &primary.address, "--no-vote");
+    for node in [&mut reader, &mut first, &mut second, &mut primary] {
+        node.kill();
+    }
+    for node in [&mut reader, &mut first, &mut second] {
+        node.spawn();
+        node.wait_for_info("progress", "member remove --lost");
+    }
+
+    change_members(&reader, &format!("remove {} --lost", primary.address)).expect_status(0);
+
+    wait_for_primary([&first, &second]);
+}

@@ -10,7 +10,7 @@ use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::{Support, find_standing};
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
 use crate::follower::Follower;
-use crate::protocol::{MemberState, ReportedRole};
+use crate::protocol::{LogRank, MemberState, ReportedRole};
 
 /// Clients in JavaScript would round a larger LSN.
 const MAX_LSN: Lsn = 1 << 53;
@@ -164,7 +164,7 @@ impl Campaign {
                 .any(|state| state.is_resuming && !state.is_synchronous);
         let jump_lsn = match proof {
             Proof::Lossless if !has_lost_frames => None,
-            Proof::Exclusive => Some(highest_lsn + JUMP_LENGTH),
+            Proof::Exclusive => Some(self.node.choose_unique_jump_lsn(highest_lsn)),
             // The missing voters may have jumped from about the same LSN.
             _ => Some(self.node.choose_unique_jump_lsn(highest_lsn + JUMP_LENGTH)),
         };

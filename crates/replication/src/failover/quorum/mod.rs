@@ -228,10 +228,26 @@ impl Support<'_> {
         })
     }
 
-    /// Returns whether the missing voters may have committed in a later term without an LSN jump.
-    /// The epoch frame of such a term needs at least two of them.
+    /// Returns whether an unknown primary may have replaced the last frames of the supporters without
+    /// an LSN jump. The primary that wrote those frames has not voted for it, so a majority of others has.
     pub fn may_miss_later_commits(&self) -> bool {
-        (self.memberships.iter()).any(|logged| self.count_missing_voters(&logged.membership) >= 2)
+        let primary_id = self
+            .memberships
+            .last()
+            .map(|last| last.membership.primary_id);
+        let may_have_voted = |voter: &&Peer| {
+            let state = (self.supporters.iter()).find(|state| state.peer.node_id == voter.node_id);
+            Some(voter.node_id) != primary_id
+                && state.is_none_or(|state| {
+                    (state.votes.iter()).any(|vote| {
+                        vote.term > self.log_term && !self.includes(vote.candidate.node_id)
+                    })
+                })
+        };
+        self.memberships.iter().any(|logged| {
+            let voters = &logged.membership.voters;
+            2 * voters.iter().filter(may_have_voted).count() > voters.len()
+        })
     }
 
     /// Returns the voters and followers that a proof by a restarted asynchronous primary lacks.
