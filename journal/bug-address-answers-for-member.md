@@ -25,6 +25,9 @@ that only an uncommitted membership named, and `progress` listed only the oldest
 An independent tester (a model) found that `member remove --lost` did not reach the voters through a follower without a vote, and that the runbook named the wrong step for two lost voters.
 Those may have elected a primary before they were lost, so that case needs a forced promotion.
 
+The rule for taking over a vote first counted only direct followers, so with k = 0 an emptied voter stayed without its vote while most others followed a relay. The `old-disks` simulation found that:
+`emptied_voter_takes_over_its_vote_while_most_others_follow_a_relay`.
+
 ## Cost
 
 These need `member remove --lost`, and did not before:

@@ -32,6 +32,7 @@ pub fn plan_enrollment(
     current: &Membership,
     is_committed: bool,
     followers: &[LiveFollower],
+    cascaded: &[Peer],
 ) -> Option<Membership> {
     // A change waits for the previous one, unless that one cannot commit without it.
     let replaces_voter = |follower: &LiveFollower| {
@@ -68,7 +69,8 @@ pub fn plan_enrollment(
                 };
                 if voter.node_id != next.primary_id
                     && !followers.iter().any(is_present)
-                    && (standing != Standing::Replaced || can_replace_voter(current, followers))
+                    && (standing != Standing::Replaced
+                        || can_replace_voter(current, followers, cascaded))
                 {
                     set_voter(&mut next, peer, followers);
                 }
@@ -85,11 +87,20 @@ pub fn plan_enrollment(
 
 /// Returns whether enough voters would learn of a replacement. The replaced voter may only have
 /// moved, and must not elect an old disk of the primary, or be promoted while the lease lasts.
-fn can_replace_voter(membership: &Membership, followers: &[LiveFollower]) -> bool {
+fn can_replace_voter(
+    membership: &Membership,
+    followers: &[LiveFollower],
+    cascaded: &[Peer],
+) -> bool {
+    let is_connected = |voter: &&Peer| {
+        is_live(followers, voter.node_id)
+            || cascaded.iter().any(|peer| peer.node_id == voter.node_id)
+    };
+    let connected_count = membership.voters.iter().filter(is_connected).count();
     match membership.is_synchronous() {
         // The change commits only once they have synced it.
         true => membership.voters.len() > 2,
-        false => 2 * count_live_voters(membership, followers) + 1 >= membership.voters.len(),
+        false => 2 * connected_count + 1 >= membership.voters.len(),
     }
 }
 
@@ -282,15 +293,20 @@ mod tests {
     fn first_voters_join_together_and_stop_at_the_limit() {
         let current = create_membership([0], 2);
         assert_eq!(
-            plan_enrollment(&current, false, &create_followers([1])),
+            plan_enrollment(&current, false, &create_followers([1]), &[]),
             None
         );
         assert_eq!(
-            plan_enrollment(&current, false, &create_followers(1..9)),
+            plan_enrollment(&current, false, &create_followers(1..9), &[]),
             Some(create_membership(0..3, 2))
         );
         assert_eq!(
-            plan_enrollment(&create_membership(0..5, 2), true, &create_followers(1..9)),
+            plan_enrollment(
+                &create_membership(0..5, 2),
+                true,
+                &create_followers(1..9),
+                &[]
+            ),
             None
         );
     }
@@ -300,11 +316,13 @@ mod tests {
         let current = create_membership(0..5, 2);
         let mut followers = create_followers([1, 2, 9]);
         followers[2].peer.address = "2".to_owned();
-        assert_eq!(plan_enrollment(&current, true, &followers), None);
+        assert_eq!(plan_enrollment(&current, true, &followers, &[]), None);
         followers[2].peer.address = "3".to_owned();
-        assert_eq!(plan_enrollment(&current, false, &followers), None);
+        assert_eq!(plan_enrollment(&current, false, &followers, &[]), None);
         assert_eq!(
-            plan_enrollment(&current, true, &followers).unwrap().voters[3],
+            plan_enrollment(&current, true, &followers, &[])
+                .unwrap()
+                .voters[3],
             followers[2].peer
         );
     }
@@ -321,7 +339,7 @@ mod tests {
             )
         };
         let reduced = remove(&current, "2").unwrap();
-        assert_eq!(plan_enrollment(&reduced, true, &followers), None);
+        assert_eq!(plan_enrollment(&reduced, true, &followers, &[]), None);
         assert!(
             remove(&reduced, "1")
                 .unwrap_err()

@@ -455,16 +455,20 @@ impl Leader {
             .last()
             .expect("the epoch frame holds a membership");
         let is_committed = tracker.is_membership_committed();
+        let mut cascaded = self.node.list_descendants();
+        cascaded.retain(|peer| !is_live(&self.followers, peer.node_id));
         let plan_moves = || {
-            let mut cascaded = self.node.list_descendants();
-            cascaded.retain(|peer| !is_live(&self.followers, peer.node_id));
             plan_address_changes(&current.membership, &cascaded)
                 .filter(|_| !self.database.is_synchronous())
         };
         if self.can_log_membership()
-            && let Some(membership) =
-                plan_enrollment(&current.membership, is_committed, &self.followers)
-                    .or_else(plan_moves)
+            && let Some(membership) = plan_enrollment(
+                &current.membership,
+                is_committed,
+                &self.followers,
+                &cascaded,
+            )
+            .or_else(plan_moves)
         {
             log_membership(tracker, &membership);
             self.enrolling_until = now + self.node.options.timings.heartbeat_interval;

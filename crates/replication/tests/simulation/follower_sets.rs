@@ -472,3 +472,19 @@ fn election_names_a_lost_voter_of_an_uncommitted_membership() {
     cluster.declare_lost(PRIMARY, voter);
     cluster.wait_for_primary();
 }
+
+#[test]
+fn emptied_voter_takes_over_its_vote_while_most_others_follow_a_relay() {
+    let mut cluster = create_cluster(4, 0);
+    for index in 3..5 {
+        cluster.machines[index].options.follow = Some(OTHER_FOLLOWER.to_string());
+        cluster.restart_node(index, None);
+    }
+    cluster.run_for(ABSENCE_TIME);
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    let node_id = cluster.get_status(FOLLOWER).node_id;
+    cluster.wait_until(|cluster| {
+        let membership = cluster.get_status(PRIMARY).membership.unwrap();
+        membership.find_voter(node_id).is_some()
+    });
+}
