@@ -15,6 +15,7 @@ The rule for restoring them: if the cluster rightly waits, assert the wait, take
 | a2f8483, ae460e2, 7808ffc | If k was raised at run time above `--sync-followers 0`, clones got no other faults and rollbacks waited for convergence | The operator updates the flag, as the manual says, and all faults run |
 | fa16bed | No node was emptied beside a voter that was gone | It is, and the cluster must converge |
 | c6549fd | The primary of two voters kept its disk | It loses it, and the operator declares it lost |
+| 27405e9 | The store's model repeated cached reads for 4 key groups | For 8, which makes it slower |
 | | `faults` restarted the followers that had met an old primary | They must resume by themselves |
 | | The simulation restarted the original of each destroyed clone | In half of the cases it must rejoin without that |
 | | The checker only printed peak memory | Each scenario fails above the node's limit. A lower `--test-memory-limit` is held to 512 MiB, the lowest real limit. A binary with 1,030 MiB of preloaded ballast fails the check |

@@ -71,7 +71,7 @@ fn read_with_fallback<T>(mut read: impl FnMut(IoMode) -> Result<T, ReadError>) -
 /// the row cache answers them.
 pub fn check_repeated_reads(view: &View<Model>) {
     for &table in view.get_schema().keys() {
-        for group in (0..50).step_by(15) {
+        for group in (0..50).step_by(7) {
             let [row, short_row, lower, upper, successor] =
                 ["/1", "", "/", "0", "/2"].map(|suffix| format!("{group:02}{suffix}").into_bytes());
             check_lookups(view, table, &[row.clone(), short_row.clone()]);
