@@ -9,9 +9,12 @@ One loop read frames and file chunks from one connection, and waited there for a
 
 ## Fix
 
-Table files have their own connection and task. The cost: the node sends frames on both connections while files are being
-copied.
+The backup requests only as many files as it has free slots, so the loop never waits for one. That costs a round trip and up
+to 50 ms for every five files.
+
+The first fix gave the files their own connection. The node sent every frame on both, and frames precede chunks. A tester
+showed that a link with less than twice the log's rate then never delivers a checkpoint.
 
 ## Test
 
-`backup::log_is_archived_while_table_uploads_are_blocked`.
+`backup::log_is_archived_while_table_uploads_are_blocked` and `backup::sources::backup_receives_log_only_once`.

@@ -116,6 +116,11 @@ impl FileReceiver {
         )
     }
 
+    /// Returns the indexes of the incomplete files, in the order of their arrival.
+    pub fn list_missing_indexes(&self) -> impl Iterator<Item = usize> {
+        self.missing.iter().rev().map(|(index, _)| *index)
+    }
+
     pub fn is_complete(&self) -> bool {
         self.missing.is_empty()
     }

@@ -199,7 +199,7 @@ fn verify_log(
 struct EndOfLog;
 
 #[derive(Debug, thiserror::Error)]
-#[error("no node has the frame after LSN {0}")]
+#[error("the copied log ends at LSN {0}")]
 struct MissingFrame(Lsn);
 
 /// The error of each source, with its address.
@@ -256,7 +256,7 @@ impl Repair<'_> {
             let result =
                 match start.or((start_lsn == 0).then_some(origin)) {
                     Some(start) => self.build_log(start, &pin).await,
-                    None => Err(anyhow!("the start of its segment is damaged")
+                    None => Err(anyhow!("no node can be asked for it, because the checksum in the header of its segment is lost")
                         .context(MissingFrame(start_lsn))),
                 };
             match result.as_ref().err().and_then(|error| error.downcast_ref()) {
@@ -337,7 +337,8 @@ impl Repair<'_> {
                 continue;
             };
             if end_lsn.is_some() {
-                return Err(errors).context(MissingFrame(lsn));
+                let error = anyhow!("no node has the frame after LSN {lsn}: {errors}");
+                return Err(error.context(MissingFrame(lsn)));
             }
             (errors.0).retain(|(address, error)| {
                 !is_end_of_log(error) && self.node.may_have_follower_at(address)

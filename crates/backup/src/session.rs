@@ -144,7 +144,7 @@ impl Backup<'_> {
         let (mut stream, mut offered) = self
             .open_stream(address, after, includes_checkpoint)
             .await?;
-        let start = stream.get_position();
+        let mut start = stream.get_position();
         if let Some(after) = after.filter(|&after| after != start) {
             ensure!(
                 self.has_tried_other_nodes(address, FailureKind::LacksLog),
@@ -157,6 +157,10 @@ impl Backup<'_> {
                 "no node's log continues after LSN {}; the backup has a gap up to a new checkpoint",
                 after.lsn
             );
+            // The check may have consumed frames.
+            drop(stream);
+            (stream, offered) = self.open_stream(address, Some(after), true).await?;
+            start = stream.get_position();
         }
         if let (None, Some(offered)) = (self.archive.database_id, &offered) {
             let database_id = offered.offer.database_id;
@@ -170,22 +174,14 @@ impl Backup<'_> {
             stream.release_checkpoint();
             self.last_checkpoint_time = Some(Instant::now());
         }
-        let (writer, spool_parent) = (self.archive.writer.clone(), &self.options.spool_directory);
+        let (writer, spool_parent) = (&self.archive.writer, &self.options.spool_directory);
         let checkpoint = match offered {
-            Some(offered) => {
-                let (log_stream, _) = self.open_stream(address, Some(start), false).await?;
-                ensure!(
-                    log_stream.get_position() == start,
-                    UnsuitableNode::LacksLog(start.lsn)
-                );
-                let file_stream = std::mem::replace(&mut stream, log_stream);
-                Some(CheckpointUpload::start(&writer, file_stream, offered, spool_parent).await?)
-            }
+            Some(offered) => Some(CheckpointUpload::start(writer, offered, spool_parent).await?),
             None => None,
         };
         Ok(Session {
             stream,
-            log: LogUpload::new(writer, start),
+            log: LogUpload::new(writer.clone(), start),
             checkpoint,
             start_lsn,
             is_last_choice,
@@ -256,7 +252,14 @@ impl Backup<'_> {
                     }
                 }
                 CopyEvent::Frames(batch) => session.log.push_frames(batch),
-                CopyEvent::FileChunk { .. } => bail!("a chunk arrived that was not requested"),
+                CopyEvent::FileChunk {
+                    file_index,
+                    offset,
+                    bytes,
+                } => match &mut session.checkpoint {
+                    Some(checkpoint) => checkpoint.write_chunk(file_index, offset, &bytes)?,
+                    None => bail!("a chunk arrived that was not requested"),
+                },
             }
             (session.log.advance(quorum_lsn, self.options.log_interval)).await?;
             self.advance_end(session).await?;
@@ -266,6 +269,9 @@ impl Backup<'_> {
                 && checkpoint.offer.checkpoint_position.lsn <= committed_lsn
             {
                 self.finish_checkpoint(session).await?;
+            }
+            if let Some(checkpoint) = &mut session.checkpoint {
+                checkpoint.request_files(&session.stream);
             }
             if self.is_maintenance_due && session.checkpoint.is_none() {
                 self.is_maintenance_due = !self.archive.start_maintenance(self.options);
@@ -307,6 +313,7 @@ impl Backup<'_> {
 
     async fn finish_checkpoint(&mut self, session: &mut Session) -> Result<()> {
         let checkpoint = session.checkpoint.take().expect("it is complete");
+        session.stream.release_checkpoint();
         session.log.flush().await?;
         let (offer, new_bytes) = (checkpoint.offer, checkpoint.new_bytes);
         let lsn = checkpoint.write_manifest().await?;

@@ -106,7 +106,7 @@ type Received = Result<(Message, Bytes), CopyError>;
 pub struct CopyStream {
     position: LogPosition,
     input: mpsc::Receiver<Received>,
-    /// Carries at most a request for files and a release.
+    /// Carries at most a request for files and a release at a time.
     output: mpsc::UnboundedSender<Message>,
     task: JoinHandle<()>,
 }

@@ -170,7 +170,6 @@ impl StoppedNode {
         );
         let follower_ids = self.record.followers.peers.iter().map(|peer| peer.node_id);
         self.record.may_be_outdated |= follower_ids.ne([self.record.node_id]);
-        self.write_contents(Contents::Empty)?;
         let damaged_directory = find_damaged_directory(&*self.file_system, &self.directory)?;
         let file_system = &*self.file_system;
         file_system
@@ -186,6 +185,8 @@ impl StoppedNode {
         for path in [&damaged_directory, &self.directory] {
             file_system.sync_directory(path).context("sync", path)?;
         }
+        // Last, because a seed replaces whatever an empty follower holds.
+        self.write_contents(Contents::Empty)?;
         Ok(damaged_directory)
     }
 

@@ -105,7 +105,7 @@ impl Cluster {
                 .is_ok_and(|node| node.get_role() == Role::Primary)
         };
         // The first node starts before its successor, whose port must therefore be known.
-        if !primary_command.data_directory.exists()
+        if read_database_id(&file_system, &primary_command.data_directory).is_err()
             && base_port != 0
             && let Some(index) = (1..=follower_count).find(is_promoted)
         {

@@ -258,6 +258,12 @@ fn cluster_seeds_its_first_node_after_a_promotion() {
     cluster.send_signal(Signal::TERM).unwrap();
     cluster.wait_for_exit().unwrap();
     std::fs::remove_dir_all(directory.path().join("primary")).unwrap();
+    let mut cluster = start_cluster();
+    wait_until("all nodes listen", || {
+        std::net::TcpStream::connect(("127.0.0.1", base_port + 2)).is_ok()
+    });
+    cluster.send_signal(Signal::TERM).unwrap();
+    cluster.wait_for_exit().unwrap();
     let _cluster = start_cluster();
     wait_until("the former node is removed", || {
         run_on_successor(&format!("member remove {node_id} --lost")).status == Some(0)

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::harness::{Node, Output, assert_contains, flip_bit, run_in_directory, wait_until};
+use waybill_faultfs::{Fault, Operation};
+
+use crate::harness::{Disk, Node, Output, assert_contains, flip_bit, run_in_directory, wait_until};
 
 fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
     let arguments = format!(
@@ -387,4 +389,20 @@ fn store_of_another_database_is_not_reported_as_intact() {
         &run_repair(&nodes[0], &nodes[1], "").expect_status(3).stderr,
         "not this node's",
     );
+}
+
+#[test]
+fn interrupted_reseed_loses_no_old_file() {
+    let Some(disk) = Disk::mount_faulty() else {
+        return;
+    };
+    let primary = Node::create_primary("");
+    let mut follower = Node::create_follower_on(disk, &primary.address, "");
+    follower.kill();
+    (follower.disk.get_file_system()).inject_fault(Fault::new(Operation::Rename, "damaged-1/wal"));
+    run_repair(&follower, &primary, "--reseed").expect_status(1);
+    assert_halts(&mut follower);
+    run_repair(&follower, &primary, "--reseed").expect_status(0);
+    follower.start();
+    assert!(!follower.disk.list_files("damaged-2/wal", ".wal").is_empty());
 }

@@ -106,3 +106,18 @@ fn stale_node_is_copied_while_silent_nodes_are_probed_concurrently() {
     primary.send_signal(Signal::CONT);
     repository.wait_for_lsn(primary.connect().put_rows("b/", 1));
 }
+
+#[test]
+fn backup_receives_log_only_once() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    connection.put_rows("checkpointed/", 100);
+    connection.execute_for_number("DB.CHECKPOINT");
+    // About 4.1 MB.
+    connection.put_rows("logged/", 4000);
+    let proxy = Proxy::start(&primary.address);
+    proxy.pause();
+    proxy.allow_bytes(5_000_000);
+    let arguments = format!("backup --no-discovery --address {}", proxy.address);
+    run_command(&mut repository.build_command(&arguments)).expect_status(0);
+}
