@@ -3,8 +3,10 @@
 import itertools
 import os
 import signal
+import socket
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -275,3 +277,46 @@ def test_read_avoids_a_frozen_follower(private_cluster):
             assert session.get(shipments, "a").version == lsn
         finally:
             os.kill(private_cluster.pids[1], signal.SIGCONT)
+
+
+def delay_first_request(proxy: Proxy, name: bytes) -> Callable[[], bytes]:
+    """Fails the first command `name`. Returns a function that delivers it and returns its reply."""
+    delayed_requests = []
+
+    def intercept_request(chunk: bytes) -> bytes | None:
+        if delayed_requests or b"\r\n%s\r\n" % name not in chunk:
+            return None
+        delayed_requests.append(chunk)
+        proxy.close_connections()
+        return b""
+
+    def deliver_request() -> bytes:
+        host, port = proxy.target_address.split(":")
+        with socket.create_connection((host, int(port))) as node:
+            node.sendall(delayed_requests[0])
+            return node.recv(1024)
+
+    proxy.intercept_request = intercept_request
+    return deliver_request
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TABLE.CREATE has no commit id")
+def test_delayed_attempt_does_not_recreate_a_dropped_table(proxy, shipments):
+    deliver_request = delay_first_request(proxy, b"TABLE.CREATE")
+    with Client(proxy.address) as client:
+        client.create_table(shipments)
+        drop_lsn = client.drop_table(shipments)
+    reply = deliver_request()
+    assert reply.startswith(b"-") or int(reply[1:]) < drop_lsn
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejected id stays usable")
+def test_conflict_stops_the_delayed_attempt_of_another_client(proxy, client, shipments):
+    update = Transaction().update(shipments, "a", status="sorted")
+    deliver_request = delay_first_request(proxy, b"COMMIT")
+    with Client(proxy.address, retry_timeout=0) as sender, pytest.raises(OutcomeUnknownError):
+        sender.commit(update, shipments.name)
+    with pytest.raises(ConflictError):
+        client.commit(update, shipments.name)
+    client.commit(Transaction().put(shipments, "a", Shipment()))
+    assert deliver_request().startswith(b"-")
