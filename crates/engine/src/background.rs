@@ -140,6 +140,9 @@ impl Database {
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
         self.log.truncate(required_after, retention_bytes)?;
+        if self.must_release_log() {
+            self.log.remove_surplus_spares()?;
+        }
         // Only a node whose syncs delay replies pays for writing a segment twice.
         let space = if self.is_sync_awaited() {
             SpareSpace::ZeroFilled

@@ -7,7 +7,8 @@
 //! | Below an eighth of it ([`DiskLevel::Critical`]) | The same | Stops appending |
 //!
 //! The last two also keep room for the flush of the log since the last checkpoint, and take
-//! checkpoints, because only those free log and deleted rows.
+//! checkpoints, because only those free log and deleted rows. [`ReserveAccess`] keeps the last
+//! space for a start.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -38,6 +39,18 @@ pub enum DiskLevel {
     Critical,
 }
 
+/// Which of the commits that a low disk allows have room in the log. Each takes a block of it, so
+/// a burst of them would otherwise use up the space that a start and a checkpoint need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReserveAccess {
+    /// Only drops of tables, whose number is bounded.
+    Drops,
+    /// Also range deletes and expiries.
+    Deletions,
+    /// Also resolves.
+    All,
+}
+
 /// The state of the stage that checks the free space.
 #[derive(Default)]
 struct Monitor {
@@ -56,6 +69,9 @@ pub(crate) struct DiskSpace {
     /// cannot pass a level between two measurements.
     low_appended_bytes: AtomicU64,
     critical_appended_bytes: AtomicU64,
+    /// The total of bytes written to the log at which resolves are refused, and deletions.
+    resolve_written_bytes: AtomicU64,
+    deletion_written_bytes: AtomicU64,
     is_quorum_low: AtomicBool,
 }
 
@@ -66,6 +82,8 @@ impl DiskSpace {
             available_bytes: u64::MAX.into(),
             low_appended_bytes: u64::MAX.into(),
             critical_appended_bytes: u64::MAX.into(),
+            resolve_written_bytes: u64::MAX.into(),
+            deletion_written_bytes: u64::MAX.into(),
             is_quorum_low: AtomicBool::new(false),
         }
     }
@@ -87,6 +105,26 @@ impl Database {
     /// Returns the free disk space at the last measurement.
     pub fn get_available_disk_bytes(&self) -> u64 {
         self.disk_space.available_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn get_reserve_access(&self) -> ReserveAccess {
+        let written_bytes = self.log.get_written_bytes() + self.pipeline.get_unapplied_bytes();
+        if written_bytes < self.disk_space.resolve_written_bytes.load(Relaxed) {
+            ReserveAccess::All
+        } else if written_bytes < self.disk_space.deletion_written_bytes.load(Relaxed) {
+            ReserveAccess::Deletions
+        } else {
+            ReserveAccess::Drops
+        }
+    }
+
+    /// Returns the size of the largest database that fits beside this one, and whose disk would not
+    /// be at [`DiskLevel::Critical`] once this one is removed.
+    pub fn get_max_replacement_bytes(&self) -> u64 {
+        let available_bytes = self.get_available_disk_bytes();
+        let own_bytes = self.store.get_statistics().file_bytes + self.log.get_retained_bytes();
+        let critical_bytes = self.options.disk_reserve_bytes / CRITICAL_RESERVE_DIVISOR;
+        available_bytes.saturating_sub(critical_bytes.saturating_sub(own_bytes))
     }
 
     /// Sets whether every quorum of this primary includes a follower with a low disk. The primary
@@ -122,12 +160,7 @@ impl Database {
             if was_low {
                 tracing::info!(available_bytes, "the disk has space again");
             }
-            let path = get_reserve_file_path(&self.directory);
-            monitor.has_reserve_file &= self.file_system.exists(&path).context("access", &path)?;
-            if !monitor.has_reserve_file {
-                create_reserve_file(&*self.file_system, &self.directory, &self.options)?;
-                monitor.has_reserve_file = true;
-            }
+            self.restore_reserve_file(monitor)?;
             return Ok(false);
         }
         if !was_low {
@@ -142,7 +175,19 @@ impl Database {
             monitor.next_checkpoint_time = now + LOW_DISK_CHECKPOINT_INTERVAL;
             self.schedule_checkpoint();
         }
+        self.restore_reserve_file(monitor)?;
         Ok(is_checkpoint_due)
+    }
+
+    fn restore_reserve_file(&self, monitor: &mut Monitor) -> Result<(), StorageError> {
+        let path = get_reserve_file_path(&self.directory);
+        monitor.has_reserve_file &= self.file_system.exists(&path).context("access", &path)?;
+        if !monitor.has_reserve_file {
+            let log_directory = self.directory.join(LOG_DIRECTORY_NAME);
+            monitor.has_reserve_file =
+                create_reserve_file(&*self.file_system, &log_directory, &self.options)?;
+        }
+        Ok(())
     }
 
     /// Returns the available bytes.
@@ -153,6 +198,7 @@ impl Database {
         let unflushed_bytes = self
             .log
             .get_frame_bytes_after(self.get_checkpoint_position_lsn());
+        let log_capacity_bytes = self.log.get_written_bytes() + self.log.get_spare_bytes();
         let available_bytes = self.file_system.get_available_bytes(&self.directory);
         let available_bytes = available_bytes.context("access", &self.directory)?;
 
@@ -172,6 +218,12 @@ impl Database {
         disk_space
             .critical_appended_bytes
             .store(critical_limit, Relaxed);
+        let get_log_limit = |kept_bytes: u64| {
+            log_capacity_bytes.saturating_add(available_bytes.saturating_sub(kept_bytes))
+        };
+        let file_bytes = get_reserve_file_bytes(&self.options);
+        (disk_space.resolve_written_bytes).store(get_log_limit(file_bytes / 2), Relaxed);
+        (disk_space.deletion_written_bytes).store(get_log_limit(file_bytes / 4), Relaxed);
         Ok(available_bytes)
     }
 
@@ -199,15 +251,22 @@ fn get_reserve_file_bytes(options: &DatabaseOptions) -> u64 {
     (options.disk_reserve_bytes / CRITICAL_RESERVE_DIVISOR).min(MAX_RESERVE_FILE_BYTES)
 }
 
-fn create_reserve_file(
+/// Sets space aside in `log_directory` for a start on a full disk, if twice as much then remains
+/// free. Returns whether it did.
+pub fn create_reserve_file(
     file_system: &dyn FileSystem,
-    directory: &Path,
+    log_directory: &Path,
     options: &DatabaseOptions,
-) -> Result<(), StorageError> {
-    let path = get_reserve_file_path(directory);
+) -> Result<bool, StorageError> {
+    let path = log_directory.join(RESERVE_FILE_NAME);
     let length = get_reserve_file_bytes(options);
-    if length == 0 {
-        return Ok(());
+    if length == 0
+        || file_system
+            .get_available_bytes(log_directory)
+            .context("access", log_directory)?
+            < 3 * length
+    {
+        return Ok(false);
     }
     let mode = if file_system.exists(&path).context("access", &path)? {
         OpenMode::Write
@@ -215,7 +274,8 @@ fn create_reserve_file(
         OpenMode::Create
     };
     let file = file_system.open(&path, mode).context("create", &path)?;
-    file.allocate(length).context("allocate", &path)
+    file.allocate(length).context("allocate", &path)?;
+    Ok(true)
 }
 
 /// Frees the space that the database in `directory` keeps for a start, if the disk has less than
@@ -224,13 +284,19 @@ pub fn release_reserve_file(
     file_system: &dyn FileSystem,
     directory: &Path,
 ) -> Result<(), StorageError> {
+    let available_bytes = file_system.get_available_bytes(directory);
+    if available_bytes.context("access", directory)? < MAX_RESERVE_FILE_BYTES {
+        remove_reserve_file(file_system, directory)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn remove_reserve_file(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<(), StorageError> {
     let path = get_reserve_file_path(directory);
-    if file_system.exists(&path).context("access", &path)?
-        && file_system
-            .get_available_bytes(directory)
-            .context("access", directory)?
-            < MAX_RESERVE_FILE_BYTES
-    {
+    if file_system.exists(&path).context("access", &path)? {
         tracing::warn!(path = %path.display(), "the disk is full; releasing the reserve file");
         file_system.remove_file(&path).context("remove", &path)?;
     }

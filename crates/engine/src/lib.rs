@@ -44,7 +44,7 @@ pub use commit::{
 };
 pub use database::{CheckpointPin, Database};
 pub use digest::{compute_cancellable_digest, compute_digest};
-pub use disk_space::{DiskLevel, release_reserve_file};
+pub use disk_space::{DiskLevel, create_reserve_file, release_reserve_file};
 pub use feed::{Change, FeedSink};
 pub use format::inspect::{get_commit_time, get_commit_uptime_ms, get_epoch_id, get_epoch_term};
 pub use format::patch::decode_patch;

@@ -41,6 +41,11 @@ impl LogAges {
 }
 
 impl Database {
+    /// Returns whether the disk needs the space of the log that recovery does not.
+    pub(crate) fn must_release_log(&self) -> bool {
+        self.get_available_disk_bytes() / 2 < self.options.disk_reserve_bytes
+    }
+
     /// Returns the bytes of log to keep before `required_after`.
     pub(crate) fn choose_retention_bytes(&self, ages: &mut LogAges, required_after: Lsn) -> u64 {
         let (log, options) = (&self.log, &self.options);
@@ -62,8 +67,8 @@ impl Database {
                     .saturating_sub(required_bytes),
             )
             .max(options.log_retention_bytes);
-        if available_bytes < 2 * options.disk_reserve_bytes {
-            return retention_bytes.min(retained_bytes / 2);
+        if self.must_release_log() {
+            return retention_bytes.min(retained_bytes.saturating_sub(required_bytes) / 2);
         }
         retention_bytes
     }

@@ -13,6 +13,7 @@ use waybill_wal::{
 };
 
 use crate::commit_ids::{CommitIdWriter, CommitIds};
+use crate::disk_space::remove_reserve_file;
 use crate::format::operand::RowMerger;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
@@ -84,13 +85,26 @@ pub(crate) fn recover(
         metadata.state.commit_ids.expiry_lsn,
         options.get_memory_plan().get_commit_id_bytes(),
     )?;
-    let log = open_log(
-        file_system,
-        &log_directory,
-        database_id,
-        replay_after,
-        &options.get_log_options(),
-    )?;
+    let log_options = options.get_log_options();
+    let try_open_log = || {
+        open_log(
+            file_system,
+            &log_directory,
+            database_id,
+            replay_after,
+            &log_options,
+        )
+    };
+    let log = match try_open_log() {
+        // The log is verified by then. The free space shows no quota, and an unfinished checkpoint
+        // of the last process may have taken the released reserve.
+        Err(error) if is_out_of_space(&error) => {
+            remove_reserve_file(&**file_system, directory)?;
+            store.remove_unreferenced_files()?;
+            try_open_log()?
+        }
+        result => result?,
+    };
     let last_lsn = log.report.last.lsn;
     if last_lsn < checkpoint_lsn {
         let reason = format!(
@@ -199,12 +213,16 @@ fn relieve_pressure(store: &Store<Catalog>) -> Result<bool, StorageError> {
         Ok(())
     };
     match run_steps() {
-        Err(error) if matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded)) => {
+        Err(error) if is_out_of_space(&error) => {
             tracing::warn!(%error, "the disk is full; replaying without a checkpoint");
             Ok(false)
         }
         result => result.map(|()| true),
     }
+}
+
+fn is_out_of_space(error: &StorageError) -> bool {
+    matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded))
 }
 
 /// Returns the frames through `last_lsn`.

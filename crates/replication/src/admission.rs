@@ -73,8 +73,10 @@ fn needs_seed_for_disk_space(database: &Database, hello: &Hello) -> bool {
         .iter()
         .map(|file| file.length)
         .sum();
-    let log_bytes = database.get_log().get_bytes_after(pin.replay_after.lsn);
-    // The seed holds its log twice: as it was received, and in the new database.
+    let log_bytes = database
+        .get_log()
+        .get_frame_bytes_after(pin.replay_after.lsn);
+    // The seed holds its log twice: unpacked in the spool, and in the new database.
     pin.position.lsn > history.position.lsn && file_bytes + 2 * log_bytes < remaining_bytes
 }
 

@@ -8,7 +8,9 @@ use std::any::Any;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use waybill_engine::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database};
+use waybill_engine::{
+    LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, create_database, release_reserve_file,
+};
 use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
@@ -60,6 +62,21 @@ pub fn read_database_id(
     read_record(&**file_system, directory)?
         .and_then(|(record, _)| record.get_database_id())
         .ok_or_else(|| NodeError::NotInitialized(directory.to_owned()))
+}
+
+/// Returns whether the node in `directory` stopped while a seed or a repair was replacing its
+/// database. Its log and its checkpoint may then not belong together. Takes no lock.
+pub fn has_unfinished_switch(file_system: &SharedFileSystem, directory: &Path) -> bool {
+    matches!(
+        NodeRecord::read(&**file_system, directory),
+        Ok(Some((
+            NodeRecord {
+                contents: Contents::Switching(_),
+                ..
+            },
+            _
+        )))
+    )
 }
 
 /// Locks the data directory and returns its record, adjusted to `options`. Changes no file of an
@@ -141,6 +158,7 @@ pub(crate) fn open_directory(
 }
 
 /// Replaces the database directories with those of a complete seed. Repeatable after a crash.
+/// On a full disk, it frees space for the renames and for the next write of the node file.
 pub(crate) fn rename_seed_directories(
     file_system: &dyn FileSystem,
     directory: &Path,
@@ -148,6 +166,7 @@ pub(crate) fn rename_seed_directories(
     let exists = |path: &Path| file_system.exists(path).context("access", path);
     let sync = |path: &Path| file_system.sync_directory(path).context("sync", path);
     let rename = |from: &Path, to: &Path| file_system.rename(from, to).context("rename", from);
+    release_reserve_file(file_system, directory)?;
     let kept_directory = directory.join(SEED_DAMAGED_DIRECTORY);
     let keeps_old_files = exists(&kept_directory)?;
     for (name, seed_name) in DATABASE_DIRECTORIES {
@@ -169,6 +188,7 @@ pub(crate) fn rename_seed_directories(
             &find_damaged_directory(file_system, directory)?,
         )?;
     }
+    release_reserve_file(file_system, directory)?;
     sync(directory)
 }
 

@@ -37,7 +37,9 @@ mod upstream_selector;
 mod wait_log;
 
 pub use copy::{CopyError, CopyEvent, CopyStream, OfferedCheckpoint};
-pub use directory::{initialize_node, initialize_node_with_ids, read_database_id};
+pub use directory::{
+    has_unfinished_switch, initialize_node, initialize_node_with_ids, read_database_id,
+};
 pub use error::{NodeError, Unavailable};
 pub use failover::{
     AdminCommand, AdminError, AdminResult, Call, CallId, JUMP_LENGTH, LoggedChange, PromoteOptions,

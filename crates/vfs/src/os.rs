@@ -35,6 +35,15 @@ impl OsFileSystem {
     }
 }
 
+/// Free blocks are of no use without inodes. A file system without a limit on those reports a total of 0.
+fn compute_available_bytes(statistics: &rustix::fs::StatVfs) -> u64 {
+    const MIN_FREE_INODE_COUNT: u64 = 64;
+    if statistics.f_files > 0 && statistics.f_favail < MIN_FREE_INODE_COUNT {
+        return 0;
+    }
+    statistics.f_bavail * statistics.f_frsize
+}
+
 impl FileSystem for OsFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let buffered_mode = match mode {
@@ -124,8 +133,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(path)?;
-        Ok(statistics.f_bavail * statistics.f_frsize)
+        Ok(compute_available_bytes(&rustix::fs::statvfs(path)?))
     }
 
     fn get_file_identity(&self, path: &Path) -> io::Result<u128> {
@@ -265,5 +273,17 @@ mod tests {
         assert_locked();
         drop(remote_lock);
         OsFileSystem.lock_directory(directory.path()).unwrap();
+    }
+
+    #[test]
+    fn file_system_without_free_inodes_has_no_available_bytes() {
+        let mut statistics = rustix::fs::statvfs(".").unwrap();
+        (statistics.f_bavail, statistics.f_frsize) = (1, 4096);
+        for (total_count, free_count, expected_bytes) in
+            [(200, 100, 4096), (200, 3, 0), (0, 0, 4096)]
+        {
+            (statistics.f_files, statistics.f_favail) = (total_count, free_count);
+            assert_eq!(compute_available_bytes(&statistics), expected_bytes);
+        }
     }
 }

@@ -189,6 +189,16 @@ impl Log {
         self.spares.prepare(self.choose_segment_bytes(), space)
     }
 
+    /// Returns the total length of the spare segments.
+    pub fn get_spare_bytes(&self) -> u64 {
+        self.spares.get_total_bytes()
+    }
+
+    /// Background step: frees the recycled segments beyond those that [`Self::prepare_segment`] keeps ready.
+    pub fn remove_surplus_spares(&self) -> Result<()> {
+        self.spares.remove_surplus()
+    }
+
     /// Background step: removes or recycles the oldest segments. Keeps all frames after
     /// `required_after`, and at least `retention_bytes` before them. A failed step can be repeated.
     pub fn truncate(&self, required_after: Lsn, retention_bytes: u64) -> Result<()> {

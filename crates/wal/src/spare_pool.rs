@@ -15,6 +15,7 @@ use waybill_vfs::{
 };
 
 use crate::Result;
+use crate::segment::align_down;
 
 /// How many spares [`SparePool::prepare`] keeps ready.
 const READY_COUNT: usize = 2;
@@ -64,8 +65,8 @@ impl SparePool {
         })
     }
 
-    /// Takes a spare. If none is ready, creates one of `length` bytes, or on a full disk one of
-    /// `min_length` bytes, because a writer that gets no segment stops the node.
+    /// Takes a spare. If none is ready, creates one of `length` bytes, or on a nearly full disk as few as
+    /// `min_length`, because a writer that gets no segment stops the node.
     pub fn take(&self, length: u64, min_length: u64) -> Result<Spare> {
         // An operator may have deleted spares to free space.
         for spare in iter::from_fn(|| self.spares.lock().pop()) {
@@ -73,6 +74,11 @@ impl SparePool {
                 return Ok(spare);
             }
         }
+        // The checkpoint that frees log needs space too. A failed measurement must not stop the writer.
+        let available_bytes = self.file_system.get_available_bytes(&self.directory);
+        let length = length
+            .min(align_down(available_bytes.unwrap_or(0) / 8))
+            .max(min_length);
         match self.create_spare(length, SpareSpace::Allocated) {
             Err(error) if matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded)) => {
                 self.create_spare(min_length, SpareSpace::Allocated)
@@ -103,6 +109,15 @@ impl SparePool {
     pub fn remove_longer_than(&self, max_length: u64) -> Result<()> {
         let is_too_long = |spare: &mut Spare| spare.length > max_length;
         let removed: Vec<_> = self.spares.lock().extract_if(.., is_too_long).collect();
+        removed.iter().try_for_each(|spare| self.remove(spare))
+    }
+
+    /// Removes the spares beyond [`READY_COUNT`].
+    pub fn remove_surplus(&self) -> Result<()> {
+        let mut spares = self.spares.lock();
+        let kept_count = spares.len().min(READY_COUNT);
+        let removed = spares.split_off(kept_count);
+        drop(spares);
         removed.iter().try_for_each(|spare| self.remove(spare))
     }
 

@@ -19,6 +19,7 @@ use super::speculation::{Reuse, RowEffect};
 use super::{ClientId, Span};
 use crate::catalog::Catalog;
 use crate::commit_ids::{ID_TABLE, IdKey, get_id_key};
+use crate::disk_space::ReserveAccess;
 use crate::format::payload::FENCED_FINGERPRINT;
 
 /// A commit with at most this many rows finds repeated keys by linear search.
@@ -299,9 +300,12 @@ impl CommitBatch {
     }
 
     /// Commits that free space or settle an outcome with little log are allowed to use the reserve.
-    pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody) -> bool {
+    pub(super) fn is_allowed_on_low_disk(&self, body: &CommitBody, access: ReserveAccess) -> bool {
         match body {
-            CommitBody::DropTable(_) | CommitBody::ExpireRows(..) | CommitBody::Resolve => true,
+            CommitBody::DropTable(_) => true,
+            _ if access == ReserveAccess::Drops => false,
+            CommitBody::Resolve => access == ReserveAccess::All,
+            CommitBody::ExpireRows(..) => true,
             CommitBody::Transaction(Transaction {
                 import: None,
                 operations,

@@ -18,6 +18,7 @@ use super::uptime::UptimeClock;
 use super::{Completion, Outcome, Submission, WriteRequest};
 use crate::DatabaseOptions;
 use crate::catalog::{Catalog, SchemaPlan};
+use crate::disk_space::ReserveAccess;
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
@@ -36,6 +37,7 @@ pub struct SequencerInput<'a> {
     /// Why the writes that free no space are refused, if they are.
     pub disk_refusal: Option<&'static str>,
     pub store: &'a Store<Catalog>,
+    pub reserve_access: ReserveAccess,
     pub import_stager: &'a ImportStager,
     pub prefetch_pins: &'a PrefetchPins,
     pub options: &'a DatabaseOptions,
@@ -403,7 +405,8 @@ impl Sequencer {
             return Err(Error::new(ErrorCode::Expired, message));
         }
         let body = commit.body.as_ref().map_err(Error::clone)?;
-        if input.disk_refusal.is_some() && !batch.is_allowed_on_low_disk(body) {
+        if input.disk_refusal.is_some() && !batch.is_allowed_on_low_disk(body, input.reserve_access)
+        {
             input.check_disk_space()?;
         }
         let header = CommitHeader {

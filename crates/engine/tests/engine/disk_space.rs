@@ -92,13 +92,7 @@ fn node_restarts_on_a_disk_without_any_space() {
         .open(Path::new("/filler"), OpenMode::Create);
     filler.unwrap().allocate(1 << 20).unwrap();
     // A start frees the spare segments, which a busy node may have used up.
-    let file_system = primary.disk.to_shared();
-    let spare_directory = Path::new("/data/wal/spare");
-    for name in file_system.list_directory(spare_directory).unwrap() {
-        file_system
-            .remove_file(&spare_directory.join(name))
-            .unwrap();
-    }
+    remove_spare_segments(&primary.disk);
     primary.disk.sync_all();
     leave_free_bytes(&primary.disk, 0);
     let primary = primary.restart_after_power_loss();
@@ -179,4 +173,84 @@ fn deleted_reserve_file_is_created_again() {
     disk.remove_file(path).unwrap();
     primary.run_until_idle();
     assert!(disk.exists(path).unwrap());
+}
+
+fn remove_spare_segments(disk: &FaultFileSystem) {
+    let (file_system, directory) = (disk.to_shared(), Path::new("/data/wal/spare"));
+    for name in file_system.list_directory(directory).unwrap() {
+        file_system.remove_file(&directory.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn requests_that_a_low_disk_allows_leave_space_for_a_remedy_and_a_restart() {
+    let primary = create_primary();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    primary.disk.sync_all();
+    leave_free_bytes(&primary.disk, 0);
+    let primary = primary.restart_after_power_loss();
+    for command in ["COMMIT.RESOLVE id", "COMMIT - DELETERANGE t x x"] {
+        // No measurement or checkpoint comes between the requests.
+        let is_refused = |index| {
+            let mut pending = primary.submit(&format!("{command}{index}"));
+            use Stage::{Apply, Load, Publish, Sequence, Witness, Write};
+            while primary.run_stages(&[Sequence, Load, Write, Witness, Apply, Publish]) {}
+            pending.poll_reply().unwrap().starts_with("TRYAGAIN")
+        };
+        let accepted_count = (0..5000).position(is_refused).unwrap();
+        assert!(accepted_count > 50, "command={command}");
+    }
+    let primary = primary.restart_after_power_loss();
+    assert_eq!(primary.list_rows(), ["a=1"]);
+    primary.commit("TABLE.DROP - t");
+}
+
+#[test]
+fn start_frees_the_files_of_a_checkpoint_that_took_the_released_reserve() {
+    let primary = create_primary();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    let file_system = primary.disk.to_shared();
+    remove_spare_segments(&primary.disk);
+    file_system
+        .remove_file(Path::new("/data/wal/reserve"))
+        .unwrap();
+    let file = file_system.open(Path::new("/data/store/000000009999.sst"), OpenMode::Create);
+    file.unwrap().allocate(2 << 20).unwrap();
+    primary.disk.sync_all();
+    // The unused end of the last segment has gone to another program too.
+    let used_bytes = primary.disk.get_used_bytes();
+    primary.disk.set_capacity(Some(used_bytes - (256 << 10)));
+    assert_eq!(primary.restart_after_power_loss().list_rows(), ["a=1"]);
+}
+
+#[test]
+fn reserve_file_is_created_on_a_low_disk_that_has_room_for_it() {
+    let primary = create_primary();
+    let (disk, path) = (primary.disk.to_shared(), Path::new("/data/wal/reserve"));
+    disk.remove_file(path).unwrap();
+    leave_free_bytes(&primary.disk, RESERVE_BYTES * 3 / 4);
+    primary.run_until_idle();
+    assert!(disk.exists(path).unwrap());
+}
+
+#[test]
+fn low_disk_keeps_no_more_spare_segments_than_the_writer_needs() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        disk_reserve_bytes: RESERVE_BYTES,
+        log: waybill_wal::LogOptions {
+            segment_size_bytes: 1 << 20,
+            ..Default::default()
+        },
+        ..DatabaseOptions::default()
+    });
+    for index in 0..40 {
+        if index == 20 {
+            // Pins the second half of the log.
+            primary.stage_import("PUT t imported 0");
+        }
+        primary.commit(&format!("COMMIT - {}", generate_puts("k", 900)));
+    }
+    primary.take_checkpoint();
+    leave_free_bytes(&primary.disk, RESERVE_BYTES / 2);
+    assert_recovers(&primary);
 }

@@ -330,6 +330,9 @@ impl Follower {
         let Some(seed) = &mut self.seed else {
             return Ok(None);
         };
+        if self.diverged_from.is_some() || self.adopted_epoch_id.is_some() {
+            seed.set_diverged();
+        }
         if let Some(job) = seed.take_job() {
             return Ok(Some(job));
         }
@@ -349,9 +352,10 @@ impl Follower {
             self.node.update_shared(|shared| shared.phase = phase);
             return Ok(None);
         }
+        let is_readable = seed.resumes_reads();
         self.seed = None;
         self.node
-            .update_shared(|shared| shared.phase = Phase::LOADING);
+            .update_shared(|shared| shared.phase = Phase::CatchingUp { is_readable });
         if self.failure.is_none() {
             remove_seed_directories(&*self.node.file_system, &self.node.options.data_directory)?;
         }

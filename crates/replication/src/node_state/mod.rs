@@ -331,7 +331,10 @@ impl NodeState {
 
     /// Replaces the database with the complete, durable seed beside it.
     pub(crate) fn switch_to_seed(&self, database_id: DatabaseId) -> Result<(), StorageError> {
-        self.update_record(|record| record.contents = Contents::Switching(database_id))?;
+        // After a restart, the disk may have no space until the old database is removed.
+        if self.get_record().contents != Contents::Switching(database_id) {
+            self.update_record(|record| record.contents = Contents::Switching(database_id))?;
+        }
         self.close_database();
         directory::rename_seed_directories(&*self.file_system, &self.options.data_directory)?;
         self.update_record(|record| record.contents = Contents::Database(database_id))?;

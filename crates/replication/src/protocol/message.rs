@@ -136,7 +136,7 @@ pub struct Hello {
     /// The follower has saved its frames that a history with this epoch lacks, and accepts a seed
     /// from that history.
     pub adopted_epoch_id: Option<u64>,
-    /// The free disk space, if it is too little to append frames. A checkpoint that fits is sent
+    /// The space for a seed, if the disk is too full to append frames. A checkpoint that fits is sent
     /// instead, because the frames that would free space may be out of reach.
     pub remaining_disk_bytes: Option<u64>,
 }

@@ -43,7 +43,7 @@ pub(crate) fn create_hello(
         adopted_epoch_id,
         remaining_disk_bytes: node.get_database().and_then(|database| {
             (database.get_disk_level() == DiskLevel::Critical)
-                .then(|| database.get_available_disk_bytes())
+                .then(|| database.get_max_replacement_bytes())
         }),
     })
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use waybill_engine::create_reserve_file;
 use waybill_store::{Checkpoint, install_checkpoint, verify_checkpoint_file};
 use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{DatabaseId, create_log, open_log};
@@ -102,6 +103,8 @@ fn seal_seed(
             log.witness.record(&[group])?;
         }
     }
+    // The switch removes the reserve file of the old database.
+    create_reserve_file(&**file_system, &log_directory, &node.options.database)?;
     install_checkpoint(
         file_system,
         &directory.join(SEED_STORE_DIRECTORY),

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use waybill_engine::DiskLevel;
 use waybill_store::{Checkpoint, CheckpointFile};
 use waybill_vfs::{IoContext, StorageError};
 use waybill_wal::{FrameBatch, Lsn};
@@ -22,6 +23,7 @@ use super::spool::Spool;
 use crate::directory::{
     SEED_STORE_DIRECTORY, SPOOL_DIRECTORY, remove_seed_directories, remove_subdirectory,
 };
+use crate::node_state::Phase;
 use crate::protocol::{SeedOffer, SpoolRange};
 use crate::{NodeState, SeedProgress};
 
@@ -29,6 +31,9 @@ use crate::{NodeState, SeedProgress};
 const MAX_UNFINISHED_JOBS: usize = 4;
 /// How much the spool may grow after the switch before receiving waits for the database.
 const SPOOL_SLACK_BYTES: u64 = 64 << 20;
+
+/// The spool is discarded once a full disk has stopped the new database for this long.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a seed cannot finish.
 pub(crate) enum SeedFailure {
@@ -62,6 +67,11 @@ pub(crate) struct Seed {
     has_failed: bool,
     /// Whether the follower had frames of its own when the seed started.
     pub replaces_frames: bool,
+    /// The applied LSN of the old database, if it served reads when the first attempt started.
+    served_lsn: Option<Lsn>,
+    /// Whether a full disk had stopped replication then.
+    was_disk_full: bool,
+    disk_full_since: Option<Duration>,
 }
 
 struct SeedFile {
@@ -86,6 +96,31 @@ impl Seed {
         offer: SeedOffer,
         checkpoint: Checkpoint,
         previous: Option<Self>,
+    ) -> Result<Self, StorageError> {
+        let database = node.get_database();
+        let served_lsn = match &previous {
+            Some(previous) => previous.served_lsn,
+            None => (database.as_ref())
+                .filter(|_| node.shared.lock().phase.is_readable())
+                .map(|database| database.get_applied_lsn()),
+        };
+        let has_previous = previous.is_some();
+        Self::create_attempt(node.clone(), offer, checkpoint, previous, served_lsn).inspect_err(
+            |_| {
+                if has_previous {
+                    let is_readable = served_lsn.is_some();
+                    node.update_shared(|shared| shared.phase = Phase::CatchingUp { is_readable });
+                }
+            },
+        )
+    }
+
+    fn create_attempt(
+        node: Arc<NodeState>,
+        offer: SeedOffer,
+        checkpoint: Checkpoint,
+        previous: Option<Self>,
+        served_lsn: Option<Lsn>,
     ) -> Result<Self, StorageError> {
         let (file_system, directory) = (&node.file_system, &node.options.data_directory);
         let (mut old_files, old_spool, old_link_check) = match previous {
@@ -161,6 +196,10 @@ impl Seed {
         }
         let database = node.get_database();
         Ok(Self {
+            served_lsn,
+            was_disk_full: (database.as_ref())
+                .is_some_and(|database| database.get_disk_level() == DiskLevel::Critical),
+            disk_full_since: None,
             replaces_frames: database.is_some_and(|database| database.get_applied_lsn() > 0),
             node,
             offer,
@@ -209,6 +248,20 @@ impl Seed {
 
     pub fn has_failed(&self) -> bool {
         self.has_failed
+    }
+
+    /// Returns whether the follower serves reads as soon as this seed has ended. It may be unable to
+    /// catch up after a failure or on a full disk, and its state is no older than the one that it served.
+    pub fn resumes_reads(&self) -> bool {
+        let database = self.node.get_database();
+        (self.has_failed || self.was_disk_full)
+            && (database.zip(self.served_lsn))
+                .is_some_and(|(database, lsn)| database.get_applied_lsn() >= lsn)
+    }
+
+    /// States that the old database has discarded commits, so that it never serves again.
+    pub fn set_diverged(&mut self) {
+        self.served_lsn = None;
     }
 
     /// Ends all work. The caller discards the seed once it is idle.
@@ -315,12 +368,21 @@ impl Seed {
             if !database.has_append_capacity() {
                 break;
             }
+            self.disk_full_since = None;
             match spool.pop_batch()? {
                 Some(batch) => database.append_frames(batch),
                 None => break,
             }
         }
         database.advance_quorum_lsn(self.quorum_lsn);
+        let now = self.node.clock.get_monotonic_time();
+        if database.get_disk_level() < DiskLevel::Critical {
+            self.disk_full_since = None;
+        } else if now >= *self.disk_full_since.get_or_insert(now) + FULL_DISK_TIMEOUT {
+            let message = "the disk is too full for the frames after the checkpoint";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message))
+                .context("seed", &self.node.options.data_directory);
+        }
         Ok(spool.get_unread_bytes() == 0)
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use waybill_engine::DiskLevel;
+use waybill_replication::{State, has_unfinished_switch};
 
 use crate::cluster::{Cluster, PRIMARY};
 use crate::failover::{PROMOTE, create_cluster, has_same_data};
@@ -50,6 +51,141 @@ fn follower_that_cannot_hold_the_log_before_a_remedy_reseeds() {
     cluster.take_checkpoint(PRIMARY);
     cluster.wait_for_convergence(follower);
     assert_eq!(cluster.get_status(follower).reseed_count, 1);
+}
+
+fn leave_free_bytes(cluster: &Cluster, index: usize, free_bytes: u64) {
+    let disk = &cluster.machines[index].disk;
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+}
+
+/// Returns a serving follower with `row_count` rows of 100 kB, which has stopped replicating.
+fn create_stopped_follower(
+    row_count: usize,
+    reserve_bytes: u64,
+    free_bytes: u64,
+) -> (Cluster, usize) {
+    let mut cluster = Cluster::new();
+    (cluster.machines[PRIMARY].options.database).log_retention_bytes = 1 << 30;
+    cluster.restart_node(PRIMARY, None);
+    let follower = cluster.add_follower(PRIMARY);
+    (cluster.machines[follower].options.database).disk_reserve_bytes = reserve_bytes;
+    cluster.restart_node(follower, None);
+    for index in 0..row_count {
+        cluster.commit_rows(&format!("row{index}"), 1, 100_000);
+    }
+    cluster.wait_for_convergence(follower);
+    cluster.take_checkpoint(follower);
+    leave_free_bytes(&cluster, follower, free_bytes);
+    cluster.wait_until(|cluster| {
+        cluster.get_database(follower).get_disk_level() == DiskLevel::Critical
+    });
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, follower)
+}
+
+fn assert_serves_continuously(cluster: &mut Cluster, index: usize) {
+    for _ in 0..2000 {
+        cluster.run_tick();
+        assert_eq!(cluster.get_node(index).get_readable().err(), None);
+    }
+}
+
+/// Starts a seed that frees the disk of the follower, and holds its jobs.
+fn start_seed_for_disk_space() -> (Cluster, usize) {
+    let (mut cluster, follower) = create_stopped_follower(40, RESERVE_BYTES, 900_000);
+    cluster.execute_command(DELETE_ALL_ROWS);
+    cluster.take_checkpoint(PRIMARY);
+    cluster.machines[follower].holds_jobs = true;
+    cluster.wait_for_state(follower, State::Reseeding);
+    cluster.run_for(Duration::from_millis(100));
+    (cluster, follower)
+}
+
+#[test]
+fn follower_gets_no_seed_whose_frames_fit_only_when_packed() {
+    let (mut cluster, follower) = create_stopped_follower(40, RESERVE_BYTES, 900_000);
+    cluster.execute_command(DELETE_ALL_ROWS);
+    cluster.take_checkpoint(PRIMARY);
+    for index in 0..14 {
+        let put = format_put(&format!("row{index}"), 20_000);
+        cluster.execute_command(&format!("COMMIT - {put}{}", "x".repeat(80_000)));
+    }
+    assert_serves_continuously(&mut cluster, follower);
+}
+
+#[test]
+fn follower_gets_no_seed_that_leaves_its_disk_too_full_to_replicate() {
+    let (mut cluster, follower) = create_stopped_follower(1, 512 << 20, 32 << 20);
+    cluster.commit_rows("new", 1, 100);
+    cluster.take_checkpoint(PRIMARY);
+    assert_serves_continuously(&mut cluster, follower);
+}
+
+#[test]
+fn follower_serves_its_old_state_after_a_seed_has_filled_its_disk() {
+    let (mut cluster, follower) = start_seed_for_disk_space();
+    let old_lsn = cluster.get_database(follower).get_applied_lsn();
+    cluster.commit_rows("late", 20, 100_000);
+    cluster.run_for(Duration::from_millis(500));
+    cluster.machines[follower].holds_jobs = false;
+    cluster.wait_until(|cluster| cluster.get_node(follower).get_readable().is_ok());
+    assert_serves_continuously(&mut cluster, follower);
+    assert_eq!(cluster.get_database(follower).get_applied_lsn(), old_lsn);
+}
+
+#[test]
+fn follower_serves_a_seed_whose_spool_it_cannot_drain() {
+    let (mut cluster, follower) = start_seed_for_disk_space();
+    let old_lsn = cluster.get_database(follower).get_applied_lsn();
+    for index in 0..200 {
+        cluster.commit_rows(&format!("late{index}"), 1, 100);
+        cluster.run_tick();
+    }
+    cluster.machines[follower].holds_jobs = false;
+    cluster.wait_until(|cluster| {
+        // Another program takes the space of the old database.
+        leave_free_bytes(cluster, follower, 900_000);
+        cluster.get_database(follower).get_applied_lsn() > old_lsn
+    });
+    cluster.wait_until(|cluster| cluster.get_node(follower).get_readable().is_ok());
+    assert_serves_continuously(&mut cluster, follower);
+    assert!(!cluster.has_converged(follower));
+
+    cluster.machines[follower].disk.set_capacity(None);
+    cluster.wait_for_convergence(follower);
+}
+
+#[test]
+fn follower_starts_on_a_full_disk_after_a_kill_at_every_step_of_a_seed() {
+    let mut cluster = Cluster::new();
+    let follower = cluster.add_follower(PRIMARY);
+    shrink_disk(&mut cluster, follower);
+    cluster.machines[follower].disk.set_capacity(None);
+    cluster.machines[follower].disk.sync_all();
+    cluster.crash_node(follower);
+    cluster.commit_rows("missed", 20, 10_000);
+    cluster.take_checkpoint(PRIMARY);
+    let old_disk = cluster.machines[follower].disk.clone_disk();
+    let mut switch_count = 0;
+    for step_offset in 0.. {
+        cluster.restart_node(follower, Some(old_disk.clone_disk()));
+        let disk = cluster.machines[follower].disk.clone();
+        disk.fail_from_step(disk.get_step_count() + step_offset);
+        cluster.wait_until(|cluster| {
+            disk.get_injected_failure_count() > 0 || cluster.has_converged(follower)
+        });
+        if disk.get_injected_failure_count() == 0 {
+            assert_eq!(cluster.get_status(follower).reseed_count, 1);
+            break;
+        }
+        let full_disk = disk.simulate_kill();
+        full_disk.set_capacity(Some(full_disk.get_used_bytes()));
+        let file_system = full_disk.to_shared();
+        switch_count += usize::from(has_unfinished_switch(&file_system, "/data".as_ref()));
+        cluster.restart_node(follower, Some(full_disk));
+        assert!(!has_unfinished_switch(&file_system, "/data".as_ref()));
+    }
+    assert!(switch_count > 0);
 }
 
 #[test]

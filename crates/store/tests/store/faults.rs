@@ -255,3 +255,22 @@ fn scrub_pass_ends_although_files_keep_arriving() {
     };
     assert!((0..=file_count).any(ends_pass));
 }
+
+#[test]
+fn burst_of_read_errors_loses_no_row_and_needs_no_repair() {
+    let fixture = create_mergeable_fixture();
+    let fault = Fault::new(Operation::Read, ".sst").with_failure_count(u64::MAX);
+    fixture.file_system.inject_fault(fault);
+    let errors = Vec::from_iter((0..20).filter_map(|_| fixture.store.run_compaction().err()));
+    assert!(
+        errors.iter().any(|error| error.is_corruption()),
+        "{errors:?}"
+    );
+
+    fixture.file_system.clear_faults();
+    assert_matches_model(&fixture.store.get_view());
+    let recovered = fixture.recover(fixture.file_system.simulate_kill());
+    recovered.run_compactions();
+    assert_eq!(recovered.get_table_statistics().run_count, 1);
+    assert_matches_model(&recovered.store.get_view());
+}

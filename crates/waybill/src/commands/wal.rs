@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
-use waybill_replication::{NodeError, read_database_id};
+use waybill_replication::{NodeError, has_unfinished_switch, read_database_id};
 use waybill_store::read_checkpoint;
 use waybill_vfs::{OsFileSystem, SharedFileSystem, StorageError};
 use waybill_wal::{DatabaseId, LogScanner, Lsn, ScannedFrame};
@@ -61,6 +61,11 @@ pub fn run(options: Options) -> Result<ExitCode> {
         }
         result => result.with_context(|| format!("cannot lock {}", data_directory.display()))?,
     };
+    ensure!(
+        !has_unfinished_switch(&file_system, data_directory),
+        "a re-seed or a repair was interrupted while it replaced the database in {}; start the node once to finish it",
+        data_directory.display()
+    );
     match options.command {
         Command::Dump { from_lsn, json, .. } => {
             dump_log(&file_system, data_directory, from_lsn, json)?;
