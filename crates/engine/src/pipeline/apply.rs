@@ -148,8 +148,9 @@ impl Database {
     /// Returns whether replay must wait for flushes and merges.
     fn must_apply_wait(&self) -> bool {
         // On a low disk, the flush may be unable to lower the pressure until a remedy is applied. A
-        // primary then logs little else.
-        let is_applying_remedy = || self.is_primary() && self.get_disk_level() > DiskLevel::Normal;
+        // primary then logs little else, and accepts no remedy before it has applied its epoch frame.
+        let is_applying_remedy =
+            || !self.is_follower() && self.get_disk_level() > DiskLevel::Normal;
         self.store.get_pressure() >= 1.0 && !is_applying_remedy()
     }
 

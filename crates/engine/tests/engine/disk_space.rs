@@ -254,3 +254,42 @@ fn low_disk_keeps_no_more_spare_segments_than_the_writer_needs() {
     leave_free_bytes(&primary.disk, RESERVE_BYTES / 2);
     assert_recovers(&primary);
 }
+
+#[test]
+fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        disk_reserve_bytes: RESERVE_BYTES,
+        memory_limit_bytes: 64 << 20,
+        ..DatabaseOptions::default()
+    });
+    let import_id = primary.commit("IMPORT.BEGIN");
+    for index in 0..60 {
+        let puts = generate_puts(&format!("k{index}-"), 500);
+        primary.execute(&format!("IMPORT.PART {import_id} {index} {puts}"));
+    }
+    let disk = primary.disk.simulate_power_loss();
+    // Another program takes the space of the import's spilled files.
+    disk.set_capacity(Some(disk.list_files().iter().fold(
+        1 << 20,
+        |total, (path, length)| {
+            total
+                + if path.starts_with("/data/wal/spare") || path.starts_with("/data/store") {
+                    0
+                } else {
+                    *length
+                }
+        },
+    )));
+    let database = primary.open_follower(&disk);
+
+    let epoch_lsn = database.append_epoch(&waybill_engine::EpochStart {
+        id: 7,
+        term: 1,
+        ..Default::default()
+    });
+    for stage in Stage::ALL.into_iter().cycle().take(10 * Stage::ALL.len()) {
+        // Flushes fail until the epoch frame has aborted the import.
+        drop(database.run_stage(stage));
+    }
+    assert_eq!(database.get_applied_lsn(), epoch_lsn);
+}

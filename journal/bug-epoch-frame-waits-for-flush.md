@@ -1,0 +1,17 @@
+# A primary that restarted on a full disk waited forever for its epoch frame
+
+**Found by** a developer (a model), while trying a tester's suspicion that recovery on a full disk exceeds the memory limit.
+
+**Symptom.** A primary was killed with an open import of 1 GB, and another file then took the free space and that of 20 spilled files.
+After its restart it stayed at `logging the epoch frame`, and served nothing.
+
+**Cause.** Replay waits for flushes, which could not succeed. A primary with a low disk is exempt, but a node becomes one only after it has applied its epoch frame.
+That frame would have aborted the import, and so ended the need for the flush.
+
+**Fix.** The exemption holds for every node that is not receiving frames.
+
+**Test.** `disk_space::restarted_primary_applies_its_epoch_frame_although_no_flush_fits` in the engine.
+
+**Limit.** The suspicion itself is right if the disk loses space that the last process had. At `--memory-limit 512MiB`, that start peaked at 219 MiB on a merely full disk,
+because the old spilled files make room for the new ones, and at 413 MiB without the space of those 20 files. A larger loss takes more. Committed rows that fit neither
+on the disk nor within the limit leave only the choice between exceeding the limit and not starting, and only a running node can accept a remedy.
