@@ -232,9 +232,14 @@ impl Database {
 
     /// Writes these files again from memory if they are damaged.
     fn scrub_witness_and_manifest(&self) -> Result<(), StorageError> {
-        if !self.log.is_witness_intact()? {
-            tracing::warn!("the witness file has an invalid copy; writing it again");
-            self.rewrite_witness()?;
+        match self.log.verify_witness() {
+            Ok(true) => {}
+            Ok(false) | Err(StorageError::Corrupt { .. }) => {
+                tracing::warn!("the witness file is damaged; writing it again");
+                self.rewrite_witness()?;
+                self.log.verify_witness()?;
+            }
+            Err(error) => return Err(error),
         }
         if !self.store.scrub_manifest()? {
             tracing::warn!("the manifest was damaged, and has been written again");

@@ -301,12 +301,15 @@ impl<S> Store<S> {
         let path = directory.join(MANIFEST_NAME);
         let file = open_durable_file(&**file_system, &path, OpenMode::Read)?;
         file.advise(Advice::DontNeed, 0, 0).context("read", &path)?;
+        // A holder of the lock is replacing the manifest.
+        let Some(_lock) = self.manifest_lock.try_lock() else {
+            return Ok(true);
+        };
+        let checkpoint = self.get_checkpoint();
         match read_checkpoint(file_system, directory) {
-            Err(error) if error.is_corruption() => {
-                let _lock = self.manifest_lock.lock();
-                install_checkpoint(file_system, directory, &self.get_checkpoint()).map(|()| false)
-            }
-            result => result.map(|_| true),
+            Ok(stored) if stored.encode() == checkpoint.encode() => Ok(true),
+            Err(error) if !error.is_corruption() => Err(error),
+            _ => install_checkpoint(file_system, directory, &checkpoint).map(|()| false),
         }
     }
 

@@ -16,6 +16,7 @@ use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
 
 use crate::frame_volume::FrameVolume;
 use crate::linked_file::verify_file;
+use crate::reader::SegmentReader;
 use crate::segment::{BLOCK_BYTES, Location, Segment, SegmentHeader, align_down, align_up};
 use crate::spare_pool::{Spare, SparePool, SpareSpace};
 use crate::tail_cache::TailCache;
@@ -256,12 +257,33 @@ impl Log {
                 && let Some(_guard) = self.truncated_segments.try_lock()
                 && is_listed()
             {
+                self.adopt_intact_replacement(segment)?;
                 verify_segment()?;
             }
             if segment.header.previous.lsn <= after_lsn {
                 break;
             }
             end_offset = segment.base_offset;
+        }
+        Ok(())
+    }
+
+    /// Accepts a new file identity of the listed `segment` if the file has all its durable frames. On
+    /// overlayfs, even a `chmod` changes the identity.
+    fn adopt_intact_replacement(&self, segment: &Arc<Segment>) -> Result<()> {
+        let identity = self.file_system.get_file_identity(&segment.path).ok();
+        let previous_lsn = segment.header.previous.lsn;
+        let last_lsn = (self.state.lock().find_segment(previous_lsn)).map(|found| found.1);
+        let Some((identity, last_lsn)) = identity.zip(last_lsn) else {
+            return Ok(());
+        };
+        if identity != *segment.file_identity.lock() {
+            let reader = SegmentReader::open(&self.file_system, segment, 0);
+            match reader.and_then(|mut reader| reader.seek(last_lsn)) {
+                Ok(()) => *segment.file_identity.lock() = identity,
+                Err(error) if error.is_corruption() => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }

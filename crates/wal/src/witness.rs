@@ -153,13 +153,12 @@ impl Witness {
 }
 
 impl Log {
-    /// Returns whether all copies in the witness file are valid. A concurrent write can make one
-    /// appear invalid.
-    pub fn is_witness_intact(&self) -> Result<bool> {
-        match Witness::read(&*self.file_system, &self.directory) {
-            Err(StorageError::Corrupt { .. }) => Ok(false),
-            result => result.map(|(_, damage)| damage.invalid_copy_count == 0),
-        }
+    /// Fails as corruption if recovery could not use the witness file. Returns whether all its copies
+    /// are valid, and reach the durable position. A concurrent write can make a copy appear invalid.
+    pub fn verify_witness(&self) -> Result<bool> {
+        let durable_lsn = self.get_durable_position().lsn;
+        let (witness, damage) = Witness::read(&*self.file_system, &self.directory)?;
+        Ok(damage.invalid_copy_count == 0 && witness.position.lsn >= durable_lsn)
     }
 }
 

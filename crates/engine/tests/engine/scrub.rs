@@ -3,8 +3,30 @@
 use std::time::Duration;
 
 use waybill_engine::{DatabaseOptions, Stage};
+use waybill_vfs::{FileSystem, OpenMode};
 
 use crate::harness::Primary;
+
+fn create_primary() -> Primary {
+    Primary::create_with_options(DatabaseOptions {
+        scrub_interval: Duration::from_secs(1),
+        ..DatabaseOptions::default()
+    })
+}
+
+fn run_scrub_passes(primary: &Primary) {
+    for _ in 0..5 {
+        primary.clock.advance(2);
+        while matches!(primary.database.run_stage(Stage::Scrub), Ok(true)) {}
+    }
+}
+
+fn write_bytes(primary: &Primary, path: &str, offset: u64, bytes: &[u8]) {
+    let file = primary.disk.open(path.as_ref(), OpenMode::Write).unwrap();
+    file.write_all_at(bytes, offset).unwrap();
+    file.set_length(offset + bytes.len() as u64).unwrap();
+    file.sync_data().unwrap();
+}
 
 #[test]
 fn scrub_reads_many_small_files_between_two_ticks_of_the_clock() {
@@ -31,20 +53,14 @@ fn scrub_rewrites_a_damaged_manifest_or_witness() {
         ("/data/store/manifest", &[20][..]),
         ("/data/wal/witness", &last_lane_offsets),
     ] {
-        let primary = Primary::create_with_options(DatabaseOptions {
-            scrub_interval: Duration::from_secs(1),
-            ..DatabaseOptions::default()
-        });
+        let primary = create_primary();
         primary.commit("COMMIT - PUT t a 1 n 1");
         primary.take_checkpoint();
         for offset in offsets {
             primary.disk.flip_bit(path, offset * 8);
         }
 
-        for _ in 0..5 {
-            primary.clock.advance(2);
-            primary.run_until_idle();
-        }
+        run_scrub_passes(&primary);
 
         primary.commit("COMMIT - PUT t b 1 n 2");
         assert_eq!(
@@ -52,4 +68,34 @@ fn scrub_rewrites_a_damaged_manifest_or_witness() {
             ["a=1", "b=2"]
         );
     }
+}
+
+#[test]
+fn scrub_rewrites_a_manifest_or_witness_with_earlier_contents() {
+    for path in ["/data/store/manifest", "/data/wal/witness"] {
+        let primary = create_primary();
+        let old_bytes = primary.disk.read_file(path).unwrap();
+        let lsn = primary.commit("COMMIT - PUT t a 1 n 1");
+        primary.take_checkpoint();
+        write_bytes(&primary, path, 0, &old_bytes);
+
+        run_scrub_passes(&primary);
+
+        assert_eq!(
+            primary
+                .restart_after_power_loss()
+                .database
+                .get_checkpoint_lsn(),
+            lsn
+        );
+    }
+}
+
+#[test]
+fn scrub_reports_a_witness_of_the_wrong_length() {
+    let primary = create_primary();
+    write_bytes(&primary, "/data/wal/witness", 32 << 10, b"x");
+    run_scrub_passes(&primary);
+    let error = primary.database.get_corruption().unwrap();
+    assert!(error.to_string().contains("32769 bytes"), "{error}");
 }

@@ -134,3 +134,12 @@ fn log_continues_after_its_spares_are_deleted() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn identical_copy_of_a_closed_segment_is_accepted() -> Result {
+    let (file_system, mut log) = TestLog::create(0);
+    log.commit_groups(8)?;
+    let path = &list_segments(&file_system)[0];
+    replace_file(&file_system, path, &file_system.snapshot_files()[path])?;
+    log.opened.log.verify_files_exist(0)
+}
