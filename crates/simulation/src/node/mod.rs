@@ -343,6 +343,7 @@ impl Machine {
                     return observer.check_status(
                         world,
                         &node.get_status(process.get_time()),
+                        node.get_readable().is_ok(),
                         &mut self.progress,
                     );
                 }

@@ -266,6 +266,7 @@ impl Observer {
         &mut self,
         world: &mut World,
         status: &NodeStatus,
+        is_readable: bool,
         progress: &mut Progress,
     ) -> Result {
         let (index, applied_lsn) = (self.index, progress.applied_lsn);
@@ -301,8 +302,11 @@ impl Observer {
         }
         if status.diverged_directory != self.diverged_directory {
             // No promotion of the simulation discards a commit, so no applied state is undone.
+            // The winner of a forced promotion answers reads while it waits for its quorum.
             ensure!(
-                self.state != State::Serving || status.state == State::Serving,
+                self.state != State::Serving
+                    || status.state == State::Serving
+                    || (status.role == Role::Primary && is_readable),
                 NoFalseError,
                 "node {index} is {:?} after it removed uncommitted frames",
                 status.state
