@@ -28,6 +28,9 @@ Those may have elected a primary before they were lost, so that case needs a for
 The rule for taking over a vote first counted only direct followers, so with k = 0 an emptied voter stayed without its vote while most others followed a relay. The `old-disks` simulation found that:
 `emptied_voter_takes_over_its_vote_while_most_others_follow_a_relay`.
 
+That simulation also showed that a true declaration could let an old disk elect itself, although a later voter that it did not know was running. After a declaration, a node now also surveys those that have called it,
+and does not stand while one has applied later commits: `declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits`.
+
 ## Cost
 
 These need `member remove --lost`, and did not before:

@@ -467,7 +467,9 @@ impl Supervisor {
             (AdminCommand::RemoveLostNode(name), RoleState::Follow(detector))
                 if let Some(running_ids) = detector.get_ids_without_primary() =>
             {
-                self.node.declare_member_lost(&name, running_ids)
+                let result = self.node.declare_member_lost(&name, running_ids);
+                detector.restart_survey();
+                result
             }
             _ => Err(AdminError::NotPrimary(
                 self.node.get_status(now).primary_address,

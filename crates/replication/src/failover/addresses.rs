@@ -15,6 +15,8 @@ use super::voter::get_log_rank;
 use crate::protocol::{MemberState, Vote};
 use crate::{NodeId, NodeState, Peer, Role};
 
+const MAX_CALLER_COUNT: usize = 128;
+
 /// The new addresses of members, by node id.
 #[derive(Default)]
 pub(crate) struct MovedPeers {
@@ -83,7 +85,21 @@ impl NodeState {
 
     /// Returns each address at which a voter, the last known primary or a candidate may listen.
     pub(crate) fn list_member_addresses(&self) -> BTreeSet<String> {
-        self.list_addresses(self.list_members())
+        let mut addresses = self.list_addresses(self.list_members());
+        let shared = self.shared.lock();
+        // Only a lost voter may have known of later ones, which this disk is too old to name.
+        if !shared.lost_ids.is_empty() {
+            addresses.extend(shared.caller_addresses.iter().cloned());
+        }
+        addresses
+    }
+
+    /// Notes that the node at `address` has sent a request.
+    pub(crate) fn record_caller(&self, address: &str) {
+        let addresses = &mut self.shared.lock().caller_addresses;
+        if addresses.len() < MAX_CALLER_COUNT {
+            addresses.insert(address.to_owned());
+        }
     }
 
     /// Returns each address at which one of `peers` may listen. That includes the configured

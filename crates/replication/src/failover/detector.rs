@@ -76,6 +76,11 @@ impl FailureDetector {
         self.next_poll_at
     }
 
+    /// Abandons the current survey, because the next one may ask further nodes.
+    pub fn restart_survey(&mut self) {
+        self.is_surveying = false;
+    }
+
     pub fn get_ids_without_primary(&self) -> Option<&[NodeId]> {
         self.ids_without_primary.as_deref()
     }
@@ -408,6 +413,18 @@ impl FailureDetector {
                 .then(|| describe_unfinished_promotion(survey, &support))
         });
         self.record_primary_outage(now, !has_quorum && support.is_majority_of(membership));
+        let mut voters = supporters.clone();
+        voters.retain(|state| {
+            !is_synchronous
+                || (memberships.iter())
+                    .any(|logged| logged.membership.find_voter(state.peer.node_id).is_some())
+        });
+        if support.is_lossless()
+            && let Err(reason) = self.node.check_later_commits(answers, &voters)
+        {
+            self.node.set_wait_reason(Some(reason));
+            return None;
+        }
         // A membership too small to commit precedes the first enrollment, and one that is
         // asynchronous is not committed yet. Only their primary can go on from there.
         let is_incumbent =

@@ -62,6 +62,26 @@ impl NodeState {
             .collect()
     }
 
+    /// Fails if a member is declared lost, and one of `answers` shows that the `supporters` lack commits.
+    pub(super) fn check_later_commits(
+        &self,
+        answers: &[MemberState],
+        supporters: &[&MemberState],
+    ) -> Result<(), String> {
+        let best_log = supporters.iter().filter_map(|state| state.log).max();
+        let has_later_commits = |state: &&MemberState| {
+            best_log.is_some_and(|log| state.log > Some(log) && state.applied_lsn > log.lsn)
+        };
+        match answers.iter().find(has_later_commits) {
+            Some(state) if !self.get_lost_ids().is_empty() => Err(format!(
+                "{} has applied commits that this disk and its voters lack; start the nodes that \
+                 it waits for, or promote it",
+                state.peer.address
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns each other node for which a commit, an election or the start-up check can wait.
     pub(super) fn list_removable_members(&self) -> Vec<Peer> {
         let (record, mut members) = (self.get_record(), self.list_known_peers());

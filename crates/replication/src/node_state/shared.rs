@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     pub candidates: Candidates,
     /// The members that the operator has declared lost while no primary could log that.
     pub lost_ids: Vec<NodeId>,
+    /// The nodes that have called this one since a primary could last commit.
+    pub caller_addresses: BTreeSet<String>,
     pub lag: LagTracker,
     /// The lag behind an asynchronous primary whose lease has expired.
     pub unconfirmed_lag: LagTracker,
@@ -147,6 +149,7 @@ impl Shared {
             moved_peers: MovedPeers::default(),
             candidates: Candidates::default(),
             lost_ids: Vec::new(),
+            caller_addresses: BTreeSet::new(),
             lag: LagTracker::default(),
             unconfirmed_lag: LagTracker::default(),
             upstream_address: None,
@@ -199,6 +202,7 @@ impl Shared {
     /// Forgets what was needed only until a primary can commit.
     pub fn end_election(&mut self) {
         self.lost_ids.clear();
+        self.caller_addresses.clear();
         self.stalled_process_ids.clear();
         self.election_count = 0;
     }

@@ -268,6 +268,7 @@ impl Sender {
                     return fail(reason);
                 }
                 self.node.record_announcement(&sender);
+                self.node.record_caller(&sender.address);
                 if primary_term.is_some() {
                     self.node.shared.lock().lease_granted_at = now;
                 }

@@ -488,3 +488,29 @@ fn emptied_voter_takes_over_its_vote_while_most_others_follow_a_relay() {
         membership.find_voter(node_id).is_some()
     });
 }
+
+#[test]
+fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
+    let mut cluster = create_cluster(1, 1);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.crash_node(FOLLOWER);
+    let successor = cluster.start_follower(PRIMARY);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    let stopped_voter = cluster.add_follower(PRIMARY);
+    cluster.log_command("COMMIT - DELETE parcels acknowledged");
+    cluster.run_for(ABSENCE_TIME);
+    let lsn = cluster.get_database(successor).get_view().get_lsn();
+
+    cluster.crash_node(stopped_voter);
+    cluster.restart_node(successor, None);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
+
+    cluster.start_node(stopped_voter).unwrap();
+    let primary = cluster.wait_for_primary();
+    assert_eq!(cluster.get_database(primary).get_view().get_lsn(), lsn);
+}

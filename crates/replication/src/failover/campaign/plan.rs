@@ -152,6 +152,7 @@ impl Campaign {
                 supporters.len() - 1
             )));
         }
+        (self.node.check_later_commits(answers, &supporters)).map_err(AttemptError::Final)?;
         let proof = choose_proof(&support, options).map_err(AttemptError::Final)?;
         let highest_lsn = supporters
             .iter()
