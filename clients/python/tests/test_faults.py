@@ -203,6 +203,15 @@ def test_divergence_is_reported_once(proxy, shipments):
         assert client.get(shipments, "a") is None
 
 
+def test_paged_scan_requests_fewer_rows_while_memory_is_short(proxy, shipments):
+    with Client(proxy.address) as client:
+        client.commit(Transaction().put(shipments, "a", Shipment()))
+        refusal = b"-TRYAGAIN the node has no memory for another large reply\r\n"
+        reply_to_command(proxy, b"2000", refusal)
+        with client.open_snapshot() as snapshot:
+            assert len(list(snapshot.scan_all(Scan(shipments, limit=2000)))) == 1
+
+
 def test_import_survives_lost_connections(proxy, shipments):
     with Client(proxy.address) as client, client.begin_import() as manifest:
         lose_replies(proxy, b"+OK", {1, 5, 6})

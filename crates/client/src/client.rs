@@ -137,10 +137,21 @@ impl Client {
     /// [`ErrorCode::Diverged`](crate::ErrorCode) means that commits which this session has seen were
     /// discarded. It is reported once, and later reads continue on the new history.
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
+        self.execute_queries(queries, false).await
+    }
+
+    /// As [`Self::read`], for a caller that can split `queries`. If there are several, an error
+    /// with [`Error::is_reply_too_large`] is returned without a retry.
+    pub async fn read_reducible_batch(&self, queries: &[Query]) -> Result<ReadReply> {
+        self.execute_queries(queries, queries.len() > 1).await
+    }
+
+    async fn execute_queries(&self, queries: &[Query], is_reducible: bool) -> Result<ReadReply> {
         let min_lsn = self.get_session_lsn();
         let mut arguments = Command::default();
         arguments.add_queries(queries);
-        let command = Command::new("READ").keep_reply_encoded();
+        let mut command = Command::new("READ").keep_reply_encoded();
+        command.is_reducible = is_reducible;
         let (reply, _) = self
             .execute_in_session(command, &arguments, ReadPolicy::default())
             .await?;

@@ -9,6 +9,8 @@ pub struct Command {
     /// The encoded arguments, without the array header.
     body: Vec<u8>,
     pub(crate) is_reply_encoded: bool,
+    /// Whether the caller requests fewer rows if the reply is too large, so that no resend is needed.
+    pub(crate) is_reducible: bool,
 }
 
 impl Command {

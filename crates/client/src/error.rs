@@ -86,6 +86,13 @@ impl Error {
         ) || self.get_code().is_some_and(ErrorCode::is_transient)
     }
 
+    /// Returns whether the reply exceeds the size limit or the node's free memory, so that a request
+    /// for fewer rows may succeed.
+    pub fn is_reply_too_large(&self) -> bool {
+        let reasons = ["the reply exceeds", "no memory for another large reply"];
+        matches!(self, Self::Server(error) if reasons.iter().any(|text| error.message.contains(text)))
+    }
+
     /// Returns whether the request may have taken effect despite this error.
     pub fn is_ambiguous(&self) -> bool {
         matches!(

@@ -9,8 +9,6 @@ use crate::{
     TableDefinition,
 };
 
-const REPLY_LIMIT_MESSAGE: &str = "the reply exceeds";
-
 /// One state of the database, pinned on one node.
 ///
 /// It survives a lost connection, but no other node has it. The node releases it on
@@ -55,11 +53,12 @@ impl Snapshot {
 
     /// Runs `queries` on the snapshot.
     pub async fn read(&self, queries: &[Query]) -> Result<ReadReply> {
-        ReadReply::decode(&self.read_encoded(queries).await?, queries)
+        ReadReply::decode(&self.read_encoded(queries, false).await?, queries)
     }
 
-    async fn read_encoded(&self, queries: &[Query]) -> Result<Bytes> {
+    async fn read_encoded(&self, queries: &[Query], is_reducible: bool) -> Result<Bytes> {
         let mut command = Command::new("READ").keep_reply_encoded();
+        command.is_reducible = is_reducible;
         command.add("SNAPSHOT").add(&self.id).add_queries(queries);
         let router = self.client.get_router();
         (router.execute_on_node(self.node, &command).await?).into_bytes()
@@ -102,7 +101,7 @@ pub struct PagedScan<'a> {
 
 impl PagedScan<'_> {
     /// Returns the next non-empty page, or `None` at the end of the range. Pages become shorter if
-    /// one would exceed the size limit of a reply.
+    /// one would exceed the size limit of a reply or the node's free memory.
     pub async fn next_page<T: FromRow>(&mut self) -> Result<Option<Vec<T>>> {
         let start = self.remainder.clone();
         let page = self.next_encoded_page().await?;
@@ -118,10 +117,9 @@ impl PagedScan<'_> {
             return Ok(None);
         };
         let reply = loop {
-            match self.snapshot.read_encoded(&[Query::scan(scan)]).await {
-                Err(Error::Server(error))
-                    if scan.limit > 1 && error.message.contains(REPLY_LIMIT_MESSAGE) =>
-                {
+            let (queries, is_reducible) = ([Query::scan(scan)], scan.limit > 1);
+            match self.snapshot.read_encoded(&queries, is_reducible).await {
+                Err(error) if is_reducible && error.is_reply_too_large() => {
                     scan.limit = scan.limit.div_ceil(4);
                 }
                 result => break result?,

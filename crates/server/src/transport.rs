@@ -37,6 +37,8 @@ const TLS_OUTPUT_BYTES: usize = 64 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest pause inside the request that holds the overdraft, while other requests wait for it.
 const OVERDRAFT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// That timeout is counted in ticks, so that a pause of the node consumes at most one of them.
+const OVERDRAFT_STALL_TICK_COUNT: u32 = 4;
 const PLAIN_TEXT_REPLY: &[u8] = b"-ERR this node accepts only TLS connections\r\n";
 
 pub struct Transport {
@@ -150,9 +152,12 @@ impl Transport {
     }
 
     async fn receive_with_overdraft(&mut self, input: &mut InputBuffer) -> io::Result<bool> {
+        let tick_interval = OVERDRAFT_STALL_TIMEOUT / OVERDRAFT_STALL_TICK_COUNT;
         loop {
-            if let Ok(result) = timeout(OVERDRAFT_STALL_TIMEOUT, self.wait_for_input(input)).await {
-                return result;
+            for _ in 0..OVERDRAFT_STALL_TICK_COUNT {
+                if let Ok(result) = timeout(tick_interval, self.wait_for_input(input)).await {
+                    return result;
+                }
             }
             if self
                 .input_reservation

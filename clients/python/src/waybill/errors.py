@@ -34,6 +34,11 @@ class ServerError(WaybillError):
         return match[1] if match else None
 
     @property
+    def is_reply_too_large(self) -> bool:
+        """Whether the reply exceeds the size limit or the node's free memory."""
+        return bool(re.search("the reply exceeds|no memory for another large reply", str(self)))
+
+    @property
     def is_discarded_lsn(self) -> bool:
         """Whether the request named a discarded LSN. A halted node sends `DIVERGED` too."""
         return bool(re.match(r"DIVERGED LSN \d+ was discarded", str(self)))

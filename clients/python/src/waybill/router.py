@@ -172,13 +172,18 @@ class Router:
                 pass
         return _raise_if_error(reply)
 
-    def execute_on_node(self, node: Node, request: bytes) -> Any:
-        """As `execute_on_primary`, on `node`."""
+    def execute_on_node(self, node: Node, request: bytes, is_reducible: bool = False) -> Any:
+        """As `execute_on_primary`, on `node`.
+
+        With `is_reducible`, a reply that is too large is final: the caller requests fewer rows.
+        """
         retries = self._start_retries()
         while True:
             try:
                 return self.finish_exchange(self.start_on_node(node, request))
             except WaybillError as error:
+                if is_reducible and isinstance(error, ServerError) and error.is_reply_too_large:
+                    raise
                 time.sleep(retries.get_delay(error))
 
     def _start_retries(self) -> _Retries:

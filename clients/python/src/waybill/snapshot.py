@@ -14,8 +14,6 @@ from waybill.router import ReadPolicy
 from waybill.session import Session
 from waybill.table import Row, T, encode_integer
 
-REPLY_LIMIT_MESSAGE = "the reply exceeds"
-
 
 class Snapshot:
     """The state of the database at `lsn`, pinned on one node. Use it in a `with` statement.
@@ -46,13 +44,13 @@ class Snapshot:
     def scan_all(self, scan: Scan[T]) -> Iterator[Row[T]]:
         """Yields all rows in the range of `scan`, which it fetches in pages of `scan.limit`.
 
-        A page that would exceed the size limit of a reply is fetched with fewer rows.
+        A page that exceeds the size limit of a reply or the free memory is fetched with fewer rows.
         """
         while True:
             try:
-                _, [page] = self._execute_read(scan)
+                _, [page] = self._execute_read(scan, is_reducible=scan.limit > 1)
             except ServerError as error:
-                if REPLY_LIMIT_MESSAGE not in str(error) or scan.limit == 1:
+                if not error.is_reply_too_large or scan.limit == 1:
                     raise
                 scan = replace(scan, limit=max(1, scan.limit // 4))
                 continue
@@ -69,8 +67,8 @@ class Snapshot:
             request = encode_command((b"SNAPSHOT.CLOSE", self._id))
             self._router.finish_exchange(self._router.start_on_node(self._node, request))
 
-    def _execute_read(self, *queries: Query[Any]) -> Any:
+    def _execute_read(self, *queries: Query[Any], is_reducible: bool = False) -> Any:
         request = encode_command((b"READ", b"SNAPSHOT", self._id, *encode_queries(queries)))
-        reply = self._router.execute_on_node(self._node, request)
+        reply = self._router.execute_on_node(self._node, request, is_reducible)
         self._schemas.check_queries(queries, self._node, reply)
         return reply

@@ -82,6 +82,9 @@ impl Router {
         let mut retries = self.start_retries();
         loop {
             let result = self.execute_once(node, command).await;
+            if command.is_reducible && result.as_ref().is_err_and(Error::is_reply_too_large) {
+                return result;
+            }
             let Some(delay) = retries.get_delay(&result) else {
                 return result;
             };

@@ -53,6 +53,9 @@ impl Router {
                 (node, Ok(reply)) => return Ok((reply, node)),
                 (node, Err(error)) => (node, error),
             };
+            if command.is_reducible && error.is_reply_too_large() {
+                return Err(error);
+            }
             prefers_primary = matches!(&error, Error::Server(reply) if reply.is_caused_by_lag());
             if is_node_error(&error) {
                 if let Error::Server(reply) = &mut error {

@@ -152,6 +152,8 @@ impl<'a> Session<'a> {
         command: Command<'_>,
     ) -> Result<Disposition, Failure> {
         self.submit_commits().await?;
+        // Earlier requests may have queued replies since `execute` checked the capacity.
+        self.transport.wait_until(Transport::has_capacity).await?;
         match command {
             Command::Commit {
                 id,

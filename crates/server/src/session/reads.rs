@@ -35,6 +35,7 @@ impl Session<'_> {
         self.wait_for_confirmed_writes().await?;
         if options.min_lsn > 0 || options.max_lag.is_some() || options.snapshot_id.is_some() {
             self.answer_reads().await?;
+            self.transport.wait_until(Transport::has_capacity).await?;
             let view = Box::pin(self.get_view(options)).await?;
             self.read_from_view(&view, &[OwnedArguments::from(&queries)]);
             return Ok(());

@@ -203,10 +203,15 @@ async fn search_share(
     while !digests.is_empty() {
         let (chunk, remainder) = digests.split_at(limit.min(digests.len()));
         let queries = chunk.iter().map(|digest| Query::get(table, &digest.key));
-        let reply = match client.read(&queries.collect::<Vec<_>>()).await {
-            // Large rows can exceed the limit of a reply. One row never does.
-            Err(error) if error.get_code() == Some(ErrorCode::Invalid) && limit > 1 => {
-                limit /= 4;
+        let queries: Vec<_> = queries.collect();
+        let reply = match client.read_reducible_batch(&queries).await {
+            // Large rows can exceed the limit of a reply, or the node's free memory.
+            Err(error)
+                if chunk.len() > 1
+                    && (error.is_reply_too_large()
+                        || error.get_code() == Some(ErrorCode::Invalid)) =>
+            {
+                limit = chunk.len().div_ceil(4);
                 continue;
             }
             reply => reply?,

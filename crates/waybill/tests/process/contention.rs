@@ -5,9 +5,13 @@ use std::net::TcpStream;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
 
-use crate::harness::{Connection, Node, assert_contains, encode_commands, report_skip, wait_until};
+use crate::harness::{
+    Connection, Node, assert_contains, build_command, encode_commands, report_skip, run_command,
+    wait_until,
+};
 
 /// Gives the connections a budget of 8 MiB.
 const MEMORY_OPTION: &str = "--test-memory-limit 64MiB";
@@ -46,6 +50,80 @@ fn only_replies_above_256_kib_are_refused_beside_a_slow_reader() {
         &client.execute("READ SCAN t LIMIT 300"),
         "TRYAGAIN the node has no memory",
     );
+}
+
+#[test]
+fn pipelined_medium_replies_are_served_beside_a_slow_reader() {
+    let primary = Node::create_primary(MEMORY_OPTION);
+    let mut client = primary.connect();
+    let lsn = client.put_rows("b", 20);
+    let _reader = start_slow_reader(&primary);
+
+    for request in [
+        "READ MINLSN 1 SCAN t PREFIX b LIMIT 20",
+        &format!("FEED.READ {} LIMIT 20", lsn - 1),
+    ] {
+        client.send(&["READ SCAN t PREFIX b LIMIT 20", request]);
+        assert_contains(&client.receive(), "b00019");
+        assert_contains(&client.receive(), "b00019");
+    }
+}
+
+#[test]
+fn export_requests_smaller_pages_beside_a_slow_reader() {
+    let primary = Node::create_primary(MEMORY_OPTION);
+    let _reader = start_slow_reader(&primary);
+
+    let arguments = format!("export t --prefix a00 --address {}", primary.address);
+    let output = run_command(&mut build_command(&arguments)).expect_status(0);
+
+    assert_eq!(output.stdout.lines().count(), 1001);
+}
+
+#[test]
+fn piped_import_compares_fewer_rows_beside_a_slow_reader() {
+    let primary = Node::create_primary(MEMORY_OPTION);
+    let mut client = primary.connect();
+    let (input, mut writer) = std::io::pipe().unwrap();
+    writeln!(writer, "key,n,s").unwrap();
+    for key in 0..200 {
+        client.execute_for_number(&format!("COMMIT - PUT t x{key} 1 s {}", "x".repeat(20_000)));
+        writeln!(writer, "x{key},1,replaced").unwrap();
+    }
+    drop(writer);
+    let _reader = start_slow_reader(&primary);
+
+    let mut command = build_command(&format!("import t - --address {}", primary.address));
+    let output = command.stdin(input).output().unwrap();
+
+    assert!(output.status.success(), "{output:?}");
+    assert_contains(&client.execute("READ GET t x199"), "replaced");
+}
+
+#[test]
+fn pause_of_the_node_disconnects_no_steady_upload() {
+    let primary = Node::create_primary(MEMORY_OPTION);
+    let [mut uploader, mut waiter] = [(); 2].map(|()| primary.connect());
+    let request = encode_commands(&[&format!("ECHO {}", "x".repeat(8 << 20))]);
+    let (prefix, suffix) = request.split_at(request.len() - 500_000);
+    uploader.send_bytes(prefix);
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for chunk in suffix.chunks(10_000) {
+                uploader.send_bytes(chunk);
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            assert_eq!(uploader.receive().len(), 8 << 20);
+        });
+        // The delays only make it likely that `waiter` waits for the overdraft during the pause.
+        std::thread::sleep(Duration::from_millis(500));
+        scope.spawn(|| waiter.execute(&format!("ECHO {}", "x".repeat(200_000))));
+        std::thread::sleep(Duration::from_millis(500));
+        primary.send_signal(Signal::STOP);
+        std::thread::sleep(Duration::from_millis(2500));
+        primary.send_signal(Signal::CONT);
+    });
 }
 
 #[test]
