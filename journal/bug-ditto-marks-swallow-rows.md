@@ -23,4 +23,4 @@ overrides the check.
 ## Mistakes in the first fix
 
 An independent tester (a model) found that the rule for inch marks refused `ALFKI,Ada,"1 Main St\nMiami, FL, 33101"`. It is
-limited to one or two digits, which excludes postal codes (`keeps_text_that_only_resembles_a_notation`).
+limited to three digits, which excludes postal codes (`keeps_text_that_only_resembles_a_notation`).

@@ -26,3 +26,11 @@ Recording restores in the repository would not record the promotions.
 
 `backup::restores_of_restored_database_share_no_lsns`, and `jump_passes_archived_lsns_and_advances_with_any_clock` in
 `restore.rs`.
+
+## A mistake in the first fix
+
+An independent tester (a model) found that after an archived promotion, `--keep-checkpoints` lowered the distance with each
+removed object, so a later restore began below an earlier one. The distance is rounded up to a multiple of 2^40
+(`removal_of_old_objects_does_not_lower_jump`). With retention it still drops by 2^40 once per 12.7 days until it is 0
+(`removal_of_objects_older_than_a_jump_does_not_lower_jump`, an expected failure). Keeping the maximum in `head` would close
+that, but changes the format, and was not built.

@@ -30,6 +30,8 @@ use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption};
 
 /// Clients may hold an LSN in a double.
 const MAX_LSN: Lsn = 1 << f64::MANTISSA_DIGITS;
+/// A smaller offset between LSNs and their times is that between two clocks, and no promotion's.
+const MAX_CLOCK_SKEW_US: u64 = 600_000_000;
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 /// Bounds how far a restore jumps beyond both the clock and the archived LSNs: about 200 days.
 const MAX_EXCESS_JUMP_COUNT: u64 = 16;
@@ -138,6 +140,10 @@ fn choose_jump_lsn(inventory: &Inventory, head_lsn: Lsn, now_us: u64) -> Result<
         if time_us > 0 {
             offset = offset.max(lsn.saturating_sub(time_us));
         }
+    }
+    // The offset shrinks as old objects are removed. Rounded, it changes only once per jump length.
+    if offset > MAX_CLOCK_SKEW_US {
+        offset = offset.min(MAX_LSN).next_multiple_of(JUMP_LENGTH);
     }
     // A time far in the past must not use up the LSNs.
     let max_jump_count = last_lsn.saturating_sub(now_us) / JUMP_LENGTH + MAX_EXCESS_JUMP_COUNT;
@@ -294,6 +300,22 @@ mod tests {
     fn choose_after_commit(lsn: Lsn, time_us: u64, now_us: u64) -> Result<Lsn> {
         let object = LogObject::parse_name(&format!("{lsn}-{lsn}-0-0-{time_us}"), 0).unwrap();
         choose_jump_lsn(&Inventory::new(vec![object], Vec::new()), lsn, now_us)
+    }
+
+    #[test]
+    fn removal_of_old_objects_does_not_lower_jump() {
+        let (lsn, later_us) = (TIME_US + JUMP_LENGTH, TIME_US + 5_000_000);
+        let first = choose_after_commit(lsn, TIME_US, later_us).unwrap();
+        assert!(choose_after_commit(lsn + 1, later_us, later_us + 1).unwrap() > first);
+    }
+
+    #[test]
+    #[should_panic(expected = "the later restore has lower LSNs")]
+    fn removal_of_objects_older_than_a_jump_does_not_lower_jump() {
+        let (lsn, later_us) = (TIME_US + JUMP_LENGTH, TIME_US + JUMP_LENGTH + 5);
+        let first = choose_after_commit(lsn, TIME_US, later_us).unwrap();
+        let second = choose_after_commit(lsn + 1, later_us, later_us + 1).unwrap();
+        assert!(second > first, "the later restore has lower LSNs");
     }
 
     #[test]

@@ -199,9 +199,14 @@ impl Backup<'_> {
             after,
             includes_checkpoint,
         };
+        // The probes may have ended while the backup was waiting for its repository.
+        let probe = async {
+            tokio::time::sleep(PROBE_DELAY).await;
+            self.probes.join_next().await
+        };
         tokio::select! {
             result = CopyStream::open(&self.sources.connector, address, request) => Ok(result?),
-            Some(index) = self.probes.join_next() => bail!(UnsuitableNode::Superseded(index?)),
+            Some(index) = probe => bail!(UnsuitableNode::Superseded(index?)),
         }
     }
 

@@ -275,7 +275,7 @@ fn has_literal_quotes(cell: &str, first_cell: &str, delimiter: u8, index: usize)
         || (index >= 2
             && matches!(
                 cell.bytes().rev().take_while(u8::is_ascii_digit).count(),
-                1 | 2
+                1..=3
             )
             && list_character_classes(last_line) == list_character_classes(first_cell))
 }

@@ -480,6 +480,7 @@ fn refuses_quotes_that_enclose_rows_in_every_dialect() {
         "a,1,\"\n\n,,\nc,3,\"\n",
         "a,1,\",\nb,2,x,\nc,3,\",\n",
         "a,1,\"Fragile\nb,2,x\nc,3,monitor 24\"\n",
+        "a,1,\"Fragile\nb,2,x\nc,3,screen 100\"\n",
     ] {
         for delimiter in [",", ";", "\t", "|"] {
             for line_break in ["\n", "\r\n", "\r"] {
