@@ -31,6 +31,9 @@ The rule for taking over a vote first counted only direct followers, so with k =
 That simulation also showed that a true declaration could let an old disk elect itself, although a later voter that it did not know was running. After a declaration, a node now also surveys those that have called it,
 and does not stand while one has applied later commits: `declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits`.
 
+Counting cascaded voters widened a wrong answer, as an independent tester (a model) showed: a silent one counts as connected, so a moved voter was replaced, and a deposed primary passed `MAXLAG`. The lease now keeps counting
+a replaced voter as silent until half of the earlier voters hold the change, and a further replacement waits for that: `takeover_of_a_vote_extends_no_lease_while_the_earlier_voters_can_promote`.
+
 ## Cost
 
 These need `member remove --lost`, and did not before:

@@ -10,6 +10,7 @@
 - **The first fix was wrong twice,** as an independent tester (a model) showed. It cut the log whenever two voters were missing, which discarded acknowledged commits that all three survivors of five held
   (`survivors_keep_their_last_frames_if_no_election_can_have_replaced_them`). And it left the time out of a jump by a majority, although `member remove --lost` can remove the only node that knew
   an earlier one (`promotion_shares_no_lsn_with_that_of_a_node_which_is_declared_lost`).
+- **The second fix** overlooked that one of two voters wins alone after `member remove --lost` (`standby_of_two_lost_voters_discards_the_frames_that_one_of_them_may_have_replaced`).
 - **Rejected:** keeping the frames and answering `DIVERGED` for their LSNs. Their row versions would still match those of the lost history.
 - **Tests:** `lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded`, `promotions_that_do_not_know_each_other_share_no_lsn`.
 - **Cost:** such a promotion also discards acknowledged commits whose quorum no survivor had learned, or after a restart had stored. That takes up to 100 ms.

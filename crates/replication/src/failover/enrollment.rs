@@ -35,18 +35,9 @@ pub fn plan_enrollment(
     cascaded: &[Peer],
 ) -> Option<Membership> {
     // A change waits for the previous one, unless that one cannot commit without it.
-    let replaces_voter = |follower: &LiveFollower| {
-        matches!(
-            find_standing(current, &follower.peer, follower.process),
-            Some((_, Standing::Replaced))
-        )
-    };
-    let is_blocked = !is_committed && can_commit(current, followers);
-    if is_blocked && current.is_synchronous() {
+    if !is_committed && can_commit(current, followers) {
         return None;
     }
-    let is_eligible =
-        |follower: &&LiveFollower| follower.is_ready && (!is_blocked || replaces_voter(follower));
     let mut next = current.clone();
     confirm_processes(&mut next, followers);
     for LiveFollower {
@@ -54,7 +45,7 @@ pub fn plan_enrollment(
         process,
         is_clone,
         ..
-    } in followers.iter().filter(is_eligible)
+    } in followers.iter().filter(|follower| follower.is_ready)
     {
         if next != *current && can_commit(&next, followers) {
             break;

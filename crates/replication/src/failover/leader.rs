@@ -244,8 +244,9 @@ impl Leader {
     fn resume_term(&mut self, now: Duration, reports: Vec<(Peer, Process)>) {
         let record = self.node.get_record();
         // Clients may know the LSNs of commits that no follower had received.
-        let has_lost_frames =
-            record.resumption == Some(Resumption::LostFrames) || record.has_refused_service;
+        let has_lost_frames = record.resumption == Some(Resumption::LostFrames)
+            || record.has_refused_service
+            || record.may_be_outdated;
         let jump_lsn = has_lost_frames.then(|| {
             let last_lsn = self.database.get_appended_position().lsn;
             self.node

@@ -33,7 +33,7 @@ struct Answer {
 
 struct VoterChange {
     lsn: Lsn,
-    /// Without those that the operator has removed or replaced since.
+    /// Without those that the operator has removed since. A replaced one may only have moved.
     earlier_ids: Vec<NodeId>,
 }
 
@@ -57,8 +57,12 @@ impl Lease {
             Some(change) => change.earlier_ids,
             None => previous.voters.into_keys().collect(),
         };
-        earlier_ids.retain(|node_id| self.voters.contains_key(node_id));
-        self.change = (!earlier_ids.is_empty()).then_some(VoterChange { lsn, earlier_ids });
+        earlier_ids.retain(|node_id| {
+            self.voters.contains_key(node_id) || !membership.removed_ids.contains(node_id)
+        });
+        let has_earlier_voter =
+            (earlier_ids.iter()).any(|node_id| self.voters.contains_key(node_id));
+        self.change = has_earlier_voter.then_some(VoterChange { lsn, earlier_ids });
     }
 
     pub fn record_answer(&mut self, node_id: NodeId, sent_at: Timestamp, lsn: Lsn) {
@@ -119,7 +123,9 @@ impl Lease {
         node_ids: impl IntoIterator<Item = &'a NodeId>,
         get_value: impl Fn(Answer) -> T,
     ) -> Option<T> {
-        let answers = node_ids.into_iter().map(|node_id| self.voters[node_id]);
+        let answers = node_ids
+            .into_iter()
+            .map(|node_id| *self.voters.get(node_id)?);
         let mut values: Vec<Option<T>> = answers.map(|answer| answer.map(&get_value)).collect();
         values.sort_unstable();
         values.swap_remove(values.len() / 2)

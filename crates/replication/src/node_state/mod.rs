@@ -125,7 +125,11 @@ impl NodeState {
         let now = self.clock.get_monotonic_time();
         if self.needs_reelection() {
             self.step_down(now);
-            self.set_resumption(Some(Resumption::AwaitsVotes));
+            self.set_resumption(
+                self.get_record()
+                    .resumption
+                    .or(Some(Resumption::AwaitsVotes)),
+            );
         } else if self.has_unfinished_promotion() {
             self.step_down(now);
         }

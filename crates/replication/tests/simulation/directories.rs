@@ -215,3 +215,27 @@ fn primary_reuses_no_lsn_after_a_repair_that_may_have_lost_frames() {
         .unwrap_err();
     }
 }
+
+#[test]
+fn repair_that_returns_to_a_synchronous_log_reuses_no_lsn() {
+    let mut cluster = create_cluster(1, 0);
+    let mut membership = cluster.get_status(PRIMARY).membership.unwrap();
+    cluster.crash_node(1);
+    cluster.declare_lost(PRIMARY, 1);
+    // The repaired log ends before that removal, which the node file records.
+    membership.sync_follower_count = 1;
+    let last_lsn = cluster.get_database(PRIMARY).append_membership(&membership);
+    crate::machine::run_stages(&cluster.get_database(PRIMARY));
+    cluster.crash_node(PRIMARY);
+    let file_system = cluster.machines[PRIMARY].disk.to_shared();
+    let node = waybill_replication::StoppedNode::open(&file_system, Path::new(DATA_DIRECTORY));
+    node.unwrap().switch_to_replacements(true).unwrap();
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    cluster.declare_lost(PRIMARY, 1);
+    cluster.add_follower(PRIMARY);
+    (cluster
+        .get_database(PRIMARY)
+        .check_lsn_is_in_history(last_lsn + 1))
+    .unwrap_err();
+}

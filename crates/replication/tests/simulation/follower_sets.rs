@@ -514,3 +514,14 @@ fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
     let primary = cluster.wait_for_primary();
     assert_eq!(cluster.get_database(primary).get_view().get_lsn(), lsn);
 }
+
+#[test]
+fn takeover_of_a_vote_extends_no_lease_while_the_earlier_voters_can_promote() {
+    let mut cluster = create_cluster(3, 0);
+    cluster.machines[3].is_frozen = true;
+    start_replacement(&mut cluster);
+    cluster.run_for(ABSENCE_TIME);
+    assert!(cluster.get_status(PRIMARY).lag > Duration::from_secs(2));
+    cluster.machines[3].is_frozen = false;
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).lag.is_zero());
+}

@@ -447,3 +447,14 @@ fn primary_that_is_rolled_back_to_before_a_switchover_is_not_its_own_follower() 
     cluster.machines[PRIMARY].is_supervisor_stalled = false;
     assert_eq!(cluster.wait_for_primary(), successor);
 }
+
+#[test]
+fn copy_that_lacks_only_unshipped_commits_reuses_no_lsn() {
+    let mut cluster = create_cluster(1, 0);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    cluster.commit_rows("unshipped", 1, 10);
+    let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    (cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn)).unwrap_err();
+}

@@ -274,3 +274,38 @@ fn promotion_shares_no_lsn_with_that_of_a_node_which_is_declared_lost() {
     let second = cluster.run_admin_command(index, FORCE_PROMOTE).unwrap();
     assert!(first.lsn.abs_diff(second.lsn) > 1_000_000);
 }
+
+#[test]
+fn standby_of_two_lost_voters_discards_the_frames_that_one_of_them_may_have_replaced() {
+    let mut cluster = create_cluster(1, 1);
+    let standby = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[standby].options.declines_vote = true;
+    cluster.start_node(standby).unwrap();
+    cluster.wait_for_convergence(standby);
+    cluster.crash_node(1);
+    commit_row(&mut cluster, PRIMARY, "uncommitted");
+    let lsn = cluster.get_database(standby).get_appended_position().lsn;
+    cluster.crash_node(PRIMARY);
+    promote_survivor(&mut cluster, standby);
+    (cluster.get_database(standby).check_lsn_is_in_history(lsn)).unwrap_err();
+}
+
+#[test]
+fn election_after_a_rollback_to_before_asynchronous_commits_reuses_no_lsn() {
+    let mut cluster = create_cluster(2, 1);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster
+        .run_admin_command(PRIMARY, AdminCommand::SetSyncFollowerCount(0))
+        .unwrap();
+    commit_row(&mut cluster, PRIMARY, "shipped");
+    (1..3).for_each(|index| cluster.crash_node(index));
+    let lsn = commit_row(&mut cluster, PRIMARY, "discarded");
+    cluster.restart_node(PRIMARY, Some(backup));
+    for index in 1..3 {
+        // The former primary stands first.
+        cluster.machines[index].options.timings.election_timeout *= 10;
+        cluster.start_node(index).unwrap();
+    }
+    let primary = cluster.wait_for_primary();
+    (cluster.get_database(primary).check_lsn_is_in_history(lsn)).unwrap_err();
+}

@@ -10,6 +10,7 @@ use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::{Support, find_standing};
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
 use crate::follower::Follower;
+use crate::node_file::Resumption;
 use crate::protocol::{LogRank, MemberState, ReportedRole};
 
 /// Clients in JavaScript would round a larger LSN.
@@ -159,10 +160,14 @@ impl Campaign {
             .map(|state| state.jump_lsn)
             .fold(target.lsn, Lsn::max);
         // Clients may know the LSNs of frames that only the lost disk state of a primary held.
-        let has_lost_frames = !is_synchronous
-            && supporters
-                .iter()
-                .any(|state| state.is_resuming && !state.is_synchronous);
+        let was_asynchronous = |state: &MemberState| {
+            !(is_synchronous || state.is_synchronous)
+                || (supporters.iter()).any(|other| !other.is_synchronous && other.log > state.log)
+        };
+        let has_lost_frames = (supporters.iter())
+            .any(|state| state.is_resuming && was_asynchronous(state))
+            || (self.node.get_record().resumption == Some(Resumption::LostFrames)
+                && !lost_ids.is_empty());
         let jump_lsn = match proof {
             Proof::Lossless if !has_lost_frames => None,
             Proof::Exclusive => Some(self.node.choose_unique_jump_lsn(highest_lsn)),

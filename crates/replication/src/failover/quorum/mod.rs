@@ -246,7 +246,10 @@ impl Support<'_> {
         };
         self.memberships.iter().any(|logged| {
             let voters = &logged.membership.voters;
-            2 * voters.iter().filter(may_have_voted).count() > voters.len()
+            let vote_count = voters.iter().filter(may_have_voted).count();
+            // One of two voters wins alone once the other is declared lost.
+            2 * vote_count > voters.len()
+                || (voters.len() == 2 && self.count_voters(&logged.membership) == 0)
         })
     }
 
