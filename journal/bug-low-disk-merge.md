@@ -19,3 +19,4 @@ Its partial output stayed, and the runs of an unfinished merge took part in no o
 Abandoning an unfinished merge: its inputs have already released files.
 
 **Cost.** A nearly full disk has more runs, and writes up to seven bytes for each that it frees. A range delete of less than an eighth of each file frees nothing until a merge fits.
+In a run of over 64 files, a partly deleted file can lack a sampled key, and then waits for a merge too.

@@ -14,6 +14,7 @@ use crate::key::LookupKey;
 use crate::manifest::RunRecord;
 use crate::range_tombstones::RangeTombstones;
 use crate::run::Run;
+use crate::run::key_sample::MIN_USABLE_KEY_COUNT;
 use crate::state::DurableTable;
 
 /// The share of a table that expired rows may take before a merge removes them. The size limit of
@@ -53,25 +54,24 @@ pub(crate) fn load_version_samples(table: &DurableTable) -> crate::Result<()> {
     Ok(())
 }
 
-/// Uses the sampled versions of `run`. Without any, assumes that its versions are evenly distributed,
-/// which a jump of the LSNs defeats.
+/// Uses the sampled versions of `run`. With too few, the result is at least that of evenly
+/// distributed versions, an assumption that a jump of the LSNs defeats.
 pub(crate) fn estimate_expired_fraction(run: &Run, expiry_lsn: u64) -> f64 {
     let start = run.record.estimate_first_version();
     let end = run.totals.max_version.saturating_add(1);
-    match run.version_sample.get() {
-        Some(samples) if !samples.is_empty() && expiry_lsn < end => {
-            let sum_weights = |versions: Range<u64>| {
-                let samples = samples
-                    .iter()
-                    .filter(|(version, _)| versions.contains(version));
-                samples.map(|(_, weight)| weight).sum::<u64>() as f64
-            };
-            sum_weights(start..expiry_lsn) / sum_weights(0..u64::MAX)
-        }
-        _ => {
-            expiry_lsn.min(end).saturating_sub(start) as f64
-                / end.saturating_sub(start).max(1) as f64
-        }
+    let even_fraction =
+        expiry_lsn.min(end).saturating_sub(start) as f64 / end.saturating_sub(start).max(1) as f64;
+    let samples = run.version_sample.get().map_or(&[][..], Vec::as_slice);
+    let sum_weights = |versions: Range<u64>| {
+        let samples = samples
+            .iter()
+            .filter(|(version, _)| versions.contains(version));
+        samples.map(|(_, weight)| weight).sum::<u64>() as f64
+    };
+    let sampled_fraction = sum_weights(start..expiry_lsn) / sum_weights(0..u64::MAX).max(1.0);
+    match samples.len() >= MIN_USABLE_KEY_COUNT && expiry_lsn < end {
+        true => sampled_fraction,
+        false => sampled_fraction.max(even_fraction),
     }
 }
 

@@ -10,6 +10,9 @@ const MIN_WEIGHT: u64 = 4096;
 /// The keys of a finished sample take at most this, plus a fraction of the run. Every manifest has them.
 const BASE_KEY_BYTES: u64 = 4096;
 const KEY_BYTES_DIVISOR: u64 = 8192;
+/// Fewer keys give no usable estimate, so this many may take a larger fraction of the run.
+pub(crate) const MIN_USABLE_KEY_COUNT: usize = 8;
+const SMALL_SAMPLE_BYTES_DIVISOR: u64 = 512;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct KeySample {
@@ -71,11 +74,16 @@ impl KeySample {
 
     /// Removes keys until their length suits that of the run.
     pub fn limit_key_bytes(&mut self) {
-        let max_bytes = BASE_KEY_BYTES + self.total_weight / KEY_BYTES_DIVISOR;
-        while self.keys.len() > 1
-            && self.iter_keys().map(|key| key.len() as u64).sum::<u64>() > max_bytes
-        {
-            self.combine_lightest_neighbors();
+        for (min_key_count, divisor) in [
+            (MIN_USABLE_KEY_COUNT, KEY_BYTES_DIVISOR),
+            (1, SMALL_SAMPLE_BYTES_DIVISOR),
+        ] {
+            let max_bytes = BASE_KEY_BYTES + self.total_weight / divisor;
+            while self.keys.len() > min_key_count
+                && self.iter_keys().map(|key| key.len() as u64).sum::<u64>() > max_bytes
+            {
+                self.combine_lightest_neighbors();
+            }
         }
     }
 

@@ -119,3 +119,32 @@ fn expiry_frees_the_space_of_a_run_whose_versions_jump() {
     assert!(is_checkpoint_due);
     assert_matches_model(&fixture.store.get_view());
 }
+
+#[test]
+fn deletion_and_expiry_free_the_space_of_rows_with_long_keys() {
+    let format_long_key = |index| [format_key(index), vec![b'x'; 4000]].concat();
+    for (row_count, uses_range) in [(5000, true), (5000, false), (300, false)] {
+        // A sample of one key is wrong for one of the quarters.
+        for kept_quarter in 0..4 {
+            let mut fixture = Fixture::with_table(Default::default(), TABLE_OPTIONS);
+            let kept_indexes = kept_quarter * row_count / 4..(kept_quarter + 1) * row_count / 4;
+            for index in (kept_indexes.end..row_count).chain(0..kept_indexes.end) {
+                fixture.lsn += 1;
+                fixture.write_row(TABLE, &format_long_key(index), Some(b""));
+            }
+            checkpoint_and_compact(&mut fixture);
+            let full_bytes = fixture.get_table_statistics().file_bytes;
+            if uses_range {
+                fixture.delete_index_range(0..kept_indexes.start);
+                fixture.delete_index_range(kept_indexes.end..row_count);
+            } else {
+                fixture.expire_rows(TABLE, fixture.lsn - row_count / 4);
+            }
+            checkpoint_and_compact(&mut fixture);
+            assert!(
+                fixture.get_table_statistics().file_bytes < full_bytes / 2,
+                "row_count={row_count} uses_range={uses_range} kept_quarter={kept_quarter}"
+            );
+        }
+    }
+}
