@@ -17,3 +17,13 @@ The first version of the new test used runs above the length from which the rati
 
 **Cost.** Lookups meet up to 64 runs while the wide merge proceeds, as they did just before it. A restart forgets which runs were late.
 The stranded small runs are not merged earlier: that would change the write amplification, and the stall does not need it.
+
+## Under the ledger load
+
+`waybill bench --read-rate 37500 --shipments 1000000 --duration 620`: 40,000 commits/s and 11 imports of 200 MB, 60 s apart. The primary was on a disk and its one follower on tmpfs,
+both with `--memory-limit 4GiB`. The 32 cores were shared, at a load average of 30 to 78.
+
+The highest lag was **309 ms** and the slowest commit took 290 ms, with no error or wrong answer. The highest run count reached 40, and a wide merge lowered it from 37 to 11.
+The run failed the pass mark for latency in 57 of 62 windows, with a commit p99 of 110 ms.
+
+An earlier run was abandoned after three minutes. Other jobs had raised the load average to 100, and it reached only 7,400 commits/s in its worst window, with a lag of 820 ms.

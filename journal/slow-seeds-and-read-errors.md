@@ -1,0 +1,20 @@
+# Two limits that stay
+
+A developer (a model) tried both for a broken promise.
+
+## A re-seed does not end on a link that is slower than the log
+
+If the log grows by `g` bytes per second and the link carries `c < g`, a follower's backlog grows by at least `g - c` per second, whatever is sent first.
+No follower can then catch up, with or without a seed. [Sending the files first](hand-over.md#a-link-that-is-slower-than-the-log) only ends in another seed.
+
+`seeding::reseed_on_a_link_slower_than_the_log_backs_off_until_the_load_drops` shows what does hold: the follower names the cause, the primary
+goes on committing and truncating, and the seed ends without an operator once the load drops.
+
+## A burst of read errors counts as damage
+
+A block that fails four times is reported as `CORRUPT`. Until the next attempt, a bad sector and a device that will recover return the same errors, so any finite
+number of retries misjudges some burst. Unlimited retries would hide a bad sector, which must halt.
+
+`faults::burst_of_read_errors_loses_no_row_and_needs_no_repair` in the store fails every read of a merge, and then lets the device recover. All rows are readable at once,
+and after a restart the merge completes. The burst thus costs a restart, but no data and no repair. Until then the node reports the damage, and does not merge those runs.
+A follower whose upstream has reported such damage in its log needs a restart too.
