@@ -16,3 +16,5 @@ fails once as many listed nodes report another database.
 1 s later. To the client, that history equals one in which its own cluster has one survivor, which it must serve.
 
 **Cost.** Beside a silent node and without a majority, the first request waits for the connect timeout.
+
+**Expected failure.** `test_no_commit_reaches_another_database_while_only_that_answers` in the Python client shows the limit.

@@ -29,3 +29,7 @@ A torn write ends at one byte, or keeps old and new sectors, so it invalidates a
 ## Cost
 
 A node whose last segment is recycled halts if a whole witness block is destroyed while it is stopped, even if no frame is damaged. A running node [rewrites such a block](bug-scrub-skips-small-files.md).
+
+## Expected failures
+
+`wal::zeroed_last_group_and_lost_witness_slot_lose_no_frame_silently`: if the newest witness block is lost and the whole last group reads as zeros, recovery starts without that group. This is the third row of the table.

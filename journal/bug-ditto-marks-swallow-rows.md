@@ -24,3 +24,7 @@ overrides the check.
 
 An independent tester (a model) found that the rule for inch marks refused `ALFKI,Ada,"1 Main St\nMiami, FL, 33101"`. It is
 limited to three digits, which excludes postal codes (`keeps_text_that_only_resembles_a_notation`).
+
+## Expected failures
+
+`refuses_stray_quotes_that_form_valid_csv`. Its three rows are also a valid row with a value of three lines.

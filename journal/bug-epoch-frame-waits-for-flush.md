@@ -15,3 +15,5 @@ That frame would have aborted the import, and so ended the need for the flush.
 **Limit.** The suspicion itself is right if the disk loses space that the last process had. At `--memory-limit 512MiB`, that start peaked at 219 MiB on a merely full disk,
 because the old spilled files make room for the new ones, and at 413 MiB without the space of those 20 files. A larger loss takes more. Committed rows that fit neither
 on the disk nor within the limit leave only the choice between exceeding the limit and not starting, and only a running node can accept a remedy.
+
+**Expected failure.** `disk_space::recovery_keeps_the_memory_limit_although_no_flush_fits`: an import of 80 MB leaves 139 MiB of memtables at a limit of 64 MiB.

@@ -15,3 +15,8 @@ delimiter.
 ## Test
 
 `refuses_a_row_with_more_empty_cells_than_the_others` in `crates/transfer/src/import/tests.rs`.
+
+## Expected failures
+
+`refuses_an_unquoted_delimiter_in_every_row`, and `refuses_an_unquoted_delimiter_below_a_header_that_ends_with_a_delimiter`, in
+which the shifted row has as many cells as the header. Stricter rules would refuse ordinary files.

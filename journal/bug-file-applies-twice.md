@@ -29,3 +29,8 @@ per file.
 An independent tester (a model) found that one read per receipt could see half of a concurrent import's receipts. All are
 read in one request.
 The test is `concurrent_imports_of_many_tables_succeed_and_apply_once`.
+
+## Expected failures
+
+`rerun_with_a_corrected_null_option_applies_or_fails` and `receipt_of_an_earlier_release_covers_a_file_in_another_set` in
+`transfer::receipts`.

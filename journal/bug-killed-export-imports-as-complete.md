@@ -21,3 +21,8 @@ Single-member gzip and `--expect-rows` carry the missing fact.
 ## Test
 
 `only_the_last_write_to_a_stream_completes_a_line` in `crates/transfer/src/export/chunks.rs`.
+
+## Expected failures
+
+`refuses_input_that_is_cut_between_rows` in `crates/transfer/src/import/tests.rs`, and
+`transfer::gzip_that_is_cut_between_members_is_refused`.

@@ -11,3 +11,5 @@ On a low disk nothing is refused, because a range delete may be what lets the me
 A real node did not show it: on a table of 600 MB, its merges kept up with 800 MB of range deletes, at 332 of 512 MiB.
 
 **What remains.** The bound is per table. Many tables that each stay below their share of 1/16 are neither merged nor refused.
+
+**Expected failure.** `memory::range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_merge`, with 20 tables. It too withholds the merges, and counts the accepted bytes.

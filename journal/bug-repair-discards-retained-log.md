@@ -16,3 +16,10 @@ with the damaged segment, and is in the report.
 ## Test
 
 `repair::log_before_checkpoint_is_given_up_only_with_consent`.
+
+## Expected failures
+
+`repair::oldest_segment_of_truncated_log_is_fetched_without_its_header`, from an independent tester (a model). If the checksum in
+the oldest segment's header is lost, the repair is refused although a follower has the frames. A request for frames needs that
+checksum, and the protocol has no request for the checksum at an LSN; none was built. `--accept-data-loss` gives up the segment
+and keeps all rows.

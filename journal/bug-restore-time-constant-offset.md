@@ -20,3 +20,6 @@ the primary's clock. `--lsn` depends on no clock.
 ## Test
 
 `backup::clock_steps` covers the clock errors that do leave a trace.
+
+`clock_that_is_behind_until_a_restart_does_not_shift_the_restored_state` is an expected failure. Its first version created the
+table before it set the clock back, and `restore` refused the time: that one right commit revealed the step.

@@ -34,3 +34,8 @@ removed object, so a later restore began below an earlier one. The distance is r
 (`removal_of_old_objects_does_not_lower_jump`). With retention it still drops by 2^40 once per 12.7 days until it is 0
 (`removal_of_objects_older_than_a_jump_does_not_lower_jump`, an expected failure). Keeping the maximum in `head` would close
 that, but changes the format, and was not built.
+
+## Expected failures
+
+Besides that one, `backup::promotions::restore_passes_lsns_of_earlier_restore_with_lossy_promotion` shows the promotion that was
+not archived. It checks the order of the LSNs, not that one is used twice.

@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 import redis
@@ -239,6 +239,19 @@ def test_database_of_a_minority_is_left_once_the_other_nodes_answer(
         else:
             client.commit(deletion)
             assert foreign.commands == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a sole survivor")
+def test_no_commit_reaches_another_database_while_only_that_answers(cluster, nodes, shipments):
+    for node in nodes:
+        node.error_replies = {b"INFO": b"LOADING test"}
+    with (
+        ObservedNode(cluster.addresses[0], database_id="other") as foreign,
+        suppress(IneligibleNodeError),
+        Client(list_addresses([foreign, *nodes[:2]]), retry_timeout=0) as client,
+    ):
+        client.commit(Transaction().delete(shipments, "a"))
+    assert foreign.commands == []
 
 
 def test_term_without_a_primary_deposes_no_node(nodes, shipments):

@@ -349,3 +349,48 @@ impl Backup<'_> {
                 .is_none_or(|time| time.elapsed() >= self.options.checkpoint_interval))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Repository;
+    use crate::writer::Writer;
+
+    #[tokio::test]
+    async fn finished_probe_replaces_silent_node_only_after_probe_delay() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let repository = Repository::create(directory.path().to_str().unwrap()).await?;
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let address = silent_listener.local_addr()?.to_string();
+        let mut backup = Backup {
+            archive: Archive::load(Writer::open(&repository).await?.into()).await?,
+            sources: &Sources {
+                addresses: vec![address.clone()],
+                connector: Default::default(),
+            },
+            options: &BackupOptions {
+                is_continuous: true,
+                log_interval: Duration::MAX,
+                checkpoint_interval: Duration::MAX,
+                kept_checkpoint_count: None,
+                spool_directory: directory.path().to_owned(),
+            },
+            is_stopped: watch::channel(false).1,
+            last_checkpoint_time: None,
+            recent_failure_count: 0,
+            last_failures: HashMap::new(),
+            probes: JoinSet::from_iter([async { 1 }]),
+            is_maintenance_due: false,
+            report: BackupReport::default(),
+        };
+        let start_time = Instant::now();
+        let error = backup
+            .open_stream(&address, None, true)
+            .await
+            .err()
+            .unwrap();
+        assert!(start_time.elapsed() >= PROBE_DELAY);
+        assert!(matches!(error.downcast()?, UnsuitableNode::Superseded(1)));
+        Ok(())
+    }
+}

@@ -255,15 +255,16 @@ fn low_disk_keeps_no_more_spare_segments_than_the_writer_needs() {
     assert_recovers(&primary);
 }
 
-#[test]
-fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
+/// Returns a primary with an open import of `part_count` parts of 500 KB and a memory limit of
+/// 64 MiB, and its disk after a power loss, on which no flush fits.
+fn crash_with_open_import(part_count: usize) -> (Primary, FaultFileSystem) {
     let primary = Primary::create_with_options(DatabaseOptions {
         disk_reserve_bytes: RESERVE_BYTES,
         memory_limit_bytes: 64 << 20,
         ..DatabaseOptions::default()
     });
     let import_id = primary.commit("IMPORT.BEGIN");
-    for index in 0..60 {
+    for index in 0..part_count {
         let puts = generate_puts(&format!("k{index}-"), 500);
         primary.execute(&format!("IMPORT.PART {import_id} {index} {puts}"));
     }
@@ -280,6 +281,26 @@ fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
                 }
         },
     )));
+    (primary, disk)
+}
+
+#[test]
+#[should_panic(expected = "recovery exceeds the memory limit")]
+fn recovery_keeps_the_memory_limit_although_no_flush_fits() {
+    let (primary, disk) = crash_with_open_import(160);
+    let memtable_bytes = primary
+        .open_follower(&disk)
+        .get_store_statistics()
+        .memtable_bytes;
+    assert!(
+        memtable_bytes <= 64 << 20,
+        "recovery exceeds the memory limit: memtable_bytes={memtable_bytes}"
+    );
+}
+
+#[test]
+fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
+    let (primary, disk) = crash_with_open_import(60);
     let database = primary.open_follower(&disk);
 
     let epoch_lsn = database.append_epoch(&waybill_engine::EpochStart {

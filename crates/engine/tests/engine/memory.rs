@@ -168,3 +168,39 @@ fn range_deletes_are_refused_while_their_tombstones_wait_for_a_merge() {
     primary.run_until_idle();
     primary.commit(&refused_command);
 }
+
+#[test]
+#[should_panic(expected = "the tombstones exceed the memory limit")]
+fn range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_merge() {
+    const LIMIT_BYTES: usize = 64 << 20;
+    const TABLE_COUNT: usize = 20;
+    const BATCH_LENGTH: usize = 20;
+    let primary = Primary::create_with_options(DatabaseOptions {
+        memory_limit_bytes: LIMIT_BYTES as u64,
+        ..DatabaseOptions::default()
+    });
+    for index in 0..TABLE_COUNT {
+        primary.commit(&format!("TABLE.CREATE t{index} n INT"));
+    }
+    let mut stages = Stage::ALL.to_vec();
+    stages.retain(|&stage| stage != Stage::Compact);
+    let suffix = "k".repeat(4000);
+    let is_refused = |commit_index| {
+        let operations = Vec::from_iter((0..BATCH_LENGTH).map(|index| {
+            let start = format!("{commit_index}-{index}{suffix}");
+            format!(
+                "DELETERANGE t{} {start} {start}z",
+                commit_index % TABLE_COUNT
+            )
+        }));
+        let mut pending = primary.submit(&format!("COMMIT - {}", operations.join(" ")));
+        while primary.run_stages(&stages) {}
+        pending.poll_reply().unwrap().parse::<u64>().is_err()
+    };
+    // The bounds of the ranges alone exceed `LIMIT_BYTES`.
+    let commit_count = LIMIT_BYTES.div_ceil(BATCH_LENGTH * 2 * suffix.len());
+    assert!(
+        (0..commit_count).any(is_refused),
+        "the tombstones exceed the memory limit"
+    );
+}

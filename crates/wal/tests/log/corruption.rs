@@ -308,3 +308,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "recovery has dropped acknowledged frames")]
+fn zeroed_last_group_and_lost_witness_slot_lose_no_frame_silently() {
+    let (original, mut log) = create_three_segments();
+    let last_lsn = log.commit_frames(&[100]).unwrap().lsn;
+    let last = locate_frame(&original, last_lsn);
+    let zeros = vec![0; (last.end_offset.next_multiple_of(4096) - last.offset) as usize];
+    overwrite_file(&original, &last.path, last.offset, &zeros);
+    for slot_offset in [0, 4096] {
+        let file_system = original.clone_disk();
+        overwrite_file(&file_system, WITNESS_PATH.as_ref(), slot_offset, &[0; 4096]);
+        if let Ok(opened) = open_tiny_log(&file_system, get_origin()) {
+            assert_eq!(
+                opened.report.last.lsn, last_lsn,
+                "recovery has dropped acknowledged frames"
+            );
+        }
+    }
+}

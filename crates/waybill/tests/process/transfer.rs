@@ -1,5 +1,6 @@
 //! `waybill import` and `waybill export`.
 
+mod lost_connections;
 mod outputs;
 mod receipts;
 mod round_trips;
@@ -254,6 +255,29 @@ async fn truncated_input_imports_nothing() {
         .run_with_input("import t - --expect-rows 50000", &compressed)
         .expect_status(0);
     assert_eq!(fixture.run("export t").stdout, file);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the truncated input is accepted")]
+async fn gzip_that_is_cut_between_members_is_refused() {
+    let fixture = Fixture::start().await;
+    let mut members = Vec::new();
+    for name in ["a", "b"] {
+        fixture.cluster.create_table(name).await;
+        let file = format!("key,n\n{name},1\n");
+        fixture
+            .run_with_input(&format!("import {name} -"), file.as_bytes())
+            .expect_status(0);
+        fixture
+            .run(&format!("export {name} member.jsonl.gz"))
+            .expect_status(0);
+        members.push(fs::read(fixture.get_path("member.jsonl.gz")).unwrap());
+    }
+    fixture
+        .run_with_input("import a - --expect-rows 2", &members.concat())
+        .expect_status(0);
+    let output = fixture.run_with_input("import t -", &members[0]);
+    assert_ne!(output.status, Some(0), "the truncated input is accepted");
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! `restore --time` on a primary whose wall clock steps.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
@@ -8,7 +9,9 @@ use std::time::{Duration, SystemTime};
 use chrono::{DateTime, FixedOffset, Utc};
 use tempfile::TempDir;
 
-use crate::harness::{Node, Repository, assert_contains, overwrite_bytes, run_command};
+use crate::harness::{
+    Disk, Node, Repository, assert_contains, overwrite_bytes, run_command, run_in_directory,
+};
 
 /// Adds the seconds in `$CLOCK_OFFSET_FILE` to the wall clock of a process.
 const CLOCK_LIBRARY_SOURCE: &str = r#"
@@ -29,11 +32,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 "#;
 
-/// Commits once with each clock offset, in seconds; `None` restarts the primary. Checks that the
-/// true time before each commit but the first gives the state of that time or, exactly where
-/// `refusals` has a message, is refused.
-fn check_restores(offsets_s: &[Option<i64>], refusals: &[Option<&str>]) {
-    let directory = TempDir::new().unwrap();
+/// Builds the clock library in `directory` for later starts of `primary`. Returns the offset file.
+fn preload_clock_library(primary: &mut Node, directory: &TempDir) -> PathBuf {
     let [source_path, library_path, offset_path] =
         ["clock.c", "clock.so", "offset"].map(|name| directory.path().join(name));
     fs::write(&source_path, CLOCK_LIBRARY_SOURCE).unwrap();
@@ -41,11 +41,20 @@ fn check_restores(offsets_s: &[Option<i64>], refusals: &[Option<&str>]) {
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-o"]);
     run_command(compiler.args([&library_path, &source_path])).expect_status(0);
-    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
     primary.environment = vec![
         ("LD_PRELOAD", library_path),
         ("CLOCK_OFFSET_FILE", offset_path.clone()),
     ];
+    offset_path
+}
+
+/// Commits once with each clock offset, in seconds; `None` restarts the primary. Checks that the
+/// true time before each commit but the first gives the state of that time or, exactly where
+/// `refusals` has a message, is refused.
+fn check_restores(offsets_s: &[Option<i64>], refusals: &[Option<&str>]) {
+    let directory = TempDir::new().unwrap();
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let offset_path = preload_clock_library(&mut primary, &directory);
     let mut states = Vec::new();
     for offset_s in [&None].into_iter().chain(offsets_s) {
         let Some(offset_s) = offset_s else {
@@ -126,4 +135,30 @@ fn time_with_offset_restores_idle_period_and_prints_commit_time() {
     assert!((before_commit..time).contains(&printed), "{stdout}");
     restored.start();
     assert_eq!(restored.connect().get_digest(), digest);
+}
+
+#[test]
+#[should_panic(expected = "the state of another time is restored")]
+fn clock_that_is_behind_until_a_restart_does_not_shift_the_restored_state() {
+    let (directory, repository) = (TempDir::new().unwrap(), Repository::create());
+    let mut primary = Node::new(Disk::create_plain(), "");
+    run_in_directory("init", &primary.disk.get_data_directory()).expect_status(0);
+    let offset_path = preload_clock_library(&mut primary, &directory);
+    overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
+    primary.start();
+    primary.connect().execute_for_number("TABLE.CREATE t n INT");
+    let (time, digest) = (SystemTime::now(), primary.connect().get_digest());
+    primary
+        .connect()
+        .execute_for_number("COMMIT - INCR t k n 1");
+    primary.kill();
+    primary.environment.clear();
+    primary.start();
+    primary
+        .connect()
+        .execute_for_number("COMMIT - INCR t k n 1");
+    repository.back_up(&primary, "");
+    let arguments = format!("--time {}", humantime::format_rfc3339_micros(time));
+    let restored = repository.restore(&arguments).connect().get_digest();
+    assert_eq!(restored, digest, "the state of another time is restored");
 }

@@ -115,3 +115,23 @@ fn forked_history_is_refused_also_behind_jump() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the later restore has lower LSNs")]
+fn restore_passes_lsns_of_earlier_restore_with_lossy_promotion() {
+    let repository = Repository::create();
+    repository.back_up(&Node::create_primary(""), "");
+    let mut restored = repository.restore("");
+    let follower = Node::create_follower(&restored.address);
+    follower.assert_same_data(&restored);
+    restored.kill();
+    wait_until("the follower is promoted", || {
+        let mut connection = follower.connect();
+        connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+        connection.get_info("role") == "primary"
+    });
+    follower.wait_for_info("state", "serving");
+    let used_lsn = follower.connect().put_rows("a/", 1);
+    let later_lsn = repository.restore("").connect().put_rows("b/", 1);
+    assert!(later_lsn > used_lsn, "the later restore has lower LSNs");
+}

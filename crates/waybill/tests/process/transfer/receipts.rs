@@ -111,3 +111,36 @@ async fn concurrent_imports_of_many_tables_succeed_and_apply_once() {
         );
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the rerun succeeds and keeps the text NULL")]
+async fn rerun_with_a_corrected_null_option_applies_or_fails() {
+    let fixture = Fixture::start().await;
+    Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("TABLE.CREATE u s TEXT");
+    fs::write(fixture.get_path("u.csv"), "key,s\na,NULL\n").unwrap();
+    fixture.run("import u u.csv --run-id r").expect_status(0);
+    let rerun = fixture.run("import u u.csv --run-id r --null NULL");
+    let rows = fixture.run("export u").expect_status(0).stdout;
+    assert!(
+        rerun.status != Some(0) || !rows.contains("NULL"),
+        "the rerun succeeds and keeps the text NULL"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the unchanged file has applied twice")]
+async fn receipt_of_an_earlier_release_covers_a_file_in_another_set() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.create_table("u").await;
+    fs::write(fixture.get_path("t.csv"), "key,n\na,1\n").unwrap();
+    fixture.run("import t t.csv").expect_status(0);
+    let key = fixture.read_table("waybill_imports").await.remove(0).0;
+    let hash = str::from_utf8(&key).unwrap().split('/').nth(1).unwrap();
+    Connection::connect(&fixture.cluster.addresses[0]).execute_for_number(&format!(
+        "COMMIT - PUT waybill_imports t,u/{hash},{hash}/r 1 row_count 2 PUT t a 1 n 7"
+    ));
+    fs::write(fixture.get_path("u.csv"), "key,n\na,2\n").unwrap();
+    fixture.run("import t t.csv u u.csv --run-id r");
+    let rows = fixture.run("export t").expect_status(0).stdout;
+    assert_eq!(rows, "key,n\na,7\n", "the unchanged file has applied twice");
+}

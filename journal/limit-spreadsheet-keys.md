@@ -1,0 +1,10 @@
+# Some keys that a spreadsheet has changed import as written
+
+`import` accepts the keys `1.23457E17`, `123.0`, `="00123"` and `AMS Total`. A spreadsheet can write the first two for a numeric
+key, the third to keep leading zeros, and the last for a subtotal. The row is then stored under a key that its author did not mean.
+
+Each is also a valid key. No rule for them was tried. Format the key column as text, and remove subtotals before saving.
+
+## Test
+
+`refuses_keys_that_a_spreadsheet_has_changed_or_added` in `crates/transfer/src/import/tests.rs` is an expected failure.
