@@ -1,4 +1,4 @@
-# Open: an abandoned attempt of a schema change can undo a later one
+# An abandoned attempt of a schema change undid a later one
 
 **Found by.** An independent tester (a model).
 
@@ -8,10 +8,16 @@ returned, and then dropped the table or set the other mode. The first attempt ar
 **Cause.** These commands and `TABLE.ADDCOLUMN` have no commit id. They are idempotent only if nothing comes between two
 attempts.
 
-**Fix.** None is implemented. A client alone cannot fence the attempt: `CLIENT KILL` needs the `admin` role, and these
-commands only `write`. The commands need an optional commit id, which the client resolves after an ambiguous attempt,
-because a repeated definition logs nothing.
+**Fix.** Both clients send the three commands inside `TABLE.GUARD id`, and after an ambiguous attempt run `COMMIT.RESOLVE id`
+before they return. The sequencer looks the id up, and so refuses a later attempt. It never logs the id, so no format changes.
 
-**Test.** `test_delayed_attempt_does_not_recreate_a_dropped_table` is expected to fail.
+**Rejected designs.** A client alone cannot fence the attempt: `CLIENT KILL` needs the `admin` role, and these commands only `write`.
+An ordinary commit id does not suffice, because a repeated definition logs no frame that could hold it.
 
-**Cost.** That fix would change the syntax of three commands, so that new clients need new servers.
+**Tests.** `test_delayed_attempt_does_not_recreate_a_dropped_table`, which was an expected failure, `test_delayed_attempt_does_not_revert_the_log_mode`,
+`schema_change_is_fenced_only_after_a_lost_attempt` and `guard_of_a_schema_change_grants_no_role`.
+
+**Cost.** One more command, and one more commit after a lost attempt.
+
+**Limits.** The fence lasts as long as commit ids are retained. A call that fails at its retry timeout, or is cancelled, sets none, and can still take effect.
+A primary of an earlier release lacks the command, and gets the plain one without a fence.

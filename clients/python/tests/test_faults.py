@@ -309,7 +309,15 @@ def delay_first_request(proxy: Proxy, name: bytes) -> Callable[[], bytes]:
     return deliver_request
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TABLE.CREATE has no commit id")
+def test_delayed_attempt_does_not_revert_the_log_mode(proxy, shipments):
+    deliver_request = delay_first_request(proxy, b"TABLE.SETLOG")
+    with Client(proxy.address) as client:
+        # The first call changes nothing, and so logs nothing.
+        client.set_log_mode(shipments, "CHANGES")
+        client.set_log_mode(shipments, "ROWS")
+    assert b"COMMIT.RESOLVE has reported it as absent" in deliver_request()
+
+
 def test_delayed_attempt_does_not_recreate_a_dropped_table(proxy, shipments):
     deliver_request = delay_first_request(proxy, b"TABLE.CREATE")
     with Client(proxy.address) as client:

@@ -155,6 +155,25 @@ impl Client {
         result
     }
 
+    /// Sends the idempotent schema `change`, and then fences its attempts that may be in transit.
+    pub(crate) async fn execute_schema_change(&self, change: &Command) -> Result<Lsn> {
+        let guard_id = format!("{:032x}", rand::random::<u128>());
+        let mut command = Command::new("TABLE.GUARD");
+        command.add(&guard_id).append(change);
+        let outcome = self.get_router().execute_on_primary(&command).await;
+        if outcome.is_ambiguous && !outcome.result.as_ref().is_err_and(Error::is_transient) {
+            self.execute_on_primary(Command::new("COMMIT.RESOLVE").add(&guard_id))
+                .await?;
+        }
+        self.observe_lsn_reply(match outcome.result {
+            // The primary has not been upgraded.
+            Err(Error::Server(error)) if error.message.starts_with("ERR unknown command") => {
+                self.execute_on_primary(change).await?
+            }
+            result => result?,
+        })
+    }
+
     async fn commit_after(
         &self,
         name: &str,

@@ -53,7 +53,7 @@ impl Client {
         if let Some(length) = key_prefix_length {
             command.add("KEYPREFIX").add_integer(length);
         }
-        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+        self.execute_schema_change(&command).await
     }
 
     /// Adds a column. Succeeds if it exists with the same type.
@@ -66,7 +66,7 @@ impl Client {
         let mut command = Command::new("TABLE.ADDCOLUMN");
         command.add(table).add(column);
         command.add(column_type.as_str());
-        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+        self.execute_schema_change(&command).await
     }
 
     /// Sets what the log and the change feed hold for the later updates of a table.
@@ -76,7 +76,7 @@ impl Client {
             LogMode::Rows => "ROWS",
             LogMode::Changes => "CHANGES",
         });
-        self.observe_lsn_reply(self.execute_on_primary(&command).await?)
+        self.execute_schema_change(&command).await
     }
 
     /// Drops a table with its rows, and aborts the imports into it.

@@ -65,6 +65,11 @@ pub enum Command<'a> {
         table: &'a [u8],
         mode: LogMode,
     },
+    /// `change` is unparsed, and must be one of the three preceding commands.
+    GuardSchemaChange {
+        id: &'a [u8],
+        change: Arguments<'a>,
+    },
     DropTable {
         id: Option<&'a [u8]>,
         after_lsn: u64,
@@ -194,6 +199,13 @@ impl<'a> Command<'a> {
                 table: arguments.take_bytes("table")?,
                 mode: arguments.take_log_mode()?,
             },
+            CommandKind::GuardSchemaChange => {
+                let id = arguments.take_commit_id()?;
+                return Ok(Self::GuardSchemaChange {
+                    id: id.ok_or_else(|| Error::invalid("TABLE.GUARD needs an id other than -"))?,
+                    change: arguments,
+                });
+            }
             CommandKind::DropTable => Self::DropTable {
                 id: arguments.take_commit_id()?,
                 after_lsn: arguments.take_after_lsn()?,
@@ -308,6 +320,7 @@ impl<'a> Arguments<'a> {
             b"TABLE.CREATE" => CommandKind::CreateTable,
             b"TABLE.ADDCOLUMN" => CommandKind::AddColumn,
             b"TABLE.SETLOG" => CommandKind::SetLogMode,
+            b"TABLE.GUARD" => CommandKind::GuardSchemaChange,
             b"TABLE.DROP" => CommandKind::DropTable,
             b"TABLE.EXPIRE" => CommandKind::ExpireRows,
             b"TABLE.LIST" => CommandKind::ListTables,

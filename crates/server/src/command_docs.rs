@@ -16,6 +16,10 @@ const COMMANDS: &[(&str, &str)] = &[
         "table.setlog",
         "table ROWS|CHANGES: sets what the log and the feed hold for an update",
     ),
+    (
+        "table.guard",
+        "id command ...: changes the schema unless COMMIT.RESOLVE has fenced id",
+    ),
     ("table.drop", "id [AFTER lsn] table: drops a table"),
     (
         "table.expire",

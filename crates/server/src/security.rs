@@ -97,6 +97,7 @@ impl Role {
             | CommandKind::AddColumn
             | CommandKind::ExpireRows
             | CommandKind::SetLogMode
+            | CommandKind::GuardSchemaChange
             | CommandKind::BeginImport
             | CommandKind::AddImportPart
             | CommandKind::AbortImport => Self::Write,

@@ -107,6 +107,21 @@ class Committer:
             self._router.record_commit(max(lsns))
         return results
 
+    def execute_schema_change(self, change: Sequence[bytes]) -> int:
+        """Sends the idempotent `change`, and then fences its attempts that may be in transit."""
+        guard_id = secrets.token_hex(16).encode()
+        request = encode_command((b"TABLE.GUARD", guard_id, *change))
+        [outcome] = self._router.execute_all_on_primary([request])
+        reply: int | WaybillError = outcome.reply
+        if outcome.is_ambiguous and not (isinstance(reply, WaybillError) and reply.is_transient):
+            self._router.execute_on_primary(encode_command((b"COMMIT.RESOLVE", guard_id)))
+        if not isinstance(reply, WaybillError):
+            return reply
+        if not str(reply).startswith("ERR unknown command"):
+            raise reply
+        # The primary has not been upgraded.
+        return int(self._router.execute_on_primary(encode_command(change)))
+
     def resolve_commit(self, commit_id: bytes) -> int | None:
         identity = self._unsettled_ids.get(commit_id)
         after_lsn = identity.after_lsn if identity else _parse_embedded_lsn(commit_id) or 0

@@ -99,6 +99,9 @@ class Session:
                     self._unverified_lsns -= {min_lsn}
             raise
 
+    def execute_schema_change(self, change: Sequence[bytes]) -> int:
+        return self.observe_commit(self.committer.execute_schema_change(change))
+
     def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
         results = self.committer.execute_commits(name, commits)
         if lsns := [result for result in results if isinstance(result, int)]:

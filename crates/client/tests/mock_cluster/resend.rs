@@ -17,6 +17,23 @@ async fn commit_is_resent_with_the_same_id() {
 }
 
 #[tokio::test]
+async fn schema_change_is_fenced_only_after_a_lost_attempt() {
+    let script = [DISCONNECT, ":7", "$-1", ":8", "-ERR unknown command", ":9"];
+    let primary = MockNode::start("primary", &script).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    for expected in 7..=9 {
+        assert_eq!(client.create_table("t", &[], None).await.unwrap(), expected);
+    }
+    let requests = primary.get_requests();
+    let guard_id = requests[2].strip_prefix("COMMIT.RESOLVE ").unwrap();
+    assert_eq!(
+        requests[0],
+        format!("TABLE.GUARD {guard_id} TABLE.CREATE t")
+    );
+    assert_eq!(requests[5], "TABLE.CREATE t");
+}
+
+#[tokio::test]
 async fn conflict_is_not_resent() {
     let primary = MockNode::start("primary", &["-CONFLICT operation=0"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();

@@ -252,6 +252,13 @@ impl CommitBatch {
         self.push_commit(None, 0, Ok(body));
     }
 
+    /// Makes the last command, one of the three above, fail if `id` is in the log.
+    pub fn set_guard_id(&mut self, id: &[u8]) {
+        if let Some(commit) = self.commits.pop() {
+            self.push_commit(Some(id), 0, commit.body);
+        }
+    }
+
     /// Adds a `TABLE.DROP`.
     pub fn add_drop_table(&mut self, id: Option<&[u8]>, table: &[u8]) {
         let body = CommitBody::DropTable(Span::append(&mut self.arena, table));

@@ -409,13 +409,17 @@ impl Sequencer {
         {
             input.check_disk_space()?;
         }
+        // The id of `TABLE.GUARD` is only looked up, as a repeated definition has no frame for it.
+        let logged_id = match body {
+            CommitBody::CreateTable(_) | CommitBody::AddColumn(..) | CommitBody::SetLogMode(..) => {
+                None
+            }
+            _ => commit.id.as_ref(),
+        };
         let header = CommitHeader {
             unix_time_us: input.unix_time.as_micros() as u64,
             uptime_ms: self.uptime_ms,
-            id: commit
-                .id
-                .as_ref()
-                .map(|id| (id.text.get_bytes(&batch.arena), &id.fingerprint)),
+            id: logged_id.map(|id| (id.text.get_bytes(&batch.arena), &id.fingerprint)),
             ..CommitHeader::default()
         };
         let lsn = match body {
@@ -447,7 +451,7 @@ impl Sequencer {
         self.commit_times.record_commit(self.uptime_ms, before_lsn);
         if let Some(CommitId {
             row, fingerprint, ..
-        }) = &commit.id
+        }) = logged_id
         {
             self.recent_writes.record_row(
                 row,

@@ -178,6 +178,9 @@ impl<'a> Session<'a> {
                 self.commit_alone(|_, batch| batch.add_set_log_mode(table, mode))
                     .await?
             }
+            Command::GuardSchemaChange { id, change } => {
+                self.commit_guarded_change(id, change).await?
+            }
             Command::DropTable {
                 id,
                 after_lsn,

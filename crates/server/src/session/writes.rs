@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use waybill_engine::{Catalog, CommitBatch, Database, ImportPart, WriteRequest};
-use waybill_protocol::{Arguments, Error, OwnedArguments};
+use waybill_protocol::{Arguments, Command, Error, OwnedArguments};
 use waybill_store::IoMode;
 use waybill_vfs::CacheMisses;
 
@@ -68,6 +68,28 @@ impl Session<'_> {
         let (database, batch) = self.get_commit_batch()?;
         add_commit(database.load_view().get_schema(), batch);
         Ok(self.wait_for_writes().await?)
+    }
+
+    /// Runs `TABLE.GUARD`: commits the schema `change` unless `id` is in the log.
+    pub(super) async fn commit_guarded_change(
+        &mut self,
+        id: &[u8],
+        change: Arguments<'_>,
+    ) -> Result<(), Failure> {
+        let command = Command::parse(change)?;
+        let mut batch = CommitBatch::new(self.slot.client.id);
+        match command {
+            Command::CreateTable(definition) => batch.add_create_table(definition),
+            Command::AddColumn { table, column } => batch.add_column(table, column),
+            Command::SetLogMode { table, mode } => batch.add_set_log_mode(table, mode),
+            _ => {
+                let message = "TABLE.GUARD takes TABLE.CREATE, TABLE.ADDCOLUMN or TABLE.SETLOG";
+                return Err(Error::invalid(message).into());
+            }
+        }
+        batch.set_guard_id(id);
+        self.commit_alone(|_, empty_batch| *empty_batch = batch)
+            .await
     }
 
     async fn commit_on_blocking_thread(

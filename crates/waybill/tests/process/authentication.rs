@@ -33,6 +33,18 @@ fn connect_as(node: &Node, role: &str) -> Connection {
 }
 
 #[test]
+fn guard_of_a_schema_change_grants_no_role() {
+    let secrets = Secrets::generate();
+    let primary = start_primary(&secrets, "");
+    let reply = connect_as(&primary, "read").execute("TABLE.GUARD a TABLE.CREATE u n INT");
+    assert!(reply.starts_with("NOPERM"), "{reply}");
+    let mut writer = connect_as(&primary, "write");
+    writer.execute_for_number("TABLE.GUARD a TABLE.CREATE u n INT");
+    let reply = writer.execute("TABLE.GUARD b TABLE.DROP - u");
+    assert!(reply.starts_with("ERR TABLE.GUARD takes"), "{reply}");
+}
+
+#[test]
 fn each_role_runs_only_its_commands() {
     let secrets = Secrets::generate();
     let primary = start_primary(&secrets, "");
