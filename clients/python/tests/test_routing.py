@@ -16,6 +16,7 @@ from waybill import (
     Client,
     ConnectError,
     IneligibleNodeError,
+    OutcomeUnknownError,
     ServerError,
     Transaction,
     WaybillError,
@@ -234,7 +235,9 @@ def test_database_of_a_minority_is_left_once_the_other_nodes_answer(
         if is_used:
             with pytest.raises(IneligibleNodeError, match="as many listed nodes"):  # noqa: PT012
                 for _ in range(6000):
-                    client.commit(deletion)
+                    # A commit can be in transit when its node becomes ineligible.
+                    with suppress(OutcomeUnknownError):
+                        client.commit(deletion)
                     time.sleep(0.01)
         else:
             client.commit(deletion)
