@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use waybill_engine::{Membership, Peer};
 use waybill_replication::protocol::MemberState;
-use waybill_replication::{AdminCommand, PromoteOptions};
+use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, Role, State};
 
 use crate::Cluster;
 use crate::node::Machine;
@@ -32,7 +32,8 @@ impl Nodes {
     }
 
     /// Returns whether the remaining voters are too few to elect a primary or to commit.
-    fn lacks_quorum(&self, membership: &Membership) -> bool {
+    /// With `is_loss_declared`, one lost voter whose address has a new node counts as restarted.
+    fn lacks_quorum(&self, membership: &Membership, is_loss_declared: bool) -> bool {
         let Membership {
             voters,
             sync_follower_count,
@@ -40,9 +41,10 @@ impl Nodes {
             ..
         } = membership;
         let lost: Vec<&Peer> = voters.iter().filter(|peer| self.is_lost(peer)).collect();
-        let has_replacement = (lost.iter())
-            .filter_map(|peer| self.find_occupant(&peer.address))
-            .any(|state| membership.find_voter(state.peer.node_id).is_none());
+        let has_replacement = is_loss_declared
+            && (lost.iter())
+                .filter_map(|peer| self.find_occupant(&peer.address))
+                .any(|state| membership.find_voter(state.peer.node_id).is_none());
         let has_restart = (voters.iter().filter_map(|peer| self.find_node(peer)))
             .any(|state| process_ids.get(&state.peer.node_id) != Some(&state.process.id));
         let election_size =
@@ -62,11 +64,15 @@ fn parse_awaited_ids(message: &str) -> impl Iterator<Item = &str> {
 
 impl Cluster {
     /// Declares each node lost that another one says it waits for, and that no longer exists.
+    /// Does nothing if the cluster must go on without the operator.
     pub(crate) fn declare_lost_nodes(&mut self) {
         let statuses = self.machines.iter().map(Machine::get_status);
         let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else {
             return;
         };
+        if !self.needs_declaration(&statuses) {
+            return;
+        }
         let messages = (statuses.iter()).flat_map(|status| [&status.progress, &status.last_error]);
         let mut node_ids: BTreeSet<&str> = (messages.flatten())
             .flat_map(|message| parse_awaited_ids(message))
@@ -80,6 +86,34 @@ impl Cluster {
                 self.submit_command(index, AdminCommand::RemoveLostNode(node_id.to_owned()));
             }
         }
+    }
+
+    /// Returns whether a cluster with `statuses` may wait for `member remove --lost`.
+    fn needs_declaration(&self, statuses: &[NodeStatus]) -> bool {
+        let Some(nodes) = self.describe_members() else {
+            return false;
+        };
+        // A restart needs each follower, and a new follower needs an earlier one to record it.
+        let serves_follower = statuses.iter().any(|status| {
+            (status.role, status.state) == (Role::Primary, State::Serving)
+                && !status.followers.is_empty()
+        });
+        let is_blocked = |membership: &Membership| {
+            if membership.is_synchronous() && membership.voters.len() > 1 {
+                nodes.lacks_quorum(membership, false)
+            } else {
+                !serves_follower
+            }
+        };
+        (self.machines.iter().filter_map(Machine::get_database)).any(|database| {
+            (database.get_memberships().iter()).any(|logged| is_blocked(&logged.membership))
+        })
+    }
+
+    /// Returns `None` while a node is stopped.
+    fn describe_members(&self) -> Option<Nodes> {
+        let states = self.machines.iter().map(Machine::describe_member);
+        states.collect::<Option<_>>().map(Nodes)
     }
 
     /// Promotes the most advanced node with all overrides. No fault destroys the only copy of a
@@ -97,8 +131,7 @@ impl Cluster {
 
     /// Returns whether only an override lets the cluster go on.
     pub(crate) fn awaits_lost_node(&self) -> bool {
-        let states = self.machines.iter().map(Machine::describe_member);
-        let Some(nodes) = states.collect::<Option<_>>().map(Nodes) else {
+        let Some(nodes) = self.describe_members() else {
             return false;
         };
         let newest_index = (0..nodes.0.len()).max_by_key(|&index| nodes.0[index].log);
@@ -108,7 +141,7 @@ impl Cluster {
         let memberships = database.get_memberships();
         let mut memberships = memberships.iter().map(|logged| &logged.membership);
         if database.is_synchronous() {
-            return memberships.any(|membership| nodes.lacks_quorum(membership));
+            return memberships.any(|membership| nodes.lacks_quorum(membership, true));
         }
         if self.find_primary().is_some() {
             return false;
@@ -116,7 +149,7 @@ impl Cluster {
         // A lossless promotion needs the last primary, and after its restart every voter.
         memberships.any(|membership| {
             let primary = membership.find_voter(membership.primary_id);
-            primary.is_some_and(|peer| nodes.is_lost(peer)) || nodes.lacks_quorum(membership)
+            primary.is_some_and(|peer| nodes.is_lost(peer)) || nodes.lacks_quorum(membership, true)
         })
     }
 }

@@ -55,6 +55,11 @@ struct Roles {
 }
 
 impl Roles {
+    /// A primary that restarts takes the follower count from its command line.
+    fn stays_synchronous(&self, cluster: &Cluster) -> bool {
+        self.membership.is_synchronous() && cluster.world.settings.failover != Some(0)
+    }
+
     fn is_target_asynchronous_primary(&self) -> bool {
         self.target == self.primary && !self.membership.is_synchronous()
     }
@@ -81,9 +86,12 @@ impl FaultInjector {
         };
         let choice = SCENARIOS.choose_weighted(&mut cluster.world.random, |(_, weight)| *weight);
         let (run_scenario, _) = choice.expect("the weights are positive");
-        // A restarted primary takes the count from `--sync-followers`, so the operator updates it.
+        // A restarted primary takes the count from `--sync-followers`, which the operator may update.
         let configured_count = cluster.world.settings.failover;
-        if configured_count == Some(0) {
+        if configured_count == Some(0)
+            && roles.membership.is_synchronous()
+            && cluster.world.random.random()
+        {
             cluster.world.settings.failover = Some(roles.membership.sync_follower_count);
         }
         run_scenario(self, cluster, &roles)?;
@@ -109,7 +117,7 @@ impl FaultInjector {
         }
         // The target may have become an asynchronous primary, with commits that no follower holds.
         let model = &cluster.world.model;
-        if !(roles.membership.is_synchronous() || roles.is_target_asynchronous_primary())
+        if !(roles.stays_synchronous(cluster) || roles.is_target_asynchronous_primary())
             && model.get_last_epoch_id() != initial_epoch_id
         {
             cluster.check_liveness()?;
@@ -145,7 +153,7 @@ impl FaultInjector {
     fn run_clone(&mut self, cluster: &mut Cluster, roles: &Roles) -> Result {
         let disk = self.choose_snapshot(cluster, roles.target);
         cluster.run_for_up_to(100)?;
-        let stays_synchronous = roles.membership.is_synchronous();
+        let stays_synchronous = roles.stays_synchronous(cluster);
         // An asynchronous primary commits while it is cut off, and a clone that replaces it cannot
         // be told from a restart. So only a clone beside a reachable one must not take over.
         if roles.target == roles.primary && !stays_synchronous {
@@ -203,7 +211,7 @@ impl FaultInjector {
             return Ok(());
         }
         // With k = 0 the node must follow the primary, which a pending promotion can have changed.
-        if !roles.membership.is_synchronous() {
+        if !roles.stays_synchronous(cluster) {
             cluster.check_liveness()?;
             if let Some(primary) = cluster.find_primary()
                 && ![roles.primary, roles.target].contains(&primary)
