@@ -15,5 +15,6 @@ cached list lacks refreshes it.
 `test_field_without_a_column_is_reported_after_another_client_recreates_the_table`.
 
 **Limit.** A recreated table that only lacks a column reads as null there until the list is refreshed.
+Expected failure: `test_column_that_a_recreated_table_omits_is_reported`.
 
 **Cost.** One set comparison per row of a table with optional fields.

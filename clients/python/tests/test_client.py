@@ -245,6 +245,22 @@ def test_field_without_a_column_is_reported_after_another_client_recreates_the_t
         client.get(shipments, "a")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the columns are cached")
+def test_column_that_a_recreated_table_omits_is_reported(cluster, client, shipments):
+    @dataclass
+    class Reduced:
+        scan_count: int
+
+    reduced = Table(shipments.name, Reduced)
+    assert client.get(shipments, "a") is None
+    with Client(cluster.addresses) as other:
+        other.drop_table(shipments)
+        other.create_table(reduced)
+        client.observe_lsn(other.commit(Transaction().put(reduced, "a", Reduced(1))))
+    with pytest.raises(ColumnTypeError, match="is not a column"):
+        client.get(shipments, "a")
+
+
 def test_read_without_queries_has_no_results(client, shipments):
     assert client.read().lsn == client.session_lsn
     with client.open_snapshot() as snapshot:

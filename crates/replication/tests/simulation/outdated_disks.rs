@@ -458,3 +458,17 @@ fn copy_that_lacks_only_unshipped_commits_reuses_no_lsn() {
     cluster.wait_for_state(PRIMARY, State::Serving);
     (cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn)).unwrap_err();
 }
+
+/// An expected failure: see `journal/bug-lossy-repair-reuses-lsns.md`.
+#[test]
+#[should_panic(expected = "the LSN of a lost commit stays valid")]
+fn rollback_that_loses_only_unshipped_commits_reuses_no_lsn() {
+    let mut cluster = create_cluster(1, 0);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.commit_rows("unshipped", 1, 10);
+    let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    let result = cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn);
+    result.expect_err("the LSN of a lost commit stays valid");
+}
