@@ -54,7 +54,10 @@ impl Preemptor {
         };
         let can_nest = |&stage: &Stage| {
             let is_reentrant = matches!(stage, Stage::Flush | Stage::Compact);
-            !excluded.contains(&stage) && (is_reentrant || task != Task::Stage(stage))
+            // The file check repeats a failed access under the lock that a truncation takes.
+            let needs_held_lock = stage == Stage::Maintain && task == Task::Stage(Stage::CheckDisk);
+            !(excluded.contains(&stage) || needs_held_lock)
+                && (is_reentrant || task != Task::Stage(stage))
         };
         *self.0.lock() = Some(Preemption {
             node: Arc::downgrade(node),
