@@ -349,7 +349,12 @@ impl Leader {
 
     /// Holds back new writes, so that a candidate can fetch the whole log.
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
-        self.handover.pause_for_candidate(now, reply);
+        // The successor would not know that the earlier voters can still promote another node.
+        let has_unsettled_change = !self.database.is_synchronous()
+            && (self.tracker.as_ref()).is_some_and(|tracker| !tracker.is_membership_committed());
+        if !has_unsettled_change {
+            self.handover.pause_for_candidate(now, reply);
+        }
     }
 
     /// Logs the membership that `command` asks for, and replies once it is committed.

@@ -309,3 +309,15 @@ fn election_after_a_rollback_to_before_asynchronous_commits_reuses_no_lsn() {
     let primary = cluster.wait_for_primary();
     (cluster.get_database(primary).check_lsn_is_in_history(lsn)).unwrap_err();
 }
+
+#[test]
+fn asynchronous_switchover_waits_until_half_of_the_earlier_voters_hold_a_change() {
+    let mut cluster = create_cluster(3, 0);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    cluster.add_follower(PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    let result = cluster.run_admin_command(1, PROMOTE);
+    assert!(matches!(result, Err(AdminError::Refused(_))), "{result:?}");
+    cluster.set_reachable(2, true);
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+}

@@ -1,0 +1,9 @@
+# A switchover during a change of voters gave one term two primaries
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** four voters with k = 0 split in half, and a fifth enrolled beside the primary. After a switchover there and `--accept-data-loss` on the other side, both primaries passed `MAXLAG` and kept committing.
+- **Cause:** only the old primary's lease knew that the earlier voters could still promote a node.
+- **Fix:** that primary does not pause for a candidate until half of them hold the change.
+- **Test:** `asynchronous_switchover_waits_until_half_of_the_earlier_voters_hold_a_change`.
+- **What remains,** by reading: a restart of the primary before the switchover also forgets the earlier voters.
+- **Cost:** such a switchover is refused after 10 s, and the error says only that the primary did not pause.
