@@ -17,6 +17,10 @@ An ordinary commit id does not suffice, because a repeated definition logs no fr
 **Tests.** `test_delayed_attempt_does_not_recreate_a_dropped_table`, which was an expected failure, `test_delayed_attempt_does_not_revert_the_log_mode`,
 `schema_change_is_fenced_only_after_a_lost_attempt` and `guard_of_a_schema_change_grants_no_role`.
 
+**A mistake in the first fix.** Another tester (a model) showed that a failed fence, or a refusal after a lost attempt, raised an error that means
+"not applied". Both clients report a lost connection there (`test_schema_change_with_an_unfenced_attempt_is_ambiguous`,
+`schema_change_whose_fence_fails_is_ambiguous`). An unknown outcome with the guard's id would mislead, because that id never resolves to an LSN.
+
 **Cost.** One more command, and one more commit after a lost attempt.
 
 **Limits.** The fence lasts as long as commit ids are retained. A call that fails at its retry timeout, or is cancelled, sets none, and can still take effect.

@@ -25,6 +25,9 @@ overrides the check.
 An independent tester (a model) found that the rule for inch marks refused `ALFKI,Ada,"1 Main St\nMiami, FL, 33101"`. It is
 limited to three digits, which excludes postal codes (`keeps_text_that_only_resembles_a_notation`).
 
+With a limit of two digits, a second tester (a model) merged rows with `100"`. With three, a third one showed that `"Acme Ltd\n45, Main St, Suite 100"` is
+refused. Such a file has two readings, so the refusal stays, and `--quoting csv` imports it.
+
 ## Expected failures
 
 `refuses_stray_quotes_that_form_valid_csv`. Its three rows are also a valid row with a value of three lines.

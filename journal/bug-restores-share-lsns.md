@@ -35,6 +35,9 @@ removed object, so a later restore began below an earlier one. The distance is r
 (`removal_of_objects_older_than_a_jump_does_not_lower_jump`, an expected failure). Keeping the maximum in `head` would close
 that, but changes the format, and was not built.
 
+That rounding first began at 10 minutes. Another tester (a model) showed that a clock which was one hour fast then moved a restore 12.7 days
+ahead of later ones. It begins at 26 hours, the largest difference of time zones (`clock_error_of_an_hour_is_not_rounded_to_a_jump`).
+
 ## Expected failures
 
 Besides that one, `backup::promotions::restore_passes_lsns_of_earlier_restore_with_lossy_promotion` shows the promotion that was

@@ -22,6 +22,7 @@ from waybill import (
     ServerError,
     Table,
     Transaction,
+    WaybillError,
 )
 
 
@@ -316,6 +317,22 @@ def test_delayed_attempt_does_not_revert_the_log_mode(proxy, shipments):
         client.set_log_mode(shipments, "CHANGES")
         client.set_log_mode(shipments, "ROWS")
     assert b"COMMIT.RESOLVE has reported it as absent" in deliver_request()
+
+
+@pytest.mark.parametrize("refused_name", [b"TABLE.CREATE", b"COMMIT.RESOLVE"])
+def test_schema_change_with_an_unfenced_attempt_is_ambiguous(proxy, shipments, refused_name):
+    delay_first_request(proxy, b"TABLE.CREATE")
+    delay_request = proxy.intercept_request
+
+    def refuse_request(chunk):
+        reply = delay_request(chunk)
+        return b"-TRYAGAIN low disk\r\n" if reply is None and refused_name in chunk else reply
+
+    with Client(proxy.address, retry_timeout=2) as client:
+        proxy.intercept_request = refuse_request
+        with pytest.raises(WaybillError) as caught:
+            client.create_table(shipments)
+    assert caught.value.is_ambiguous
 
 
 def test_delayed_attempt_does_not_recreate_a_dropped_table(proxy, shipments):

@@ -31,7 +31,7 @@ use crate::{Repository, convert_to_unix_us, format_unix_us, ignore_corruption};
 /// Clients may hold an LSN in a double.
 const MAX_LSN: Lsn = 1 << f64::MANTISSA_DIGITS;
 /// A smaller offset between LSNs and their times is that between two clocks, and no promotion's.
-const MAX_CLOCK_SKEW_US: u64 = 600_000_000;
+const MAX_CLOCK_SKEW_US: u64 = 26 * 3_600_000_000;
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 /// Bounds how far a restore jumps beyond both the clock and the archived LSNs: about 200 days.
 const MAX_EXCESS_JUMP_COUNT: u64 = 16;
@@ -300,6 +300,15 @@ mod tests {
     fn choose_after_commit(lsn: Lsn, time_us: u64, now_us: u64) -> Result<Lsn> {
         let object = LogObject::parse_name(&format!("{lsn}-{lsn}-0-0-{time_us}"), 0).unwrap();
         choose_jump_lsn(&Inventory::new(vec![object], Vec::new()), lsn, now_us)
+    }
+
+    #[test]
+    fn clock_error_of_an_hour_is_not_rounded_to_a_jump() {
+        let lsn = TIME_US + 3_600_000_000;
+        assert_eq!(
+            choose_after_commit(lsn, TIME_US, TIME_US + 9).unwrap(),
+            lsn + 9
+        );
     }
 
     #[test]

@@ -8,6 +8,7 @@
 //! looks the id up first, can show that such a commit was not applied.
 
 use std::collections::HashMap;
+use std::io;
 
 use parking_lot::Mutex;
 
@@ -71,6 +72,14 @@ fn report_unknown(commit_id: &[u8], cause: Error) -> Error {
     Error::OutcomeUnknown {
         commit_id: commit_id.to_vec(),
         cause: Box::new(cause),
+    }
+}
+
+fn report_unfenced_change(cause: &Error) -> Error {
+    let message = format!("the schema change may have applied, or may apply later: {cause}");
+    Error::Disconnected {
+        address: "the primary".into(),
+        cause: io::Error::other(message).into(),
     }
 }
 
@@ -161,9 +170,15 @@ impl Client {
         let mut command = Command::new("TABLE.GUARD");
         command.add(&guard_id).append(change);
         let outcome = self.get_router().execute_on_primary(&command).await;
-        if outcome.is_ambiguous && !outcome.result.as_ref().is_err_and(Error::is_transient) {
+        if outcome.is_ambiguous {
+            if let Err(error) = &outcome.result
+                && error.is_transient()
+            {
+                return Err(report_unfenced_change(error));
+            }
             self.execute_on_primary(Command::new("COMMIT.RESOLVE").add(&guard_id))
-                .await?;
+                .await
+                .map_err(|error| report_unfenced_change(&error))?;
         }
         self.observe_lsn_reply(match outcome.result {
             // The primary has not been upgraded.

@@ -16,7 +16,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from waybill.connection import encode_command
-from waybill.errors import OutcomeUnknownError, ServerError, WaybillError
+from waybill.errors import DisconnectedError, OutcomeUnknownError, ServerError, WaybillError
 from waybill.process_local import ProcessLocal
 from waybill.router import Outcome, Router
 from waybill.table import Key, encode_key
@@ -113,8 +113,14 @@ class Committer:
         request = encode_command((b"TABLE.GUARD", guard_id, *change))
         [outcome] = self._router.execute_all_on_primary([request])
         reply: int | WaybillError = outcome.reply
-        if outcome.is_ambiguous and not (isinstance(reply, WaybillError) and reply.is_transient):
-            self._router.execute_on_primary(encode_command((b"COMMIT.RESOLVE", guard_id)))
+        if outcome.is_ambiguous:
+            cause = reply
+            if not (isinstance(reply, WaybillError) and reply.is_transient):
+                fence = encode_command((b"COMMIT.RESOLVE", guard_id))
+                cause = self._router.execute_all_on_primary([fence])[0].reply
+            if isinstance(cause, WaybillError):
+                message = f"the schema change may have applied, or may apply later: {cause}"
+                raise DisconnectedError(message) from cause
         if not isinstance(reply, WaybillError):
             return reply
         if not str(reply).startswith("ERR unknown command"):

@@ -34,6 +34,14 @@ async fn schema_change_is_fenced_only_after_a_lost_attempt() {
 }
 
 #[tokio::test]
+async fn schema_change_whose_fence_fails_is_ambiguous() {
+    let primary = MockNode::start("primary", &[DISCONNECT, ":7", "-NOPERM"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let error = client.create_table("t", &[], None).await.unwrap_err();
+    assert!(error.is_ambiguous(), "{error}");
+}
+
+#[tokio::test]
 async fn conflict_is_not_resent() {
     let primary = MockNode::start("primary", &["-CONFLICT operation=0"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();

@@ -314,3 +314,21 @@ fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
     }
     assert_eq!(database.get_applied_lsn(), epoch_lsn);
 }
+
+#[test]
+#[should_panic(expected = "the drop has freed no space")]
+fn drop_frees_space_on_a_disk_without_any_free_byte() {
+    let primary = create_primary();
+    fill_disk(&primary, |index| format!("k{index}"));
+    primary.take_checkpoint();
+    leave_free_bytes(&primary.disk, 0);
+    let mut table_drop = primary.submit("TABLE.DROP - t");
+    for _ in 0..100 {
+        primary.clock.advance(1);
+        // The checkpoint fails while the disk is full.
+        drop(Stage::ALL.map(|stage| primary.database.run_stage(stage)));
+    }
+    table_drop.poll_reply().unwrap().parse::<u64>().unwrap();
+    let level = primary.database.get_disk_level();
+    assert_eq!(level, DiskLevel::Normal, "the drop has freed no space");
+}
