@@ -22,6 +22,8 @@ Accepting only frames that lead to the witness or to the next segment was reject
 
 `wal::salvager_ignores_a_frame_in_a_damaged_payload_behind_fetched_frames`, behind a plain and a packed frame.
 
+The expected failure `wal::salvager_ignores_an_embedded_frame_if_the_last_fetched_header_is_damaged` shows that the remaining search returns the embedded frame.
+
 ## Cost
 
 One more pass over a segment per damaged place.

@@ -5,5 +5,6 @@
 - **Cause:** only the old primary's lease knew that the earlier voters could still promote a node.
 - **Fix:** that primary does not pause for a candidate until half of them hold the change.
 - **Test:** `asynchronous_switchover_waits_until_half_of_the_earlier_voters_hold_a_change`.
-- **What remains,** by reading: a restart of the primary before the switchover also forgets the earlier voters.
+- **What remains:** a restart of the primary before the switchover also forgets the earlier voters.
+  The expected failure `asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary` shows that the switchover is then accepted.
 - **Cost:** such a switchover is refused after 10 s, and the error says only that the primary did not pause.

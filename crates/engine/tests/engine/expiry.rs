@@ -90,6 +90,25 @@ fn row_of_a_stalled_commit_ages_from_the_end_of_the_stall() {
     }
 }
 
+/// Open bug: `journal/bug-stalled-commit-expires-young.md`.
+#[test]
+#[should_panic(expected = "AGE 3s deleted a row that was readable for 0 s")]
+fn commit_wait_under_5_seconds_does_not_count_toward_row_age() {
+    let primary = Primary::create();
+    drop(primary.submit("COMMIT - PUT t young 0"));
+    primary.run_stages(&[Stage::Sequence]);
+    primary.clock.advance(4);
+    assert!(primary.list_rows().is_empty());
+    primary.run_until_idle();
+    assert_eq!(primary.list_rows(), ["young="]);
+    primary.commit("TABLE.EXPIRE - t AGE 3s");
+    assert_eq!(
+        primary.list_rows(),
+        ["young="],
+        "AGE 3s deleted a row that was readable for 0 s"
+    );
+}
+
 #[test]
 fn expiry_keeps_the_row_of_a_commit_that_is_still_stalled() {
     let primary = Primary::create();

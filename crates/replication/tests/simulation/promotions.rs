@@ -321,3 +321,20 @@ fn asynchronous_switchover_waits_until_half_of_the_earlier_voters_hold_a_change(
     cluster.set_reachable(2, true);
     cluster.run_admin_command(1, PROMOTE).unwrap();
 }
+
+/// Open bug: `journal/bug-switchover-during-voter-change.md`.
+#[test]
+#[should_panic(expected = "the switchover must be refused, got Ok(")]
+fn asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary() {
+    let mut cluster = create_cluster(3, 0);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    cluster.add_follower(PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(SETTLING_TIME);
+    let result = cluster.run_admin_command(1, PROMOTE);
+    assert!(
+        matches!(result, Err(AdminError::Refused(_))),
+        "the switchover must be refused, got {result:?}"
+    );
+}

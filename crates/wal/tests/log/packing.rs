@@ -258,6 +258,27 @@ fn salvager_ignores_a_frame_in_a_damaged_payload_behind_fetched_frames() -> Resu
     Ok(())
 }
 
+/// Open bug: `journal/bug-salvager-takes-embedded-frame.md`.
+#[test]
+#[should_panic(expected = "the salvager returned the embedded frame")]
+fn salvager_ignores_an_embedded_frame_if_the_last_fetched_header_is_damaged() {
+    let (file_system, mut log, fetched) = create_packed_log(1);
+    let embedded = build_batch(fetched.get_last(), &[100]);
+    let mut builder = BatchBuilder::new(fetched.get_last());
+    builder.append(FrameKind::Commit, &[embedded.as_bytes()]);
+    log.write_batch(builder.take_batch()).unwrap();
+    for damaged in [1, 2].map(|lsn| locate_frame(&file_system, lsn)) {
+        file_system.flip_bit(&damaged.path, damaged.offset * 8);
+    }
+    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref()).unwrap();
+    let salvaged = salvager.read_after(fetched.get_last()).unwrap();
+    assert_ne!(
+        salvaged.get_last(),
+        embedded.get_last(),
+        "the salvager returned the embedded frame"
+    );
+}
+
 /// Encodes a packed frame with one frame of the kind 99, from `docs/log-format.md`.
 fn encode_unknown_packed_frame(previous: LogPosition) -> Vec<u8> {
     let frame = encode_frame(previous, 99, previous.lsn + 1, &[1; 200]);
