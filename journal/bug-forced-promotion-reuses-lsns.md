@@ -15,3 +15,4 @@
 - **Tests:** `lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded`, `promotions_that_do_not_know_each_other_share_no_lsn`.
 - **Cost:** such a promotion also discards acknowledged commits whose quorum no survivor had learned, or after a restart had stored. That takes up to 100 ms.
 - **What remains:** a voter on an old disk could hide a term from a forced promotion. Allowing for that would discard acknowledged commits after every power loss.
+  The expected failure `forced_promotion_with_a_supporter_on_an_old_disk_reuses_no_lsn` shows it.

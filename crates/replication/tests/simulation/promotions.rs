@@ -338,3 +338,29 @@ fn asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_p
         "the switchover must be refused, got {result:?}"
     );
 }
+
+/// Open bug: `journal/bug-forced-promotion-reuses-lsns.md`.
+#[test]
+#[should_panic(expected = "discarded_lsn is in the new history")]
+fn forced_promotion_with_a_supporter_on_an_old_disk_reuses_no_lsn() {
+    let mut cluster = create_cluster(2, 1);
+    commit_row(&mut cluster, PRIMARY, "common");
+    let backup = cluster.machines[1].disk.clone_disk();
+    cluster.set_reachable(PRIMARY, false);
+    for index in 0..20 {
+        cluster.log_command(&format!("COMMIT - {}", format_put(&index.to_string(), 10)));
+    }
+    cluster.crash_node(PRIMARY);
+    let successor = cluster.wait_for_primary();
+    let discarded_lsn = commit_row(&mut cluster, successor, "discarded");
+    cluster.crash_node(2);
+    cluster.restart_node(1, Some(backup));
+    cluster.set_reachable(PRIMARY, true);
+    cluster.start_node(PRIMARY).unwrap();
+
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    let result = cluster
+        .get_database(PRIMARY)
+        .check_lsn_is_in_history(discarded_lsn);
+    assert!(result.is_err(), "discarded_lsn is in the new history");
+}
