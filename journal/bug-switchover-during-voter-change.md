@@ -7,4 +7,5 @@
 - **Test:** `asynchronous_switchover_waits_until_half_of_the_earlier_voters_hold_a_change`.
 - **What remains:** a restart of the primary before the switchover also forgets the earlier voters.
   The expected failure `asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary` shows that the switchover is then accepted.
+- **A mistake in the first fix:** another tester (a model) bypassed it with `CLUSTER.SYNC 1`, because the check applied only with k = 0. It also applies until half of the voters hold that rise (`rise_of_k_does_not_allow_a_switchover_during_a_change_of_voters`).
 - **Cost:** such a switchover is refused after 10 s, and the error says only that the primary did not pause.

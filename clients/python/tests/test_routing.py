@@ -233,11 +233,15 @@ def test_database_of_a_minority_is_left_once_the_other_nodes_answer(
         for node in nodes:
             node.error_replies = {}
         if is_used:
+            unknown_count = 0
             with pytest.raises(IneligibleNodeError, match="as many listed nodes"):  # noqa: PT012
                 for _ in range(6000):
-                    # A commit can be in transit when its node becomes ineligible.
-                    with suppress(OutcomeUnknownError):
+                    try:
                         client.commit(deletion)
+                    except OutcomeUnknownError:
+                        # One commit can be in transit when its node becomes ineligible.
+                        unknown_count += 1
+                    assert unknown_count <= 1
                     time.sleep(0.01)
         else:
             client.commit(deletion)

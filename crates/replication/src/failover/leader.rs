@@ -350,8 +350,8 @@ impl Leader {
     /// Holds back new writes, so that a candidate can fetch the whole log.
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
         // The successor would not know that the earlier voters can still promote another node.
-        let has_unsettled_change = !self.database.is_synchronous()
-            && (self.tracker.as_ref()).is_some_and(|tracker| !tracker.is_membership_committed());
+        let has_unsettled_change = (self.tracker.as_ref())
+            .is_some_and(|tracker| tracker.has_unsettled_asynchronous_change());
         if !has_unsettled_change {
             self.handover.pause_for_candidate(now, reply);
         }

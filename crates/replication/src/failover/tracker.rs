@@ -199,6 +199,16 @@ impl QuorumTracker {
         }
     }
 
+    /// Returns whether voters that know only an earlier, asynchronous membership can promote a node.
+    pub fn has_unsettled_asynchronous_change(&self) -> bool {
+        if !self.database.is_synchronous() {
+            return !self.is_membership_committed();
+        }
+        (self.progress.lock().as_ref()).is_some_and(|progress| {
+            progress.first_synchronous_lsn.is_some() && !progress.lease.is_settled()
+        })
+    }
+
     /// Returns whether a follower has changed since the last refresh.
     pub fn has_follower_changed(&self) -> bool {
         (self.progress.lock().as_ref()).is_some_and(|progress| progress.has_follower_changed)
