@@ -1,0 +1,179 @@
+# Bugs
+
+Each file has a bug's finder, symptom, cause, fix and test. [The README](../README.md#known-issues) lists those that are open,
+and [bugs.md](bugs.md) has those from before `154fe1c`.
+
+- [Reads kept running after their client had gone](bug-abandoned-reads-keep-running.md)
+- [A node at a member's address answered for that member](bug-address-answers-for-member.md)
+- [An applied commit counted as blocked](bug-applied-commit-counts-as-blocked.md)
+- [A backup exited with 0 although a needed object was damaged](bug-backup-audit-skips-objects.md)
+- [A backup gave up its end before the new history had replaced it](bug-backup-end-moves-back.md)
+- [A backup took the uncommitted frames of a former primary for a fork](bug-backup-false-fork.md)
+- [A running backup's lease looked released on S3](bug-backup-lease-looks-released.md)
+- [After an outage, a backup accepted a gap from the first node that answered](bug-backup-needless-gap.md)
+- [Silent followers paused a continuous backup](bug-backup-pauses-for-silent-nodes.md)
+- [`backup --checkpoint-interval` bounded no log](bug-backup-takes-no-checkpoint.md)
+- [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
+- [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
+- [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
+- [A burst of cold reads made cached reads fail](bug-cold-reads-refuse-cached-reads.md)
+- [A burst of cold reads took the log's descriptors](bug-cold-reads-take-descriptors.md)
+- [A commit hid that the session's earlier commits were discarded](bug-commit-hides-discarded-commits.md)
+- [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
+- [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
+- [An abandoned attempt of a schema change undid a later one](bug-delayed-schema-change.md)
+- [Deleting a spare segment stopped the primary](bug-deleted-spare-stops-node.md)
+- [A deposed synchronous primary kept committing](bug-deposed-synchronous-primary-commits.md)
+- [`DB.DIGEST AT` revealed an unsynced commit](bug-digest-reveals-unsynced-commit.md)
+- [Ditto marks swallowed rows](bug-ditto-marks-swallow-rows.md)
+- [A piped password prevented the renewal of the certificate](bug-drained-pipe-blocks-reload.md)
+- [On a disk without any free byte, a drop frees no space (open)](bug-drop-on-full-disk-frees-nothing.md)
+- [Two wrong results with `--allow-duplicate-keys`](bug-duplicate-keys-in-imports.md)
+- [One request without a password aborted any node](bug-duration-overflow.md)
+- [A follower with an earlier node id blocked the primary's restart](bug-earlier-node-id-blocks-restart.md)
+- [A primary that restarted on a full disk waited forever for its epoch frame](bug-epoch-frame-waits-for-flush.md)
+- [Without free inodes, a node reported `ok`, exited, and could not start](bug-exhausted-inodes.md)
+- [After a restore, an expiry freed no space](bug-expiry-after-lsn-jump.md)
+- [`TABLE.EXPIRE` refused a table named `after`](bug-expiry-of-table-named-after.md)
+- [Every `export` and `tail` failed while a follower seeded](bug-export-fails-beside-seeding-follower.md)
+- [A copy from an export could not apply an expiry](bug-export-lacks-versions.md)
+- [An export replaced files that it should have kept](bug-export-replaces-files.md)
+- [`export` and `tail` skipped their freshness check](bug-export-skips-freshness-check.md)
+- [Some exports did not import back](bug-exports-do-not-import-back.md)
+- [An unquoted delimiter shifted a row whose last value was empty](bug-extra-cell-shifts-columns.md)
+- [The term of a failed candidate made clients refuse the working primary](bug-failed-election-blocks-clients.md)
+- [`export` and `tail` failed if a connection was lost during `SNAPSHOT.CLOSE`](bug-failed-snapshot-close-ends-command.md)
+- [A failed switchover left an asynchronous cluster without a primary](bug-failed-switchover-leaves-no-primary.md)
+- [A feed from `NOW` skipped commits](bug-feed-from-now-skips-commits.md)
+- [A new feed got `TRUNCATED` after a large aborted import](bug-feed-truncated-after-aborted-import.md)
+- [A file applied twice under one run id](bug-file-applies-twice.md)
+- [The check for deleted segments raced with a cut of the log](bug-file-check-races-with-cut.md)
+- [A synchronous primary accepted its first voter without a record](bug-first-voter-is-not-recorded.md)
+- [A follower never connected to a primary that had changed its address](bug-follower-ignores-moved-primary.md)
+- [The survivor of two voters waited for the primary that it had deposed](bug-forced-promotion-keeps-lost-primary.md)
+- [A forced promotion gave the LSNs of discarded commits another meaning](bug-forced-promotion-reuses-lsns.md)
+- [A forged table file aborts the node that reads it (open)](bug-forged-table-files.md)
+- [A formula after `;` or a line break was not escaped](bug-formulas-inside-cells.md)
+- [A primary with a full disk rejected a restarted follower](bug-full-disk-blocks-node-file.md)
+- [A halted follower ended read-your-writes](bug-halted-follower-resets-session.md)
+- [Health and readiness did not follow whether a primary commits](bug-health-ignores-blocked-commits.md)
+- [Wrong passwords on the HTTP port were not counted](bug-http-guesses-not-counted.md)
+- [Connections without a password kept out operators, followers and probes](bug-idle-connections-keep-out-operators.md)
+- [A CSV file that was cut at the start of a row imported as complete](bug-import-accepts-cut-at-row-start.md)
+- [The key filters of open imports exceeded the memory limit](bug-import-filters-exceed-memory.md)
+- [An import stored garbled text for some encodings](bug-import-garbles-encodings.md)
+- [A merging import made a row too large to update](bug-import-merge-exceeds-row-limit.md)
+- [An open import merged into a table that logs whole rows](bug-import-merges-after-setlog.md)
+- [Repeated merges in one import exhausted the memory of all nodes](bug-import-merges-exhaust-memory.md)
+- [An interrupted `repair --reseed` led to the deletion of the old files](bug-interrupted-reseed-deletes-files.md)
+- [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
+- [The pipe of a killed export imported as complete](bug-killed-export-imports-as-complete.md)
+- [The leaf of a lost relay did not follow the new primary](bug-leaf-ignores-new-primary.md)
+- [A long `--election-timeout` did not delay the election](bug-long-election-timeout-is-ignored.md)
+- [With long keys, no seed could carry the manifest](bug-long-keys-enlarge-manifest.md)
+- [With keys of 4 KiB, deleting most of a small table freed no space](bug-long-keys-free-no-space.md)
+- [Small waiting requests exceeded the connections' budget](bug-long-polls-exceed-budget.md)
+- [One long read blocked all reads of large rows](bug-long-read-blocks-large-reads.md)
+- [After `repair --accept-data-loss`, new commits reused acknowledged LSNs](bug-lossy-repair-reuses-lsns.md)
+- [Beside an open import, a low disk kept log that it did not need](bug-low-disk-keeps-log.md)
+- [A merge used up the disk reserve, and a range delete then freed nothing](bug-low-disk-merge.md)
+- [Writes across 4,000 tables pause commits at the smallest memory limit](bug-many-tables-stall-commits.md)
+- [Concurrent merges of large rows exceeded the memory limit](bug-merges-of-large-rows-exceed-memory.md)
+- [A promoted primary became a follower when its directory was moved or repaired](bug-moved-promoted-primary-follows.md)
+- [Export and import deadlocked over named pipes](bug-named-pipes-deadlock.md)
+- [A pause of the node disconnected a steady upload](bug-node-pause-disconnects-upload.md)
+- [A disk that had proved to be old accepted an emptied follower](bug-old-primary-accepts-emptied-follower.md)
+- [One node's `CORRUPT` or `TRUNCATED` failed reads, feeds and `tail`](bug-one-node-fails-reads.md)
+- [Each open import kept a buffer of its largest row](bug-open-imports-keep-buffers.md)
+- [A relay with the log of an earlier term halted a follower as forked](bug-outdated-relay-halts-follower.md)
+- [With single commits, the log exceeded `--checkpoint-interval` 80 times](bug-padding-exceeds-checkpoint-interval.md)
+- [Paged scans, `export` and a piped `import` failed beside slow readers](bug-paged-scan-fails-beside-slow-readers.md)
+- [Panics on input from outside](bug-panics-on-outside-input.md)
+- [The admin password file was read twice](bug-password-file-read-twice.md)
+- [Commits that waited for a quorum exceeded the memory limit](bug-pending-commits-exceed-memory-limit.md)
+- [A pipelined `READ MINLSN` or `FEED.READ` got no reply allowance](bug-pipelined-read-gets-no-allowance.md)
+- [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
+- [A burst of HTTPS probes evicted itself](bug-probe-burst-evicts-itself.md)
+- [A continuous backup could leave a healthy node](bug-probe-replaces-healthy-node.md)
+- [`promote` on a restarted primary changed k](bug-promotion-changes-sync-followers.md)
+- [A switchover made a `--no-vote` node a voter for good](bug-promotion-makes-no-vote-node-a-voter.md)
+- [Python accepted three arguments that it could not honour](bug-python-accepts-bad-arguments.md)
+- [A forked child blocked on an inherited lock](bug-python-fork-inherits-lock.md)
+- [Forked Python workers shared a socket](bug-python-fork-shares-sockets.md)
+- [`commit_many` waited one retry timeout per rejected commit](bug-python-pipeline-resolves-serially.md)
+- [Python's `put` after `check_version` erased columns](bug-python-put-erases-columns.md)
+- [Python's check of optional fields stayed on a failed node, and outlived its table](bug-python-schema-check.md)
+- [An exception from a signal handler shifted later replies](bug-python-signal-shifts-replies.md)
+- [Python lost the outcome of a commit if no thread could start](bug-python-thread-limit.md)
+- [Range tombstones were outside the memory limit](bug-range-tombstones-exceed-memory.md)
+- [A read lacked what the same client's feed had delivered](bug-read-misses-own-feed.md)
+- [Reads never reached the primary](bug-reads-never-reach-primary.md)
+- [Reads and waits kept using a database that a re-seed had replaced](bug-reads-use-replaced-database.md)
+- [SIGHUP replaced a valid certificate with an expired one](bug-reload-installs-expired-certificate.md)
+- [A restart did not wait for a follower that had once been removed](bug-removed-follower-is-not-awaited.md)
+- [`repair` found no damage in a directory that recovery rejects](bug-repair-accepts-foreign-files.md)
+- [`repair` discarded the log before the checkpoint](bug-repair-discards-retained-log.md)
+- [`repair` refused a former primary with uncommitted frames](bug-repair-replaces-uncommitted-frames.md)
+- [`repair` salvaged frames that a rejoin had discarded](bug-repair-salvages-discarded-frames.md)
+- [A repair without a witness dropped frames that a follower had](bug-repair-stops-early.md)
+- [A repeated commit was reported as not applied](bug-repeated-commit-reported-as-not-applied.md)
+- [A repeated header in another order swapped columns](bug-repeated-header-swaps-columns.md)
+- [Replay of patches to large rows took gigabytes](bug-replay-of-patches-exceeds-memory.md)
+- [After `repair --reseed`, the first primary never seeded itself](bug-reseeded-first-primary-has-no-upstream.md)
+- [A caller's own commit id applies twice after its retention](bug-resend-after-retention.md)
+- [Requests that a low disk allows used up the space that a start needs](bug-resolves-use-up-released-reserve.md)
+- [After a restart, a disk with enough space counted as full](bug-restart-overestimates-unflushed-log.md)
+- [A restarted leaf waited for an absent voter](bug-restarted-leaf-waits-for-voter.md)
+- [After nine starts without followers, a synchronous primary enrolled none](bug-restarts-block-enrollment.md)
+- [A restore to an earlier LSN forgot commit ids](bug-restore-forgets-commit-ids.md)
+- [`restore --lsn` refused an LSN inside a listed range](bug-restore-refuses-listed-lsn.md)
+- [`restore --time` trusts a clock that is wrong by a constant](bug-restore-time-constant-offset.md)
+- [`restore --time` panicked after the year 9999](bug-restore-time-panics.md)
+- [Two restores of a restored database continued at the same LSN](bug-restores-share-lsns.md)
+- [A follower with a revoked password could not be disconnected](bug-revoked-follower-stays-connected.md)
+- [A rolled-back successor confirmed the primary that it had deposed](bug-rolled-back-successor.md)
+- [A repair by root left files that the node could not read](bug-root-leaves-unreadable-files.md)
+- [The row cache's free slots exceeded the memory limit](bug-row-cache-keeps-free-slots.md)
+- [A row value made every node refuse to start](bug-row-value-halts-recovery.md)
+- [The Rust client kept a silently dropped connection](bug-rust-client-keeps-dead-connection.md)
+- [A Rust client that outlived its runtime waited forever](bug-rust-client-outlives-runtime.md)
+- [A repair could take a frame from a damaged payload](bug-salvager-takes-embedded-frame.md)
+- [Scans of large rows exceeded the memory limit](bug-scans-of-large-rows-exceed-memory-limit.md)
+- [Under steady writes, a scrub pass never ended](bug-scrub-pass-never-ends.md)
+- [The scrub read neither the manifest, `node` nor the witness](bug-scrub-skips-small-files.md)
+- [A crash in a second cut restored the frames of the first](bug-second-cut-restores-frames.md)
+- [A re-seed removed frames that were not in `diverged/`](bug-seed-replaces-unsaved-frames.md)
+- [A follower that was killed during the switch to a seed could not start on a full disk](bug-seed-switch-on-full-disk.md)
+- [A follower with a low disk stopped serving for a seed that could not fit](bug-seed-that-cannot-fit.md)
+- [A follower with a low disk finished a seed, and never served it](bug-seed-that-never-drains.md)
+- [Thirteen simulated clusters never recovered](bug-simulated-clusters-never-recover.md)
+- [`SLOWLOG` named the wrong read of a pipeline](bug-slow-log-names-wrong-read.md)
+- [A slow but steady reader was disconnected](bug-slow-reader-disconnected.md)
+- [Slow readers made the node refuse every reply above 16 KiB](bug-slow-readers-refuse-other-replies.md)
+- [A large page on a slow link timed out at every attempt](bug-slow-reply-times-out.md)
+- [Slow votes raised the term without end](bug-slow-votes-raise-terms.md)
+- [A stall aborted an import whose client was waiting](bug-stall-aborts-import.md)
+- [Rows did not age while commits stalled](bug-stall-stops-row-age.md)
+- [One stalled client blocked large commits forever](bug-stalled-client-keeps-overdraft.md)
+- [The row of a stalled commit expired young](bug-stalled-commit-expires-young.md)
+- [A primary with a hung disk stayed if it had to write its node file](bug-stalled-primary-stays.md)
+- [One voter with a hung disk blocked every election](bug-stalled-voter-blocks-election.md)
+- [A promoted primary waited for a voter that was gone long ago](bug-successor-waits-for-dropped-voter.md)
+- [Superseded operands never counted as garbage](bug-superseded-operands.md)
+- [A switchover during a change of voters gave one term two primaries](bug-switchover-during-voter-change.md)
+- [`TABLE.STATS` counted the rows of unsynced commits](bug-table-stats-counts-unsynced-rows.md)
+- [The cursor of an idle table expired while `tail` ran](bug-tail-cursor-expires.md)
+- [`tail --once` failed forever after a selected table was dropped](bug-tail-once-dropped-table.md)
+- [`tail --once` did not end while imports followed each other](bug-tail-once-never-ends.md)
+- [`tail` missed its first 5 s of commits beside a frozen follower](bug-tail-starts-late.md)
+- [A deposed primary's acknowledgements passed through a moved address](bug-term-of-a-moved-address.md)
+- [Unfinished TLS handshakes exceeded the memory limit](bug-tls-handshakes-exceed-memory-limit.md)
+- [Commits were acknowledged behind a truncated or replaced segment](bug-truncated-segment-goes-unnoticed.md)
+- [Updates of an unapplied large row took unbounded memory](bug-unapplied-updates-exceed-memory.md)
+- [After the upgrade from 0.1.0, an emptied voter prevented the election](bug-upgrade-keeps-replaced-voter.md)
+- [After the upgrade from 0.1.0, the primary waited for a follower that was removed long ago](bug-upgrade-waits-for-removed-follower.md)
+- [`verify` compared the nodes of two databases](bug-verify-compares-two-databases.md)
+- [Two waiting reads stopped all larger requests](bug-waiting-read-keeps-memory.md)
+- [`wal verify` and `wal dump` did not reach the verdict of recovery](bug-wal-verify-differs-from-recovery.md)
+- [A wrong wall clock made `TABLE.EXPIRE AGE` delete young rows](bug-wall-clock-expires-young-rows.md)
+- [A wide merge that was on time stopped all commits](bug-wide-merge-stops-commits.md)
