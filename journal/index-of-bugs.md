@@ -82,6 +82,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A promoted primary became a follower when its directory was moved or repaired](bug-moved-promoted-primary-follows.md)
 - [Export and import deadlocked over named pipes](bug-named-pipes-deadlock.md)
 - [A pause of the node disconnected a steady upload](bug-node-pause-disconnects-upload.md)
+- [An old copy of the primary halts, and can block an election (open)](bug-old-copy-of-primary-halts.md)
 - [A disk that had proved to be old accepted an emptied follower](bug-old-primary-accepts-emptied-follower.md)
 - [One node's `CORRUPT` or `TRUNCATED` failed reads, feeds and `tail`](bug-one-node-fails-reads.md)
 - [Each open import kept a buffer of its largest row](bug-open-imports-keep-buffers.md)

@@ -1,0 +1,33 @@
+# Checks and cost of the fixes since `154fe1c`
+
+[Promises](../docs/promises.md#results) has the results of the fault runs.
+
+## Fixes caused bugs
+
+Independent testers (models) read each batch of fixes and tried to break it. They found a regression in most batches, although the project's tests passed.
+The worst made a forced promotion [discard commits](bug-stalled-voter-blocks-election.md) that `154fe1c` kept. The last testers still found new bugs, so more remain.
+
+## Speed
+
+`benchmarks/ledger-load.sh --commit-rate RATE --duration 20` with `CPU_LISTS="0-9 10-13 14-17 18-21 22-25 26-31"`, on an otherwise idle VM with 32 vCPUs (AMD EPYC)
+and one disk. The two commits of each series ran alternately, three times each. Every answer was right.
+
+| Series | Commits/s | Commit | Runs passed | Median commit, ms | Worst window's commit p99, ms | Import, s |
+|---|---|---|---|---|---|---|
+| 1 | 150,000 | 154fe1c | 2 | 3.1, 2.4, 2.7 | 11.8, 7.6, 8.0 | 1.3, 2.8, 3.5 |
+| 1 | 150,000 | 6569310 | 3 | 2.5, 2.5, 3.0 | 7.3, 7.0, 9.0 | 2.6, 1.8, 4.5 |
+| 2 | 40,000 | 154fe1c | 3 | 1.9, 1.8, 1.9 | 7.0, 7.2, 8.9 | 1.5, 2.7, 2.5 |
+| 2 | 40,000 | 108e6d2 | 2 | 1.8, 1.8, 1.6 | 12.4, 6.7, 9.0 | 1.8, 1.4, 1.6 |
+| 2 | 150,000 | 154fe1c | 1 | 3.4, 2.9, 3.1 | 14.7, 10.1, 9.7 | 1.6, 2.1, 5.8 |
+| 2 | 150,000 | 108e6d2 | 2 | 3.1, 4.1, 2.7 | 8.7, 11.4, 8.3 | 2.9, 12.3, 3.9 |
+
+Both rates of series 2 together took 752 to 806 CPU seconds at `154fe1c`, and 732 to 763 with the fixes. These runs show no cost beyond their noise.
+The failed run at 40,000 had a commit of 78 ms, whose cause is unknown. In the run with the import of 12.3 s, the VM waited 12 s for its host's CPUs; in the others, under 2 s.
+Peak rates were not measured again.
+
+## Other costs
+
+- More restarts wait for `member remove --lost`, because [an address does not stand for a member](bug-address-answers-for-member.md).
+- A backup [reads all that a restore needs](bug-backup-audit-skips-objects.md) before it succeeds.
+- Rows expire late by the downtime of the primaries.
+- Recovery [halts after the loss of a witness block](bug-damaged-witness-block-hides-damage.md) if the last segment is a recycled one.
