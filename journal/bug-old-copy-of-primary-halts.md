@@ -15,6 +15,7 @@ These causes are from the traces. Restarted voters need one more vote, and the h
 
 The copy of a promoted primary used to start as a follower. Since [it keeps its role](bug-moved-promoted-primary-follows.md), it halts as the copy of a
 first primary does. The check may therefore be outdated. It was left as it is, because widening it would be a new exemption.
+On real processes, an independent tester (a model) saw that halt end by itself within 0.1 s, and a lossless election in 13 of 13 runs.
 
 ## Fix
 
