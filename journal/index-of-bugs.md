@@ -98,6 +98,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A continuous backup could leave a healthy node](bug-probe-replaces-healthy-node.md)
 - [`promote` on a restarted primary changed k](bug-promotion-changes-sync-followers.md)
 - [A switchover made a `--no-vote` node a voter for good](bug-promotion-makes-no-vote-node-a-voter.md)
+- [With a long `--election-timeout`, `promote` hung for minutes](bug-promotion-retry-waits-for-minutes.md)
 - [Python accepted three arguments that it could not honour](bug-python-accepts-bad-arguments.md)
 - [A forked child blocked on an inherited lock](bug-python-fork-inherits-lock.md)
 - [Forked Python workers shared a socket](bug-python-fork-shares-sockets.md)

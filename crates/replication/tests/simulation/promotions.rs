@@ -393,3 +393,16 @@ fn forced_promotion_with_a_supporter_on_an_old_disk_reuses_no_lsn() {
         "discarded_lsn is in the new history"
     );
 }
+
+#[test]
+fn refused_switchover_ends_despite_a_long_election_timeout() {
+    let mut cluster = create_cluster(3, 0);
+    cluster.machines[1].options.timings.election_timeout = std::time::Duration::from_secs(360_000);
+    cluster.restart_node(1, None);
+    cluster.run_for(SETTLING_TIME);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    cluster.add_follower(PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    let result = cluster.run_admin_command(1, PROMOTE);
+    assert!(matches!(result, Err(AdminError::Refused(_))), "{result:?}");
+}

@@ -156,6 +156,7 @@ impl Campaign {
                     .options
                     .timings
                     .election_timeout
+                    .min(PROMOTION_TIMEOUT / 4)
                     .mul_f64(self.node.shared.lock().random.random_range(0.02..0.4));
                 self.stage = Stage::Waiting {
                     start_time: now + delay,
