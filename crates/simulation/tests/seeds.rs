@@ -142,25 +142,3 @@ fn sampled_bit_flips_are_detected_or_harmless() {
         "{counters}"
     );
 }
-
-/// Open bug: `journal/bug-old-copy-of-primary-halts.md`.
-#[test]
-#[should_panic(expected = "one more voter is needed because a restarted one may have an old disk")]
-fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
-    check_seeds(
-        930_180_800..930_180_801,
-        Settings::from_seed_with_transitions,
-        &[],
-    );
-}
-
-/// Open bug: `journal/bug-old-copy-of-primary-halts.md`.
-#[test]
-#[should_panic(expected = "node 3 has halted")]
-fn old_copy_of_a_promoted_primary_rejoins_without_a_halt() {
-    check_seeds(
-        930_060_663..930_060_664,
-        Settings::from_seed_with_transitions,
-        &[],
-    );
-}

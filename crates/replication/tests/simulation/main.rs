@@ -10,6 +10,7 @@ mod follower_sets;
 mod handover;
 mod low_disks;
 mod machine;
+mod old_copies;
 mod outdated_disks;
 mod promotions;
 mod quorums;

@@ -1,0 +1,66 @@
+//! A primary starts on a file-level copy from before its cluster became synchronous.
+
+use std::time::Duration;
+
+use waybill_replication::{AdminCommand, Role, State};
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{PROMOTE, create_cluster, has_same_data};
+
+fn enable_synchronous_commits(cluster: &mut Cluster, primary_index: usize) {
+    cluster.run_for(Duration::from_secs(1));
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(primary_index, command).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+}
+
+#[track_caller]
+fn wait_for_rejoin(cluster: &mut Cluster, index: usize) {
+    let successor = cluster.wait_for_primary();
+    assert_ne!(successor, index);
+    cluster.wait_until(|cluster| has_same_data(cluster, index, successor));
+}
+
+/// Open bug: `journal/bug-old-copy-of-primary-halts.md`.
+#[test]
+#[should_panic(expected = "the copy keeps its role")]
+fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
+    let mut cluster = Cluster::new();
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    cluster.commit_rows("acknowledged", 5, 10);
+    let voters = [(); 2].map(|()| cluster.add_follower(PRIMARY));
+    enable_synchronous_commits(&mut cluster, PRIMARY);
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.restart_node(voters[1], None);
+    cluster.run_for(Duration::from_secs(5));
+    let role = cluster.get_status(PRIMARY).role;
+    assert_eq!(role, Role::Follower, "the copy keeps its role");
+
+    // The restarted voter may be on an old disk, and the original of the copy may still exist.
+    cluster.assert_node_waits(voters[1], "member remove --lost");
+    cluster.declare_lost(voters[0], PRIMARY);
+    wait_for_rejoin(&mut cluster, PRIMARY);
+}
+
+/// Open bug: `journal/bug-old-copy-of-primary-halts.md`.
+#[test]
+#[should_panic(expected = "has halted")]
+fn old_copy_of_a_promoted_primary_rejoins_without_a_halt() {
+    let (mut cluster, promoted) = (create_cluster(2, 0), 1);
+    cluster.run_admin_command(promoted, PROMOTE).unwrap();
+    let copy = cluster.machines[promoted].disk.copy_disk();
+    enable_synchronous_commits(&mut cluster, promoted);
+    cluster.restart_node(promoted, Some(copy));
+    // The followers connect before the copy has called any of them.
+    cluster.machines[promoted].is_supervisor_stalled = true;
+    cluster.run_for(Duration::from_millis(100));
+    cluster.machines[promoted].is_supervisor_stalled = false;
+    cluster.wait_until(|cluster| {
+        for index in 0..cluster.machines.len() {
+            let state = cluster.get_status(index).state;
+            assert_ne!(state, State::Halted, "node {index} has halted");
+        }
+        cluster.get_status(promoted).state == State::Serving
+    });
+    wait_for_rejoin(&mut cluster, promoted);
+}
