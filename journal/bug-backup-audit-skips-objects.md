@@ -19,10 +19,15 @@ Comparing ETags and also reading objects outside the plan was considered. It lea
 has no manifest to verify it against.
 
 The cost is large: each single backup, and each stop of a continuous one, downloads a whole checkpoint and its log, and a
-continuous one does so once a day. The head is written before that audit, and a second signal ends it. Damage after an
-object's last read cannot be excluded, so retention can remove an older checkpoint up to a day after the newest has rotted.
+continuous one does so once a day. The head is written before that audit, and a second signal ends it.
+
+Retention at first relied on those reads of up to a day ago, and so removed the last intact checkpoint after a newer table file had
+rotted. It never read the oldest kept checkpoint. Before it removes a checkpoint, it now reads the objects of the end and the table
+files of the oldest kept checkpoint. It skips the files that all removed checkpoints need too: if one is damaged, they cannot be
+restored either. That costs a download of the files that changed within the kept range, not of the database.
 
 ## Test
 
 `backup::outside_changes::continuous_backup_fails_if_its_own_upload_was_modified` and
-`backup_replaces_all_damaged_objects_that_keep_length_and_time`.
+`backup_replaces_all_damaged_objects_that_keep_length_and_time`. For retention,
+`retention_keeps_last_intact_checkpoint_while_newer_ones_share_damaged_table` and `retention_keeps_checkpoint_whose_successor_is_damaged`.

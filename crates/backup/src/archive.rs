@@ -19,7 +19,7 @@ const HEAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("objects that a restore of LSN {0} needs are missing or damaged")]
-pub struct FailedAudit(Lsn);
+pub struct FailedAudit(pub Lsn);
 
 /// The last frame that can be restored.
 #[derive(Clone, Copy, Debug)]
@@ -110,7 +110,7 @@ impl Archive {
             let mut audit = audit.ok_or(FailedAudit(lsn))?;
             let times = std::mem::take(&mut audit.verification_times);
             if let Some(count) = options.kept_checkpoint_count {
-                remove_old_objects(&writer, audit, count.get()).await?;
+                remove_old_objects(&writer, audit, count.get(), &options.spool_directory).await?;
             }
             Ok(times)
         });

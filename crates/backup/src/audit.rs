@@ -3,7 +3,7 @@
 //! A listing reveals missing and truncated objects. Only a read reveals other damage, so each needed
 //! object is read unless this process has recently verified it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use waybill_wal::Lsn;
 use crate::file_receiver::{CheckpointDirectory, create_spool};
 use crate::ignore_corruption;
 use crate::objects::{LogObject, Object, TableObject};
-use crate::planner::{Planner, RestorePlan};
+use crate::planner::{CompleteCheckpoint, Planner, RestorePlan};
 use crate::writer::Writer;
 
 /// A continuous backup reads an unmodified object again after this time.
@@ -31,6 +31,8 @@ pub struct PassedAudit {
     pub planner: Planner,
     pub plan: RestorePlan,
     pub verification_times: VerificationTimes,
+    /// The objects that this audit has read.
+    pub read_paths: HashSet<ObjectPath>,
 }
 
 enum Contents<'a> {
@@ -56,35 +58,66 @@ pub async fn audit_repository(
         tracing::warn!("{}", planner.describe_contents().await?);
         return Ok(None);
     };
-    let (_spool, directory) = create_spool(spool_parent, plan.checkpoint.pin.checkpoint.clone())?;
     let (mut verification_times, mut reads) = (VerificationTimes::new(), Vec::new());
-    for object in list_needed_objects(&plan) {
+    for object in list_needed_objects(&plan.checkpoint, plan.get_needed_spans()) {
         let key = (object.path.clone(), object.modified_time_us);
         let time = match previous_times.get(&key) {
             Some(&time) if time.elapsed() < VERIFICATION_INTERVAL => time,
             _ => {
-                reads.push(audit_object(writer, object, &directory));
+                reads.push(object);
                 Instant::now()
             }
         };
         verification_times.insert(key, time);
     }
-    let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
-    let is_intact = !reads.try_collect::<Vec<_>>().await?.contains(&false);
+    let read_paths = reads.iter().map(|object| object.path.clone()).collect();
+    let is_intact = audit_objects(writer, &plan.checkpoint, reads, spool_parent).await?;
     Ok(is_intact.then_some(PassedAudit {
         planner,
         plan,
         verification_times,
+        read_paths,
     }))
 }
 
-fn list_needed_objects(plan: &RestorePlan) -> Vec<NeededObject<'_>> {
-    let log = (plan.get_needed_spans().iter()).map(|(object, _)| NeededObject {
+/// Returns whether the table files of `checkpoint` and the objects of `spans` are intact, apart from
+/// `skipped_paths`. Damaged objects are then in quarantine.
+pub async fn audit_checkpoint(
+    writer: &Writer,
+    checkpoint: &CompleteCheckpoint,
+    spans: &[(LogObject, Lsn)],
+    skipped_paths: &HashSet<ObjectPath>,
+    spool_parent: &Path,
+) -> Result<bool> {
+    let mut objects = list_needed_objects(checkpoint, spans);
+    objects.retain(|object| !skipped_paths.contains(&object.path));
+    audit_objects(writer, checkpoint, objects, spool_parent).await
+}
+
+async fn audit_objects(
+    writer: &Writer,
+    checkpoint: &CompleteCheckpoint,
+    objects: Vec<NeededObject<'_>>,
+    spool_parent: &Path,
+) -> Result<bool> {
+    let (_spool, directory) = create_spool(spool_parent, checkpoint.pin.checkpoint.clone())?;
+    let reads: Vec<_> = (objects.into_iter())
+        .map(|object| audit_object(writer, object, &directory))
+        .collect();
+    let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
+    Ok(!reads.try_collect::<Vec<_>>().await?.contains(&false))
+}
+
+fn list_needed_objects<'a>(
+    checkpoint: &'a CompleteCheckpoint,
+    spans: &'a [(LogObject, Lsn)],
+) -> Vec<NeededObject<'a>> {
+    let log = spans.iter().map(|(object, _)| NeededObject {
         path: object.get_path(),
         modified_time_us: object.modified_time_us,
         contents: Contents::Frames(object),
     });
-    let tables = (plan.checkpoint.tables.iter()).map(|(file, object)| NeededObject {
+    let tables = checkpoint.tables.iter().map(|(file, object)| NeededObject {
         path: object.get_path(),
         modified_time_us: object.modified_time_us,
         contents: Contents::Table(file, object),

@@ -199,3 +199,63 @@ fn backup_replaces_all_damaged_objects_that_keep_length_and_time() {
     );
     repository.assert_restores_end_of(&primary);
 }
+
+#[test]
+fn retention_keeps_last_intact_checkpoint_while_newer_ones_share_damaged_table() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    repository.back_up(&primary, "");
+    let first_lsn = connection.put_rows("a/", 1);
+    connection.execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "");
+    let first_paths = repository.list_objects("tables");
+    let second_lsn = connection.put_rows("b/", 100);
+    connection.execute_for_number("DB.CHECKPOINT");
+    let archiver = repository.start_backup(&format!(
+        "--continuous --checkpoint-interval 100ms --keep-checkpoints 2 --address {}",
+        primary.address
+    ));
+    let get_start_lsn = || repository.list_ranges().first().map_or(0, |range| range.0);
+    wait_until("both checkpoints are verified", || {
+        get_start_lsn() >= first_lsn
+    });
+    // The rename keeps the backup from seeing another modification time.
+    let copy_path = repository.directory.path().join("copy");
+    for path in repository.list_objects("tables") {
+        if !first_paths.contains(&path) {
+            flip_bit(&copy_path, fs::copy(&path, &copy_path).unwrap() / 2);
+            let time = path.metadata().unwrap().modified().unwrap();
+            (fs::File::open(&copy_path).unwrap().set_modified(time)).unwrap();
+            fs::rename(&copy_path, &path).unwrap();
+        }
+    }
+    let mut lsn = second_lsn;
+    wait_until("the first checkpoint is removed", || {
+        // This commit changes no table file.
+        lsn = connection.execute_for_number(&format!("TABLE.CREATE u{lsn} n INT"));
+        repository.wait_for_lsn(lsn);
+        get_start_lsn() >= second_lsn
+    });
+    drop(archiver);
+    repository.assert_restores_end_of(&primary);
+}
+
+#[test]
+fn retention_keeps_checkpoint_whose_successor_is_damaged() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut connection = primary.connect();
+    repository.back_up(&primary, "");
+    connection.put_rows("a/", 100);
+    connection.execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "");
+    let state = super::record_state(&primary);
+    let paths = repository.list_objects("tables").into_iter();
+    let path = paths.max_by_key(|path| path.metadata().unwrap().len());
+    flip_bit(&path.unwrap(), 50);
+    connection.execute_for_number("TABLE.DROP - t");
+    connection.execute_for_number("DB.CHECKPOINT");
+    for _ in 0..2 {
+        repository.back_up(&primary, "--keep-checkpoints 2");
+        repository.assert_restores(&state);
+    }
+}
