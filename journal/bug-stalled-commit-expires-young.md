@@ -13,5 +13,8 @@ Replay needs that frame, because a stall and an idle period leave the same commi
 
 **Tests.** `expiry::row_of_a_stalled_commit_ages_from_the_end_of_the_stall` and `expiry::expiry_keeps_the_row_of_a_commit_that_is_still_stalled` in `crates/engine/tests`.
 
-**Cost.** A lock per step of the sequencer, and a lock and a reading of the clock per publication. Not timed. Up to 5 s of a commit's wait still count toward the age of its rows.
-The expected failure `expiry::commit_wait_under_5_seconds_does_not_count_toward_row_age` shows it.
+**Cost.** A lock per step of the sequencer, and a lock and a reading of the clock per publication. Not timed.
+
+**Shorter waits.** That fix left up to 5 s of a commit's wait in the age of its rows. Now the primary ages the rows of its own epoch from their publication, which it keeps in memory.
+For the rows of earlier epochs it adds 5 s to the logged uptime, the most that has no barrier frame, but goes no further than its own start. Those rows expire up to 5 s late,
+which two tests with restarts now wait for. The tests are `expiry::commit_wait_under_5_seconds_does_not_count_toward_row_age` and `expiry::expiry_keeps_the_row_of_a_commit_that_has_waited_for_under_5_seconds`.

@@ -22,6 +22,7 @@ use crate::disk_space::ReserveAccess;
 use crate::format::payload::{CommitHeader, FENCED_FINGERPRINT, Payload, append_commit};
 use crate::format::record::Record;
 use crate::format::schema::SchemaChange;
+use crate::pipeline::MAX_UNREPORTED_DELAY;
 use crate::replay::{CommitTimes, ImportStager, ReplayState};
 
 /// A submission is loaded into the CPU cache while this many before it are sequenced.
@@ -76,7 +77,7 @@ pub struct Sequencer {
     deferred: Vec<Submission>,
     backlog: Backlog,
     uptime_clock: UptimeClock,
-    /// Includes the commits that are not applied yet.
+    /// The times by which the published commits had taken effect.
     commit_times: CommitTimes,
     /// The uptime of the current step.
     uptime_ms: u64,
@@ -90,6 +91,9 @@ impl Sequencer {
         options: &DatabaseOptions,
         now: Duration,
     ) -> Self {
+        let uptime_ms = (state.commit_ids.uptime_ms).max(state.commit_times.get_last_time_ms());
+        let mut commit_times = state.commit_times.clone();
+        commit_times.add_delay(MAX_UNREPORTED_DELAY, uptime_ms);
         Self {
             builder: BatchBuilder::new(position),
             log_offset: 0,
@@ -103,14 +107,9 @@ impl Sequencer {
             deferred: Vec::new(),
             backlog: Backlog::default(),
             uptime_ms: state.commit_ids.uptime_ms,
-            commit_times: state.commit_times.clone(),
+            commit_times,
             uptime_clock: UptimeClock::new(
-                Duration::from_millis(
-                    state
-                        .commit_ids
-                        .uptime_ms
-                        .max(state.commit_times.get_last_time_ms()),
-                ),
+                Duration::from_millis(uptime_ms),
                 options.commit_id_retention,
                 now,
             ),
@@ -151,7 +150,17 @@ impl Sequencer {
             min_version,
             uptime_ms,
         });
-        self.commit_times.record_delay(min_version, uptime_ms);
+    }
+
+    /// Records that the rows with a version below `before_lsn` were readable by `time`.
+    pub fn record_publication(&mut self, before_lsn: Lsn, time: Duration) {
+        let uptime_ms = self
+            .uptime_clock
+            .get_uptime(time)
+            .as_nanos()
+            .div_ceil(1_000_000);
+        self.commit_times
+            .record_commit(uptime_ms as u64, before_lsn);
     }
 
     /// Returns a lower bound of the versions of the rows of all later commits.
@@ -447,8 +456,6 @@ impl Sequencer {
                 self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
             }
         };
-        let before_lsn = self.get_min_uncommitted_version();
-        self.commit_times.record_commit(self.uptime_ms, before_lsn);
         if let Some(CommitId {
             row, fingerprint, ..
         }) = logged_id

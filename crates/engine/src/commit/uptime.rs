@@ -47,7 +47,11 @@ impl UptimeClock {
     }
 
     pub fn get_uptime_ms(&self, time: Duration) -> u64 {
-        (self.initial_uptime + time.saturating_sub(self.start_time)).as_millis() as u64
+        self.get_uptime(time).as_millis() as u64
+    }
+
+    pub fn get_uptime(&self, time: Duration) -> Duration {
+        self.initial_uptime + time.saturating_sub(self.start_time)
     }
 
     fn is_probe_pending(&self, applied_lsn: Lsn, next_lsn: Lsn) -> bool {

@@ -1,20 +1,24 @@
-//! Notices the commits that take effect long after they were sequenced. Their frames have too early
-//! an uptime for the age of their rows, which a later frame must correct.
+//! Records when commits take effect, which is when their rows begin to age.
+//!
+//! A later primary knows only the log, in which a commit has the uptime at which it was sequenced.
+//! It assumes a delay of [`MAX_UNREPORTED_DELAY`], so a longer one needs a frame of its own.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use waybill_wal::Lsn;
 
-/// A shorter wait counts toward the age of a commit's rows.
-const MAX_UNREPORTED_DELAY: Duration = Duration::from_secs(5);
+/// A commit takes effect at most this long after the uptime that the log has for its rows.
+pub(crate) const MAX_UNREPORTED_DELAY: Duration = Duration::from_secs(5);
 
 /// The frames of one step of the sequencer.
 struct SequencedStep {
     /// No row that the step commits has a lower version.
     min_version: Lsn,
+    /// No row that a later step commits has a lower version.
+    next_min_version: Lsn,
     last_lsn: Lsn,
-    /// The time from which those rows age.
+    /// The time that the log has for the rows of the step.
     time: Duration,
 }
 
@@ -23,25 +27,37 @@ pub(crate) struct CommitDelays {
     /// The unpublished steps, oldest first.
     steps: VecDeque<SequencedStep>,
     unreported: Option<(Lsn, Duration)>,
+    publications: Vec<(Lsn, Duration)>,
 }
 
 impl CommitDelays {
-    pub fn add_step(&mut self, min_version: Lsn, last_lsn: Lsn, time: Duration) {
+    pub fn add_step(
+        &mut self,
+        min_version: Lsn,
+        next_min_version: Lsn,
+        last_lsn: Lsn,
+        time: Duration,
+    ) {
         self.steps.push_back(SequencedStep {
             min_version,
+            next_min_version,
             last_lsn,
             time,
         });
     }
 
-    /// Must precede the publication of the frames through `lsn`.
+    /// Must follow the publication of the frames through `lsn`, and precede their replies.
     pub fn record_publication(&mut self, lsn: Lsn, now: Duration) {
         self.detect_delay(now);
-        while self
-            .steps
-            .pop_front_if(|step| step.last_lsn <= lsn)
-            .is_some()
-        {}
+        while let Some(step) = self.steps.pop_front_if(|step| step.last_lsn <= lsn) {
+            self.publications.push((step.next_min_version, now));
+        }
+    }
+
+    /// Returns a version and a time, once for each published step: the rows below that version were
+    /// readable by that time.
+    pub fn take_publications(&mut self) -> impl Iterator<Item = (Lsn, Duration)> {
+        self.publications.drain(..)
     }
 
     /// Returns a version and a time, once for each delay: the rows from that version on age from that time.

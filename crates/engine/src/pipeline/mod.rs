@@ -27,6 +27,7 @@ use waybill_wal::{
 
 use self::apply::Applier;
 use self::delays::CommitDelays;
+pub(crate) use self::delays::MAX_UNREPORTED_DELAY;
 use self::publish::ReplayedSteps;
 pub(crate) use self::role::Role;
 use crate::commit::{Completion, LoadRequest, PrefetchPins, ReadSetBudget, Sequencer, Submission};

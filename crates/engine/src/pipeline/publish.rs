@@ -57,9 +57,9 @@ impl Database {
     /// Returns whether the store has new data to flush.
     fn publish_step(&self, step: ReplayedStep) -> bool {
         let pipeline = &self.pipeline;
+        let has_flush_work = step.publication.publish();
         let now = self.clock.get_monotonic_time();
         (pipeline.commit_delays.lock()).record_publication(step.last_lsn, now);
-        let has_flush_work = step.publication.publish();
         self.commit_ids.set_expiry_lsn(step.commit_id_expiry_lsn);
         pipeline.unapplied_bytes.fetch_sub(step.frame_bytes, SeqCst);
         self.applied_lsn.publish_lsn(step.last_lsn);

@@ -82,11 +82,16 @@ impl Database {
             options: &self.options,
         };
         let has_timed_out = sequencer.abort_expired_imports(&input);
+        let mut delays = pipeline.commit_delays.lock();
+        for (before_lsn, time) in delays.take_publications() {
+            sequencer.record_publication(before_lsn, time);
+        }
         if (!submissions.is_empty() || sequencer.is_waiting_for_apply())
-            && let Some((min_version, time)) = pipeline.commit_delays.lock().take_delay(now)
+            && let Some((min_version, time)) = delays.take_delay(now)
         {
             sequencer.log_delay(min_version, time);
         }
+        drop(delays);
         let min_version = sequencer.get_min_uncommitted_version();
         let mut completions = sequencer.sequence(&input, &mut submissions);
         has_backlog |= !submissions.is_empty();
@@ -109,7 +114,12 @@ impl Database {
         let first_lsn = completions.first().map(|completion| completion.lsn);
         pipeline.completions.lock().extend(completions);
         if appended_bytes > 0 {
-            (pipeline.commit_delays.lock()).add_step(min_version, frames.get_last().lsn, now);
+            (pipeline.commit_delays.lock()).add_step(
+                min_version,
+                sequencer.get_min_uncommitted_version(),
+                frames.get_last().lsn,
+                now,
+            );
             pipeline.append(frames);
             result = result.with_wake_up(Stage::Write);
         }

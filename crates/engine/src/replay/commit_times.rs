@@ -97,6 +97,14 @@ impl CommitTimes {
         );
     }
 
+    /// Makes each commit `delay` later, but not later than `max_time_ms`.
+    pub(crate) fn add_delay(&mut self, delay: Duration, max_time_ms: u64) {
+        for sample in &mut self.samples {
+            sample.time_ms =
+                (sample.time_ms.saturating_add(delay.as_millis() as u64)).min(max_time_ms);
+        }
+    }
+
     pub(crate) fn get_last_time_ms(&self) -> u64 {
         self.samples.last().map_or(0, |last| last.time_ms)
     }

@@ -4,6 +4,9 @@ use waybill_engine::Stage;
 
 use crate::harness::{Primary, generate_puts};
 
+/// The rows of an earlier primary expire up to this much later.
+const RESTART_DELAY_S: u64 = 5;
+
 #[test]
 fn age_is_that_of_the_last_write_also_after_a_restart() {
     for has_checkpoint in [false, true] {
@@ -18,6 +21,7 @@ fn age_is_that_of_the_last_write_also_after_a_restart() {
         primary.clock.advance(50);
         primary.commit("COMMIT - DELETE t c");
         let primary = primary.restart_after_power_loss();
+        primary.clock.advance(RESTART_DELAY_S);
         primary.commit("TABLE.EXPIRE - t AGE 151s");
         assert_eq!(primary.list_rows().len(), 2);
         let lsn = primary.commit("TABLE.EXPIRE first t AGE 150s");
@@ -80,6 +84,7 @@ fn row_of_a_stalled_commit_ages_from_the_end_of_the_stall() {
             if has_restart {
                 primary.commit("COMMIT - DELETE t absent");
                 primary = primary.restart_after_power_loss();
+                primary.clock.advance(RESTART_DELAY_S);
             }
             primary.commit("TABLE.EXPIRE - t AGE 60s");
             assert_eq!(primary.list_rows(), ["young="]);
@@ -90,23 +95,44 @@ fn row_of_a_stalled_commit_ages_from_the_end_of_the_stall() {
     }
 }
 
-/// Open bug: `journal/bug-stalled-commit-expires-young.md`.
 #[test]
-#[should_panic(expected = "AGE 3s deleted a row that was readable for 0 s")]
 fn commit_wait_under_5_seconds_does_not_count_toward_row_age() {
+    for restart_count in 0..3 {
+        let mut primary = Primary::create();
+        drop(primary.submit("COMMIT - PUT t young 0"));
+        primary.run_stages(&[Stage::Sequence]);
+        primary.clock.advance(4);
+        assert!(primary.list_rows().is_empty());
+        primary.run_until_idle();
+        assert_eq!(primary.list_rows(), ["young="]);
+        for _ in 0..restart_count {
+            primary.commit("COMMIT - DELETE t absent");
+            primary = primary.restart_after_power_loss();
+        }
+        for age_s in 0..3 {
+            primary.commit("TABLE.EXPIRE - t AGE 3s");
+            assert_eq!(
+                primary.list_rows(),
+                ["young="],
+                "AGE 3s deleted a row that was readable for {age_s} s"
+            );
+            primary.clock.advance(1);
+        }
+        primary.commit("TABLE.EXPIRE - t AGE 3s");
+        assert!(primary.list_rows().is_empty());
+    }
+}
+
+#[test]
+fn expiry_keeps_the_row_of_a_commit_that_has_waited_for_under_5_seconds() {
     let primary = Primary::create();
-    drop(primary.submit("COMMIT - PUT t young 0"));
-    primary.run_stages(&[Stage::Sequence]);
-    primary.clock.advance(4);
-    assert!(primary.list_rows().is_empty());
+    for command in ["COMMIT - PUT t a 0", "TABLE.EXPIRE - t AGE 1s"] {
+        drop(primary.submit(command));
+        primary.run_stages(&[Stage::Sequence]);
+        primary.clock.advance(2);
+    }
     primary.run_until_idle();
-    assert_eq!(primary.list_rows(), ["young="]);
-    primary.commit("TABLE.EXPIRE - t AGE 3s");
-    assert_eq!(
-        primary.list_rows(),
-        ["young="],
-        "AGE 3s deleted a row that was readable for 0 s"
-    );
+    assert_eq!(primary.list_rows(), ["a="]);
 }
 
 #[test]
