@@ -15,6 +15,8 @@ use super::enrollment::{
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
 use super::handover::{Handover, ResignationCause};
+use super::lease::Lease;
+use super::lost_members::format_loss_advice;
 use super::proof::describe_absent_voters;
 use super::survey::{StartedCall, Survey};
 use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
@@ -139,13 +141,17 @@ impl Leader {
             if shared.role == Role::Primary && shared.halt.is_some() {
                 return None;
             }
-            let was_synchronous = self.database.is_synchronous();
+            let record = self.node.get_record();
+            // A rise of k keeps the voter sets until half of each hold it.
+            let was_synchronous =
+                self.database.is_synchronous() && record.get_voter_sets().is_empty();
             let lsn = self.database.append_epoch(epoch);
             let tracker = Arc::new(QuorumTracker::new(
                 self.database.clone(),
                 own,
                 epoch.term,
                 lsn,
+                record.get_voter_sets(),
             ));
             tracker.record_lost_voters(&shared.lost_ids);
             if self.database.is_synchronous() && !was_synchronous {
@@ -291,6 +297,9 @@ impl Leader {
         if wait_time < self.node.options.timings.election_timeout {
             return None;
         }
+        if let Some(reason) = self.describe_blocked_change(now) {
+            return Some(reason);
+        }
         let (memberships, own_peer) = (self.database.get_memberships(), self.node.get_peer());
         let answers = (self.followers.iter()).map(|follower| (&follower.peer, follower.process));
         let answers = answers.chain([(&own_peer, self.node.process)]);
@@ -311,6 +320,49 @@ impl Leader {
                  node {absent}"
             )
         })
+    }
+
+    /// Returns the cause and the remedies, if a change of asynchronous voters waits for absent ones.
+    fn describe_blocked_change(&self, now: Duration) -> Option<String> {
+        let timeout = self.node.options.timings.election_timeout;
+        let voters = self.tracker.as_ref()?.list_blocking_voters(now, timeout);
+        let addresses: Vec<&str> = voters.iter().map(|peer| &*peer.address).collect();
+        (!voters.is_empty()).then(|| {
+            format!(
+                "MAXLAG is refused until more voters answer, as they may have promoted another \
+                 node without knowing the last change of voters, for which switchovers and further \
+                 changes wait too (absent: {}){}",
+                addresses.join(", "),
+                format_loss_advice(&voters)
+            )
+        })
+    }
+
+    /// Returns whether voters that know only an earlier, asynchronous membership can promote a node.
+    fn has_unsettled_change(&self) -> bool {
+        if let Some(tracker) = &self.tracker {
+            return tracker.has_unsettled_asynchronous_change();
+        }
+        let (membership, record) = (
+            self.node.create_membership(&self.database),
+            self.node.get_record(),
+        );
+        let mut lease = Lease::new(&membership, Lsn::MAX, record.get_voter_sets());
+        lease.remove_lost_voters(&self.node.get_lost_ids());
+        !lease.is_settled()
+    }
+
+    /// Stores the voters that the lease covers, because the log keeps only the last asynchronous
+    /// membership. Must precede each change of voters.
+    fn store_voter_sets(&self) {
+        let Some(tracker) = &self.tracker else {
+            return;
+        };
+        let sets = tracker.list_voter_sets();
+        if sets != self.node.get_record().get_voter_sets() {
+            self.node.stage_record(|record| record.set_voter_sets(sets));
+            self.node.try_update_record(|_| {});
+        }
     }
 
     /// Returns whether reviews can wait for the next survey: no sync and no membership is pending.
@@ -338,6 +390,7 @@ impl Leader {
             None => Vec::new(),
         };
         peers.extend(self.node.create_membership(&self.database).voters);
+        peers.extend(self.node.get_record().get_voter_sets().concat());
         let node_id = self.node.get_record().node_id;
         peers.retain(|peer| peer.node_id != node_id && !is_live(&self.followers, peer.node_id));
         self.node.list_addresses(peers)
@@ -350,9 +403,7 @@ impl Leader {
     /// Holds back new writes, so that a candidate can fetch the whole log.
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
         // The successor would not know that the earlier voters can still promote another node.
-        let has_unsettled_change = (self.tracker.as_ref())
-            .is_some_and(|tracker| tracker.has_unsettled_asynchronous_change());
-        if !has_unsettled_change {
+        if !self.has_unsettled_change() {
             self.handover.pause_for_candidate(now, reply);
         }
     }
@@ -366,7 +417,7 @@ impl Leader {
             return drop(reply.send(self.node.declare_member_lost(name, &node_ids)));
         }
         self.refresh_follower_states(now);
-        match self.log_change(command) {
+        match self.log_change(now, command) {
             Ok(change) => self.await_change(now, change, reply),
             Err(reason) => drop(reply.send(Err(AdminError::Refused(reason)))),
         }
@@ -380,15 +431,16 @@ impl Leader {
         });
     }
 
-    fn log_change(&self, command: &AdminCommand) -> Result<LoggedChange, String> {
+    fn log_change(&self, now: Duration, command: &AdminCommand) -> Result<LoggedChange, String> {
         let tracker = self
             .tracker
             .as_ref()
             .filter(|_| self.can_log_membership() && self.pending.is_none());
         let tracker =
             tracker.ok_or("the primary is starting, halted, or busy with another change")?;
+        let current = self.node.create_membership(&self.database);
         let membership = plan_command(
-            &self.node.create_membership(&self.database),
+            &current,
             command,
             &self.followers,
             &self.node.list_removable_members(),
@@ -407,6 +459,13 @@ impl Leader {
                 });
                 result.map_err(|error| error.to_string())?;
                 tracker.record_lost_voters(removed_id.as_slice());
+            }
+            _ if membership.voters != current.voters
+                && let Some(reason) = self.describe_blocked_change(now) =>
+            {
+                return Err(format!(
+                    "the previous change of voters is pending: {reason}"
+                ));
             }
             _ => {}
         }
@@ -447,6 +506,7 @@ impl Leader {
         };
         let live = tracker.refresh_followers(now, self.node.options.timings.election_timeout);
         (self.absent_followers).update_follower_set(now, &self.node, &self.database, &live);
+        self.store_voter_sets();
         self.followers = (live.into_iter())
             .map(|follower| LiveFollower {
                 is_ready: follower.report.offers_vote,
@@ -516,6 +576,9 @@ impl Leader {
     }
 
     fn finish_change(&mut self, now: Duration, is_serving: bool) {
+        let is_settling = self.pending.is_some()
+            && self.has_unsettled_change()
+            && self.describe_blocked_change(now).is_none();
         let is_applied = |pending: &PendingChange| {
             // The operator may stop the earlier voters next, so their membership must be retired.
             is_serving
@@ -525,7 +588,7 @@ impl Leader {
         };
         if let Some(pending) = self
             .pending
-            .take_if(|pending| is_applied(pending) || now >= pending.deadline)
+            .take_if(|pending| (is_applied(pending) && !is_settling) || now >= pending.deadline)
         {
             let LoggedChange { term, lsn, .. } = pending.change;
             let result = is_applied(&pending).then_some(pending.change).ok_or_else(|| {
@@ -533,6 +596,7 @@ impl Leader {
                     "this node is the primary of term {term}, but too few voters have synced the change at LSN {lsn}; it takes effect when they have"
                 ))
             });
+            self.store_voter_sets();
             let _ = pending.reply.send(result);
         }
     }

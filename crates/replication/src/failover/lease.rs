@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_engine::{Membership, NodeId};
+use waybill_engine::{Membership, NodeId, Peer};
 use waybill_wal::Lsn;
 
 use crate::protocol::Timestamp;
@@ -17,10 +17,12 @@ use crate::protocol::Timestamp;
 pub const LEASE_DURATION: Duration = Duration::from_millis(250);
 
 pub(super) struct Lease {
-    /// The voters besides the primary, with their last answers.
-    voters: BTreeMap<NodeId, Option<Answer>>,
-    /// The last change, until the earlier voters cannot promote a node whose log lacks it.
-    change: Option<VoterChange>,
+    /// The voters besides the primary.
+    voters: Vec<Peer>,
+    /// Each change, until its earlier voters cannot promote a node whose log lacks it.
+    changes: Vec<VoterChange>,
+    /// The last answer of each present or earlier voter.
+    answers: BTreeMap<NodeId, Answer>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,68 +35,116 @@ struct Answer {
 
 struct VoterChange {
     lsn: Lsn,
-    /// Without those that the operator has removed since. A replaced one may only have moved.
-    earlier_ids: Vec<NodeId>,
+    /// Without those that are declared lost. A removed or replaced one may not know the change.
+    earlier_voters: Vec<Peer>,
+}
+
+/// Returns the voters of `membership` besides its primary.
+pub(super) fn list_voting_followers(membership: &Membership) -> Vec<Peer> {
+    let mut voters = membership.voters.clone();
+    voters.retain(|voter| voter.node_id != membership.primary_id);
+    voters
 }
 
 impl Lease {
-    pub fn new(membership: &Membership) -> Self {
-        let node_ids = membership.voters.iter().map(|voter| voter.node_id);
-        let others = node_ids.filter(|&node_id| node_id != membership.primary_id);
-        Self {
-            voters: others.map(|node_id| (node_id, None)).collect(),
-            change: None,
+    /// Creates the lease of the `membership` at `lsn`. `voter_sets` is the result of
+    /// [`Self::list_voter_sets`] in an earlier epoch.
+    pub fn new(membership: &Membership, lsn: Lsn, voter_sets: &[Vec<Peer>]) -> Self {
+        let mut lease = Self {
+            voters: list_voting_followers(membership),
+            changes: Vec::new(),
+            answers: BTreeMap::new(),
+        };
+        for voters in voter_sets {
+            lease.record_change(voters.clone(), lsn);
         }
+        lease
     }
 
     /// Takes the `membership` that is logged at `lsn`.
     pub fn change_voters(&mut self, membership: &Membership, lsn: Lsn) {
-        let previous = std::mem::replace(self, Self::new(membership));
-        for (node_id, answer) in &mut self.voters {
-            *answer = previous.voters.get(node_id).copied().flatten();
+        let earlier_voters = std::mem::replace(&mut self.voters, list_voting_followers(membership));
+        self.record_change(earlier_voters, lsn);
+    }
+
+    fn record_change(&mut self, earlier_voters: Vec<Peer>, lsn: Lsn) {
+        let [earlier_ids, node_ids] =
+            [&earlier_voters, &self.voters].map(|voters| voters.iter().map(|peer| peer.node_id));
+        if !(earlier_voters.is_empty() || earlier_ids.eq(node_ids)) {
+            self.changes.push(VoterChange {
+                lsn,
+                earlier_voters,
+            });
         }
-        let mut earlier_ids = match previous.change {
-            Some(change) => change.earlier_ids,
-            None => previous.voters.into_keys().collect(),
-        };
-        earlier_ids.retain(|node_id| {
-            self.voters.contains_key(node_id) || !membership.removed_ids.contains(node_id)
-        });
-        let has_earlier_voter =
-            (earlier_ids.iter()).any(|node_id| self.voters.contains_key(node_id));
-        self.change = has_earlier_voter.then_some(VoterChange { lsn, earlier_ids });
+    }
+
+    /// Stops waiting until `lost_ids` hold a change.
+    pub fn remove_lost_voters(&mut self, lost_ids: &[NodeId]) {
+        for change in &mut self.changes {
+            (change.earlier_voters).retain(|voter| !lost_ids.contains(&voter.node_id));
+        }
+        self.remove_settled_changes();
+    }
+
+    /// Forgets the earlier voters, which a synchronous commit has left unable to promote a node.
+    pub fn clear_changes(&mut self) {
+        self.changes.clear();
     }
 
     pub fn record_answer(&mut self, node_id: NodeId, sent_at: Timestamp, lsn: Lsn) {
-        let Some(answer) = self.voters.get_mut(&node_id) else {
-            return;
-        };
-        if answer.is_none_or(|answer| answer.sent_at <= sent_at) {
-            *answer = Some(Answer { sent_at, lsn });
-        }
-        if let Some(change) = &self.change
-            && self.find_half_value(&change.earlier_ids, |answer| answer.lsn) >= Some(change.lsn)
+        if (self.list_voter_sets().flatten()).any(|voter| voter.node_id == node_id)
+            && (self.answers.get(&node_id)).is_none_or(|answer| answer.sent_at <= sent_at)
         {
-            self.change = None;
+            self.answers.insert(node_id, Answer { sent_at, lsn });
+            self.remove_settled_changes();
         }
+    }
+
+    fn remove_settled_changes(&mut self) {
+        let mut changes = std::mem::take(&mut self.changes);
+        changes.retain(|change| !self.has_half_reached(&change.earlier_voters, change.lsn));
+        self.changes = changes;
+    }
+
+    /// Returns each set of followers of which a majority can promote a node, oldest first.
+    pub fn list_voter_sets(&self) -> impl Iterator<Item = &Vec<Peer>> {
+        (self.changes.iter().map(|change| &change.earlier_voters))
+            .chain([&self.voters])
+            .filter(|voters| !voters.is_empty())
     }
 
     /// Returns whether the voters may change again. Majorities of memberships that differ by one
     /// voter intersect, so two forced promotions then still exclude each other.
     pub fn is_settled(&self) -> bool {
-        self.change.is_none()
+        self.changes.is_empty()
     }
 
-    /// Returns whether each majority of the voters has one whose log reaches `lsn`.
+    /// Returns the earlier voters that have not answered since `min_time`, and without which a
+    /// change cannot settle.
+    pub fn list_blocking_voters(&self, min_time: Timestamp) -> Vec<Peer> {
+        let is_silent = |voters: &[Peer]| {
+            self.find_half_value(voters, |answer| answer.sent_at) < Some(min_time)
+        };
+        let sets = self.changes.iter().map(|change| &change.earlier_voters);
+        let mut voters: Vec<Peer> =
+            (sets.filter(|set| is_silent(set)).flatten().cloned()).collect();
+        voters.retain(|voter| is_silent(std::slice::from_ref(voter)));
+        voters.sort_by_key(|voter| voter.node_id);
+        voters.dedup_by_key(|voter| voter.node_id);
+        voters
+    }
+
+    /// Returns whether each majority of the voters at `lsn`, and of earlier ones, has one whose log
+    /// reaches it.
     pub fn has_reached(&self, lsn: Lsn) -> bool {
-        let get_lsn = |answer: Answer| answer.lsn;
-        match &self.change {
-            Some(change) => self.find_half_value(&change.earlier_ids, get_lsn) >= Some(lsn),
-            None => {
-                self.voters.is_empty()
-                    || self.find_half_value(self.voters.keys(), get_lsn) >= Some(lsn)
-            }
-        }
+        let next_change = self.changes.iter().position(|change| change.lsn > lsn);
+        (self.list_voter_sets())
+            .take(next_change.map_or(usize::MAX, |index| index + 1))
+            .all(|voters| self.has_half_reached(voters, lsn))
+    }
+
+    fn has_half_reached(&self, voters: &[Peer], lsn: Lsn) -> bool {
+        voters.is_empty() || self.find_half_value(voters, |answer| answer.lsn) >= Some(lsn)
     }
 
     /// See [`QuorumTracker::get_confirmed_time`](super::QuorumTracker::get_confirmed_time).
@@ -103,13 +153,12 @@ impl Lease {
         now: Duration,
         clock_running_since: Option<Duration>,
     ) -> Option<Timestamp> {
-        if self.voters.is_empty() {
-            return Some(now.into());
-        }
-        let mut time = self.find_half_value(self.voters.keys(), |answer| answer.sent_at)?;
-        if let Some(change) = &self.change {
-            time = time.min(self.find_half_value(&change.earlier_ids, |answer| answer.sent_at)?);
-        }
+        let times = (self.list_voter_sets())
+            .map(|voters| self.find_half_value(voters, |answer| answer.sent_at));
+        let time = match times.min() {
+            Some(time) => time?,
+            None => return Some(now.into()),
+        };
         if Some(time) < clock_running_since.map(Timestamp::from) {
             return Some(time);
         }
@@ -117,15 +166,13 @@ impl Lease {
         Some(now.saturating_sub(age).into())
     }
 
-    /// Returns the highest value that half of `node_ids` have reached, which every majority meets.
-    fn find_half_value<'a, T: Ord>(
+    /// Returns the highest value that half of `voters` have reached, which every majority meets.
+    fn find_half_value<T: Ord>(
         &self,
-        node_ids: impl IntoIterator<Item = &'a NodeId>,
-        get_value: impl Fn(Answer) -> T,
+        voters: &[Peer],
+        get_value: impl Fn(&Answer) -> T,
     ) -> Option<T> {
-        let answers = node_ids
-            .into_iter()
-            .map(|node_id| *self.voters.get(node_id)?);
+        let answers = voters.iter().map(|voter| self.answers.get(&voter.node_id));
         let mut values: Vec<Option<T>> = answers.map(|answer| answer.map(&get_value)).collect();
         values.sort_unstable();
         values.swap_remove(values.len() / 2)

@@ -85,6 +85,7 @@ impl NodeState {
     /// Returns each other node for which a commit, an election or the start-up check can wait.
     pub(super) fn list_removable_members(&self) -> Vec<Peer> {
         let (record, mut members) = (self.get_record(), self.list_known_peers());
+        members.extend(record.get_voter_sets().concat());
         members.retain(|peer| peer.node_id != record.node_id);
         members
     }

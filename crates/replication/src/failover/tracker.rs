@@ -63,19 +63,21 @@ pub(crate) enum ReportEffect {
 }
 
 impl QuorumTracker {
-    /// Creates the tracker of `process`, which has logged its epoch frame at `first_lsn`.
+    /// Creates the tracker of `process`, which has logged its epoch frame at `first_lsn`. See
+    /// [`Lease::new`] for `voter_sets`.
     pub fn new(
         database: Arc<Database>,
         (peer, process): (Peer, Process),
         term: u64,
         first_lsn: Lsn,
+        voter_sets: &[Vec<Peer>],
     ) -> Self {
         let memberships = database.get_memberships();
         let newest = (memberships.last()).expect("the epoch frame holds a membership");
         let progress = Progress {
             followers: BTreeMap::new(),
             confirmed_at: None,
-            lease: Lease::new(&newest.membership),
+            lease: Lease::new(&newest.membership, first_lsn, voter_sets),
             first_synchronous_lsn: None,
             lost_ids: Vec::new(),
             has_follower_changed: false,
@@ -157,6 +159,7 @@ impl QuorumTracker {
     pub fn record_lost_voters(&self, node_ids: &[NodeId]) {
         if let Some(progress) = &mut *self.progress.lock() {
             progress.lost_ids.extend(node_ids);
+            progress.lease.remove_lost_voters(node_ids);
         }
     }
 
@@ -172,6 +175,7 @@ impl QuorumTracker {
         // Held meanwhile, so that no lag is computed from fewer voters than the log names.
         let mut progress = self.progress.lock();
         let was_synchronous = self.database.is_synchronous();
+        let needs_lease = (progress.as_ref()).is_some_and(|progress| self.needs_lease(progress));
         let lsn = self.database.append_membership(membership);
         if let Some(progress) = &mut *progress {
             if !(was_synchronous && membership.is_synchronous()) {
@@ -179,6 +183,10 @@ impl QuorumTracker {
             }
             progress.lease.change_voters(membership, lsn);
             (progress.lost_ids).retain(|&node_id| membership.find_voter(node_id).is_none());
+            match needs_lease {
+                true => progress.lease.remove_lost_voters(&progress.lost_ids),
+                false => progress.lease.clear_changes(),
+            }
             // Otherwise the lag would be unknown until the next report of a new voter.
             for FollowerProgress { peer, report, .. } in progress.followers.values() {
                 if let Some(time) = report.heartbeat_time {
@@ -209,6 +217,29 @@ impl QuorumTracker {
         })
     }
 
+    /// Returns whether some voters may know only an asynchronous membership.
+    fn needs_lease(&self, progress: &Progress) -> bool {
+        progress.first_synchronous_lsn.is_some() || !self.database.is_synchronous()
+    }
+
+    /// Returns the sets of voters that the lease of the next epoch in this term must cover.
+    pub fn list_voter_sets(&self) -> Vec<Vec<Peer>> {
+        let progress = self.progress.lock();
+        (progress
+            .iter()
+            .filter(|progress| self.needs_lease(progress)))
+        .flat_map(|progress| progress.lease.list_voter_sets().cloned())
+        .collect()
+    }
+
+    /// Returns the earlier voters that have been silent for `timeout`, and keep a change unsettled.
+    pub fn list_blocking_voters(&self, now: Duration, timeout: Duration) -> Vec<Peer> {
+        let (progress, min_time) = (self.progress.lock(), now.saturating_sub(timeout));
+        (progress.iter())
+            .flat_map(|progress| progress.lease.list_blocking_voters(min_time.into()))
+            .collect()
+    }
+
     /// Returns whether a follower has changed since the last refresh.
     pub fn has_follower_changed(&self) -> bool {
         (self.progress.lock().as_ref()).is_some_and(|progress| progress.has_follower_changed)
@@ -220,6 +251,9 @@ impl QuorumTracker {
             // The membership, or the primary's own log, may have changed since the last report.
             self.advance_quorum(now, progress);
             progress.has_follower_changed = false;
+            if !self.needs_lease(progress) {
+                progress.lease.clear_changes();
+            }
         }
         self.list_live_followers(now, timeout)
     }
@@ -396,8 +430,13 @@ mod tests {
             database.run_stage(Stage::Write).unwrap()
                 && database.run_stage(Stage::Witness).unwrap()
         );
-        let tracker =
-            QuorumTracker::new(database.clone(), (create_peer(0), create_process(0)), 3, 3);
+        let tracker = QuorumTracker::new(
+            database.clone(),
+            (create_peer(0), create_process(0)),
+            3,
+            3,
+            &[],
+        );
         // (reporting node, its durable and applied LSNs, expected quorum LSN). Node 9 is not a voter.
         for (index, durable_lsn, applied_lsn, expected_lsn) in [
             (1, 2, 0, 0),

@@ -26,7 +26,12 @@ pub(crate) const MAX_RESERVE_USE_COUNT: u64 = RESERVE_DIVISOR / 2;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
+    version: 3,
+};
+/// Ends before [`NodeRecord::voter_sets`].
+const FORMAT_VERSION_2: SealedFormat = SealedFormat {
     version: 2,
+    ..FORMAT
 };
 
 /// Whether a node creates frames or receives them.
@@ -99,6 +104,10 @@ pub(crate) struct NodeRecord {
     pub original_address: Option<String>,
     /// Whether the node has taken a new id because another running process had its id.
     pub is_clone: bool,
+    /// A term that this node has led, and each set of followers of which a majority could then
+    /// promote a node without it. Stored after the other fields.
+    #[serde(skip)]
+    pub voter_sets: (u64, Vec<Vec<Peer>>),
 }
 
 impl NodeRecord {
@@ -123,7 +132,20 @@ impl NodeRecord {
             resumption: None,
             original_address: None,
             is_clone: false,
+            voter_sets: Default::default(),
         }
+    }
+
+    /// Returns [`Self::voter_sets`], if they belong to the current term.
+    pub fn get_voter_sets(&self) -> &[Vec<Peer>] {
+        match &self.voter_sets {
+            (term, sets) if *term == self.term => sets,
+            _ => &[],
+        }
+    }
+
+    pub fn set_voter_sets(&mut self, sets: Vec<Vec<Peer>>) {
+        self.voter_sets = (self.term, sets);
     }
 
     pub fn get_database_id(&self) -> Option<DatabaseId> {
@@ -181,7 +203,20 @@ impl NodeRecord {
                 let bytes = version_1::FORMAT.read_file(file_system, &path)?;
                 bytes.map(|bytes| version_1::decode_record(&bytes))
             }
-            result => result?.map(|bytes| postcard::from_bytes(&bytes)),
+            Err(StorageError::UnsupportedFormat { version: 2, .. }) => {
+                let bytes = FORMAT_VERSION_2.read_file(file_system, &path)?;
+                bytes.map(|bytes| postcard::from_bytes(&bytes))
+            }
+            result => result?.map(|bytes| {
+                let (identity, record, voter_sets) = postcard::from_bytes(&bytes)?;
+                Ok((
+                    identity,
+                    Self {
+                        voter_sets,
+                        ..record
+                    },
+                ))
+            }),
         };
         let Some(decoded) = decoded else {
             return Ok(None);
@@ -207,7 +242,8 @@ impl NodeRecord {
             .open(&temporary_path, OpenMode::Create)
             .and_then(|_| file_system.get_file_identity(&temporary_path))
             .context("create", &temporary_path)?;
-        let bytes = postcard::to_stdvec(&(identity, self)).expect("a record is serializable");
+        let bytes = postcard::to_stdvec(&(identity, self, &self.voter_sets))
+            .expect("a record is serializable");
         FORMAT.write_file(file_system, &path, &bytes)
     }
 }

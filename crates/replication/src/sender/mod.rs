@@ -208,7 +208,10 @@ impl Sender {
                 Err(TryRecvError::Empty) if now < hello_deadline => {
                     wait_until(now + POSTPONEMENT_POLL_INTERVAL)
                 }
-                Err(_) => fail("the node cannot handle the request"),
+                Err(_) => fail(
+                    (self.node.get_status(now).progress)
+                        .unwrap_or_else(|| "the node cannot handle the request".to_owned()),
+                ),
             },
             Stage::Closed => Ok(SenderStep::Close),
         }

@@ -115,6 +115,18 @@ fn first_synchronous_commit_waits_until_the_other_voters_cannot_promote_without_
 }
 
 #[test]
+fn first_synchronous_commit_also_waits_after_a_trusted_restart() {
+    let mut cluster = create_cluster(4, 0);
+    (2..5).for_each(|index| cluster.set_reachable(index, false));
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.restart_trusted_node(PRIMARY);
+    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+    cluster.set_reachable(2, true);
+    cluster.wait_for_primary();
+}
+
+#[test]
 fn survivor_of_two_voters_commits_again_and_keeps_its_whole_log() {
     let mut cluster = create_cluster(1, 1);
     cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
@@ -338,21 +350,137 @@ fn rise_of_k_does_not_allow_a_switchover_during_a_change_of_voters() {
     cluster.run_admin_command(1, PROMOTE).unwrap();
 }
 
-/// Open bug: `journal/bug-switchover-during-voter-change.md`.
-#[test]
-#[should_panic(expected = "the switchover must be refused, got Ok(")]
-fn asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary() {
-    let mut cluster = create_cluster(3, 0);
+/// Cuts off two of four voters, and lets a fifth enroll beside the primary.
+fn enroll_voter_during_partition(sync_follower_count: usize) -> Cluster {
+    let mut cluster = create_cluster(3, sync_follower_count);
     (2..4).for_each(|index| cluster.set_reachable(index, false));
     cluster.add_follower(PRIMARY);
     cluster.run_for(SETTLING_TIME);
+    cluster
+}
+
+fn has_lease(cluster: &Cluster, index: usize) -> bool {
+    cluster.get_status(index).lag < Duration::from_secs(1)
+}
+
+#[test]
+fn asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary() {
+    let mut cluster = enroll_voter_during_partition(0);
+    for command in [PROMOTE, FORCE_PROMOTE] {
+        cluster.restart_node(PRIMARY, None);
+        cluster.run_for(SETTLING_TIME);
+        let result = cluster.run_admin_command(1, command);
+        assert!(
+            matches!(&result, Err(AdminError::Refused(reason)) if reason.contains("remove --lost")),
+            "the switchover must be refused, got {result:?}"
+        );
+        assert!(!has_lease(&cluster, PRIMARY));
+    }
+    cluster.set_reachable(2, true);
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+}
+
+#[test]
+fn primary_in_its_startup_check_refuses_a_promotion_during_a_change_of_voters() {
+    let mut cluster = enroll_voter_during_partition(0);
+    let non_voter = cluster.add_follower(PRIMARY);
+    cluster.crash_node(non_voter);
     cluster.restart_node(PRIMARY, None);
+    let result = cluster.run_admin_command(1, FORCE_PROMOTE);
+    assert!(matches!(result, Err(AdminError::Refused(_))), "{result:?}");
+}
+
+#[test]
+fn primary_on_a_disk_from_before_a_change_of_voters_has_no_lease_without_the_earlier_ones() {
+    let mut cluster = create_cluster(3, 0);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    cluster.add_follower(PRIMARY);
     cluster.run_for(SETTLING_TIME);
-    let result = cluster.run_admin_command(1, PROMOTE);
-    assert!(
-        matches!(result, Err(AdminError::Refused(_))),
-        "the switchover must be refused, got {result:?}"
-    );
+    cluster.restart_node(PRIMARY, Some(backup));
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    assert!(!has_lease(&cluster, PRIMARY));
+    cluster.set_reachable(2, true);
+    cluster.wait_until(|cluster| has_lease(cluster, PRIMARY));
+}
+
+#[test]
+fn restarted_primary_needs_no_voter_of_a_settled_change() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(1);
+    cluster.run_for(SETTLING_TIME);
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_until(|cluster| has_lease(cluster, PRIMARY));
+    cluster.run_admin_command(2, PROMOTE).unwrap();
+}
+
+#[test]
+fn removed_voter_that_is_cut_off_stays_in_the_lease() {
+    for is_lost in [false, true] {
+        let mut cluster = create_cluster(1, 0);
+        cluster.set_reachable(1, false);
+        let command = AdminCommand::RemoveVoter("1".into());
+        cluster.run_admin_command(PRIMARY, command).unwrap();
+        cluster.run_for(SETTLING_TIME);
+        assert!(!has_lease(&cluster, PRIMARY));
+        let progress = cluster.get_status(PRIMARY).progress.unwrap();
+        assert!(progress.contains("remove --lost"), "{progress}");
+        match is_lost {
+            true => cluster.declare_lost(PRIMARY, 1),
+            false => cluster.set_reachable(1, true),
+        }
+        cluster.wait_until(|cluster| has_lease(cluster, PRIMARY));
+    }
+}
+
+#[test]
+fn running_voter_can_stop_as_soon_as_its_removal_returns() {
+    let mut cluster = create_cluster(3, 0);
+    for index in 1..4 {
+        let command = AdminCommand::RemoveVoter(index.to_string());
+        cluster.run_admin_command(PRIMARY, command).unwrap();
+        cluster.crash_node(index);
+    }
+    cluster.run_for(SETTLING_TIME);
+    assert!(has_lease(&cluster, PRIMARY));
+}
+
+#[test]
+fn removals_during_a_partition_give_the_two_sides_no_separate_majorities() {
+    let mut cluster = create_cluster(3, 0);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    let [first, second] = ["2", "3"]
+        .map(|name| cluster.run_admin_command(PRIMARY, AdminCommand::RemoveVoter(name.into())));
+    first.unwrap();
+    assert!(matches!(second, Err(AdminError::Refused(_))), "{second:?}");
+    cluster.run_admin_command(1, FORCE_PROMOTE).unwrap_err();
+    (2..4).for_each(|index| cluster.declare_lost(PRIMARY, index));
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+}
+
+#[test]
+fn half_of_the_synchronous_voters_cannot_replace_a_primary_that_has_enrolled_another() {
+    let mut cluster = enroll_voter_during_partition(2);
+    let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+    assert!(commit_row(&mut cluster, PRIMARY, "a") > lsn);
+    (0..5).for_each(|index| cluster.set_reachable(index, (2..4).contains(&index)));
+    let error = cluster.run_admin_command(2, FORCE_PROMOTE).unwrap_err();
+    assert!(error.to_string().contains("--without-majority"), "{error}");
+}
+
+#[test]
+fn primary_that_restarts_after_a_rise_of_k_completes_no_majority_of_changed_voters() {
+    let mut cluster = enroll_voter_during_partition(0);
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.restart_node(PRIMARY, None);
+    for index in [PRIMARY, 1] {
+        let error = cluster.run_admin_command(index, FORCE_PROMOTE).unwrap_err();
+        assert!(error.to_string().contains("--without-majority"), "{error}");
+    }
+    (2..4).for_each(|index| cluster.set_reachable(index, true));
+    cluster.wait_for_primary();
 }
 
 /// Open bug: `journal/bug-forced-promotion-reuses-lsns.md`.

@@ -255,8 +255,8 @@ impl Campaign {
                 let target = survey.get_answers().first().and_then(|state| state.log);
                 let Some(target) = target else {
                     let error = AttemptError::Transient(format!(
-                        "the primary {} did not pause its writes",
-                        primary.address
+                        "the primary did not pause its writes: {}",
+                        survey.describe_addresses(&[&primary.address])
                     ));
                     let source_id = plan.source_id;
                     self.record_stalled_processes(source_id);

@@ -59,8 +59,16 @@ impl Campaign {
     ) -> Result<Stage, AttemptError> {
         let (plan, timings) = (&voting.plan, self.node.options.timings);
         let is_first_round = voting.deadline.is_none();
+        // A primary that the plan omits has not shown by a pause that its voters have settled.
+        let primary_id = (database.get_memberships().last()).map(|last| last.membership.primary_id);
+        let is_omitted_primary = |state: &MemberState| {
+            matches!(plan.proof, Proof::Exclusive)
+                && primary_id == Some(state.peer.node_id)
+                && !includes_process(&plan.supporters, state)
+        };
         for state in survey.get_answers() {
             if (is_first_round || state.term >= plan.term)
+                && !is_omitted_primary(state)
                 && !includes_process(&voting.answers, state)
             {
                 voting.answers.push(state.clone());

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 
 use waybill_engine::{LoggedMembership, Membership, NodeId, Peer, ProcessId};
 
-use crate::protocol::{FollowerSet, MemberState, Process};
+use crate::protocol::{FollowerSet, MemberState, Process, ReportedRole};
 
 /// How far a process can answer for a voter, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -214,18 +214,38 @@ impl Support<'_> {
 
     /// Returns whether no other candidate can win the same term. The old primary need not be
     /// counted, because a majority of the others also intersects every majority of all voters.
-    /// A synchronous primary must also be left with too few voters to commit.
+    /// A synchronous primary must also be left with too few voters to commit a change of
+    /// membership, which can take fewer than `k + 1`. See [`get_blocking_size`].
     pub fn is_exclusive(&self) -> bool {
         self.holds_in_each(|membership| {
+            let voter_count = membership.voters.len();
             let supporting_count =
                 self.count_voters(membership) - usize::from(self.includes(membership.primary_id));
             let stops_commits = !membership.is_synchronous()
-                || self.count_missing_voters(membership) <= membership.sync_follower_count
+                || self.count_missing_voters(membership)
+                    < get_blocking_size(membership, membership)
                 || self.get_standing_of_primaries() >= Standing::Restarted;
             stops_commits
-                && (self.is_majority_of(membership)
-                    || 2 * supporting_count >= membership.voters.len())
+                && ((self.is_majority_of(membership) && !self.may_hide_earlier_voters(membership))
+                    || 2 * supporting_count >= voter_count)
         })
+    }
+
+    /// Returns whether the asynchronous primary of `membership` has stepped down at its start. It is
+    /// not asked to pause, so nothing shows that its last change of voters has settled. A majority
+    /// with it and only half of the others may then not intersect one of the earlier voters.
+    fn may_hide_earlier_voters(&self, membership: &Membership) -> bool {
+        let has_stepped_down = |state: &&MemberState| {
+            state.peer.node_id == membership.primary_id
+                && state.role == ReportedRole::Follower
+                && state.is_resuming
+                && state.term == self.log_term
+        };
+        // A rise of k replaces the asynchronous membership before it is committed.
+        let is_committed = |state: &&MemberState| state.applied_lsn >= self.memberships[0].lsn;
+        !(membership.is_synchronous() && self.supporters.iter().any(is_committed))
+            && membership.voters.len() > 1
+            && self.supporters.iter().any(has_stepped_down)
     }
 
     /// Returns whether an unknown primary may have replaced the last frames of the supporters without
