@@ -12,7 +12,7 @@ With one flipped bit in the last group, and one in each record of the newest wit
 
 ## Fix
 
-If a block has no valid record, recovery starts only if nothing but readable zeros follows the valid frames. `repair` treats such a witness as lost, so a primary needs `--accept-data-loss`.
+If a block has no valid record, recovery halts. `repair` treats such a witness as lost, so a primary needs `--accept-data-loss`.
 
 A torn write ends at one byte, or keeps old and new sectors, so it invalidates at most one of the two records of a block. A power loss therefore still needs no operator.
 
@@ -20,16 +20,17 @@ A torn write ends at one byte, or keeps old and new sectors, so it invalidates a
 |---|---|
 | Halt only if the invalid frame directly follows the witnessed position | The damage can be in any frame of the last groups |
 | Halt only where recovery would report a torn tail | In a recycled segment, a lone frame with a damaged header looks like old contents |
-| Halt at every lost block | Zeros behind the last frame mean that no group was written, or that the device has dropped a synced group and its witness. The second is a rollback, which also happens with an intact witness, and which the followers reveal |
+| Start if only zeros follow the valid frames | This was the first fix. It still dropped a last group that read as zeros |
+
+Testing the way back showed two more faults. The repair of a follower fetched frames until its primary paused, which under load took 19 s by chance; it now ends once the source's log
+grows and the copy reaches the checkpoint. And the manual did not say that the only follower needs `member remove --lost` afterwards.
 
 ## Test
 
-`wal::damage_to_the_last_group_and_to_a_whole_witness_slot_halts`: a damaged header, a damaged payload and an unreadable block, in new and recycled segments. The power-loss tests pass unchanged.
+`wal::damage_to_the_last_group_and_to_a_whole_witness_slot_halts`, `wal::zeroed_last_group_and_lost_witness_slot_lose_no_frame_silently`, `wal::witness_write_that_is_torn_at_any_byte_needs_no_repair`, and
+`process::witness_repair` for each role. The power-loss tests pass unchanged. Four tests that expected a start after a whole block was destroyed now expect the halt, and that every frame is salvaged.
 
 ## Cost
 
-A node whose last segment is recycled halts if a whole witness block is destroyed while it is stopped, even if no frame is damaged. A running node [rewrites such a block](bug-scrub-skips-small-files.md).
-
-## Expected failures
-
-`wal::zeroed_last_group_and_lost_witness_slot_lose_no_frame_silently`: if the newest witness block is lost and the whole last group reads as zeros, recovery starts without that group. This is the third row of the table.
+A node halts if a whole witness block is destroyed while it is stopped, even if no frame is damaged. That includes a device that destroys all 4 KiB of an interrupted write: its files equal those of a device that has lost
+an acknowledged group and its witness. A running node [rewrites such a block](bug-scrub-skips-small-files.md).

@@ -13,7 +13,7 @@ A torn unsynced tail must be trimmed, and a bad checksum in synced history must 
 | Later groups name the synced position | 1 | Damage to the last group; a log cut or zeroed at any point; a deleted newest segment |
 | A checksum in each sector (a tear leaves whole old sectors, a flip leaves a bad one) | 1 | A zeroed sector in the last group, a cut log and a deleted segment pass as torn. A write torn inside a sector halts. It also needs known old contents, which costs zero-filling or a generation in each sector |
 | A trailing witness, synced after the acknowledgement | 1 | Everything that the first row misreads, for the groups acknowledged since the last witness. Those are the groups that a crash exposes |
-| **A witness before the acknowledgement** | 2 | Damage to both the last group and a whole witness block; a rollback of the whole disk |
+| **A witness before the acknowledgement** | 2 | A rollback of the whole disk |
 
 The last row is the only one that keeps the promise against every single fault, so the question was its price. Of the one-sync options, the trailing witness and [sector checksums](#sector-checksums) were built. The best case of the others is "no witness", which ignores their own extra work.
 
@@ -85,9 +85,9 @@ torn write stops the node. Both break a promise, so the witness stays.
 
 | Fault | Why it is safe |
 |---|---|
-| A torn write, even one that destroys the whole block | The other block holds the last acknowledged value. The torn value was not yet acknowledged |
+| A torn write | The other block holds the last acknowledged value. The torn value was not yet acknowledged |
 | A flipped bit in the newer block | Its second copy is in another sector. With one copy, the flip would silently lower the witness and leave the last group unprotected |
-| The newer block is zeroed | The older value counts. The frames above it are valid, so they are kept, and the report counts two invalid copies. Halting is not possible here, because a torn write can look the same |
+| The newer block is zeroed | [Halt](bug-damaged-witness-block-hides-damage.md). A torn write leaves a valid record in its block |
 | Missing, wrong length, or no valid copy | Halt. The file is created by an atomic rename, so no crash produces this |
 | An old or foreign witness | It holds the database id and the running checksum, not only an LSN. A mismatch halts, and so does a value below the start of replay |
 | A failed sync | The writer refuses further work. See below |

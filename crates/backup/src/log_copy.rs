@@ -45,6 +45,10 @@ impl LogCopy {
         self.position
     }
 
+    pub fn has_required_positions(&self) -> bool {
+        self.required.is_empty()
+    }
+
     /// Makes `batch` durable, unless it leaves the expected history.
     pub fn append_batch(&mut self, batch: FrameBatch) -> Result<(), StorageError> {
         let last = batch.get_last();

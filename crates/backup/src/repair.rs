@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, get_epoch_term};
-use waybill_replication::protocol::{CloseReason, CopyRequest};
+use waybill_replication::protocol::{CloseReason, CopyRequest, Heartbeat};
 use waybill_replication::{CopyError, CopyEvent, CopyStream, Role, StoppedNode};
 use waybill_store::{install_checkpoint, read_checkpoint, verify_checkpoint_file};
 use waybill_vfs::{SharedFileSystem, StorageError};
@@ -140,6 +140,7 @@ pub async fn repair_node(
         fetched_frame_count: 0,
         accepts_data_loss: options.accepts_data_loss,
         first_lsn: None,
+        has_growing_source: false,
     };
     let has_new_checkpoint = own_checkpoint.is_none();
     let last_lsn = match repair.build_replacements(own_checkpoint).await {
@@ -230,6 +231,8 @@ struct Repair<'a> {
     accepts_data_loss: bool,
     first_lsn: Option<Lsn>,
     fetched_frame_count: usize,
+    /// Whether the committed log of a source has grown during a fetch.
+    has_growing_source: bool,
 }
 
 impl Repair<'_> {
@@ -323,7 +326,9 @@ impl Repair<'_> {
                 log.append_batch(batch)?;
                 continue;
             }
-            if witnessed.is_some_and(|witnessed| witnessed.lsn <= lsn) {
+            if witnessed.is_some_and(|witnessed| witnessed.lsn <= lsn)
+                || self.can_stream_remainder(&log)
+            {
                 return Ok(log.finish()?);
             }
             let end_lsn = (boundary_lsn
@@ -352,6 +357,15 @@ impl Repair<'_> {
                  list only other nodes, or this node itself, in --address"
             ));
         }
+    }
+
+    /// Returns whether this is a follower without a witness that has all frames that it needs to
+    /// start, beside a log whose end a fetch may never reach.
+    fn can_stream_remainder(&self, log: &LogCopy) -> bool {
+        self.has_growing_source
+            && self.node.get_role() != Role::Primary
+            && self.salvager.get_witnessed_position().is_none()
+            && log.has_required_positions()
     }
 
     /// Returns the first success of `operation` with a source, or all of its errors.
@@ -384,11 +398,18 @@ impl Repair<'_> {
             CopyStream::open(&self.sources.connector, address, request).await?;
         ensure!(offered.is_none(), "its log does not hold LSN {}", start.lsn);
         // Frames directly follow a heartbeat, so two heartbeats in a row mark the end of the log.
-        let mut heartbeat_count = 0;
-        while heartbeat_count < 2 && end_lsn.is_none_or(|lsn| log.get_position().lsn < lsn) {
+        let (mut heartbeat_count, mut initial_quorum_lsn) = (0, None);
+        while heartbeat_count < 2
+            && !self.can_stream_remainder(log)
+            && end_lsn.is_none_or(|lsn| log.get_position().lsn < lsn)
+        {
             let batch = match stream.receive_event().await {
                 Ok(CopyEvent::Frames(batch)) => batch,
-                Ok(_) => {
+                Ok(event) => {
+                    if let CopyEvent::Heartbeat(Heartbeat { quorum_lsn, .. }) = event {
+                        self.has_growing_source |=
+                            quorum_lsn > *initial_quorum_lsn.get_or_insert(quorum_lsn);
+                    }
                     heartbeat_count += 1;
                     continue;
                 }
@@ -415,7 +436,10 @@ impl Repair<'_> {
                 break;
             }
         }
-        ensure!(log.get_position() != start, EndOfLog);
+        ensure!(
+            log.get_position() != start || self.can_stream_remainder(log),
+            EndOfLog
+        );
         Ok(())
     }
 

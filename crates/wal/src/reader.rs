@@ -171,11 +171,6 @@ impl SegmentReader {
         })
     }
 
-    /// Returns whether the last read has returned zeros in place of an unreadable block.
-    pub fn has_unreadable_block(&self) -> bool {
-        self.unreadable_block.is_some()
-    }
-
     /// Returns `problem` of the next frame, and names an unreadable block that may have caused it.
     pub fn describe_problem(&self, problem: impl Display) -> String {
         match &self.unreadable_block {

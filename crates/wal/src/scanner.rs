@@ -7,7 +7,7 @@ use std::{fmt, mem, thread};
 
 use waybill_vfs::{SharedFileSystem, StorageError};
 
-use crate::reader::{InvalidFrame, SegmentReader, is_zeroed};
+use crate::reader::{InvalidFrame, SegmentReader};
 use crate::segment::{Location, Segment, build_header_error, format_segment_name};
 use crate::tail_verdict::{Coverage, Remainder, Verdict, classify_tail};
 use crate::witness::{WITNESS_FILE_NAME, Witness};
@@ -329,18 +329,20 @@ impl LogScanner {
         let last_lsn = self.report.last.lsn;
         let remainder = Remainder::classify(error, bytes, last_lsn, segment.header.is_recycled);
         let has_later_segment = self.segment_index + 1 < self.segments.len();
-        // The old contents of a recycled segment cannot be told from a damaged group.
-        let may_hold_group =
-            !is_zeroed(bytes) || self.reader.has_unreadable_block() || has_later_segment;
         match classify_tail(self.coverage, remainder) {
             Verdict::Halt => Err(self.build_halt_error(invalid, remainder)),
-            _ if self.has_lost_witness_slot && may_hold_group => {
+            // The lost slot may have covered a group that now reads as zeros or as old contents.
+            _ if self.has_lost_witness_slot => {
+                let problem = match remainder {
+                    Remainder::Unwritten => "the log ends here, or was cut or zeroed".to_owned(),
+                    Remainder::Invalid | Remainder::UnknownKind => error.to_string(),
+                };
                 let reason = format!(
                     "cannot read LSN {} of a log that may be durable beyond LSN {}, because a whole block of {} is damaged: {}",
                     last_lsn + 1,
                     self.report.witnessed.lsn,
                     self.witness_path.display(),
-                    self.reader.describe_problem(error)
+                    self.reader.describe_problem(problem)
                 );
                 Err(StorageError::corrupt(&segment.path, offset, reason))
             }

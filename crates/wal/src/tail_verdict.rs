@@ -9,7 +9,7 @@
 //! | `Contradicted`      | halt        | halt      | halt          |
 //! | `Confirmed`         | clean       | trim      | halt          |
 //!
-//! If a whole slot of the witness is lost, the scanner accepts only zeros after the valid frames.
+//! If a whole slot of the witness is lost, the scanner halts whatever follows the valid frames.
 
 use crate::frame::Header;
 use crate::reader::is_zeroed;

@@ -9,7 +9,8 @@
 //! Each write in flight has its own lane, and takes the lowest free one. The writes of a lane
 //! alternate between its slots, so a torn write cannot harm its last durable value. A slot holds two
 //! copies, so a flipped bit cannot either. Every valid copy was true when it was written and stays
-//! true, so the highest one counts.
+//! true, so the highest one counts. A torn write invalidates at most one copy, so a slot without a
+//! valid copy is damage, and its value is unknown.
 
 use std::path::Path;
 use std::sync::Arc;

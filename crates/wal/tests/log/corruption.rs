@@ -105,18 +105,12 @@ fn bit_flip_in_witness_does_not_unprotect_last_acknowledged_frame() {
 }
 
 #[test]
-fn loss_of_either_witness_slot_loses_no_frame() {
+fn loss_of_either_witness_slot_halts_and_loses_no_frame() {
     let (original, log) = create_three_segments();
     for slot_offset in [0, 4096] {
         let file_system = original.clone_disk();
         overwrite_file(&file_system, WITNESS_PATH.as_ref(), slot_offset, &[0; 4096]);
-        let report = log.recover(&file_system).opened.report;
-        assert_eq!(
-            (report.last.lsn, report.invalid_witness_copy_count),
-            (16, 2)
-        );
-        let report = log.recover(&file_system).opened.report;
-        assert_eq!(report.invalid_witness_copy_count, 0);
+        log.expect_lost_witness_slot(&file_system);
     }
 }
 
@@ -310,7 +304,6 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "recovery has dropped acknowledged frames")]
 fn zeroed_last_group_and_lost_witness_slot_lose_no_frame_silently() {
     let (original, mut log) = create_three_segments();
     let last_lsn = log.commit_frames(&[100]).unwrap().lsn;
@@ -320,11 +313,7 @@ fn zeroed_last_group_and_lost_witness_slot_lose_no_frame_silently() {
     for slot_offset in [0, 4096] {
         let file_system = original.clone_disk();
         overwrite_file(&file_system, WITNESS_PATH.as_ref(), slot_offset, &[0; 4096]);
-        if let Ok(opened) = open_tiny_log(&file_system, get_origin()) {
-            assert_eq!(
-                opened.report.last.lsn, last_lsn,
-                "recovery has dropped acknowledged frames"
-            );
-        }
+        let error = expect_halt(&file_system, get_origin());
+        assert_mentions(&error, &format!("cannot read LSN {last_lsn} "));
     }
 }

@@ -197,7 +197,25 @@ fn witness_write_that_destroys_its_whole_block_keeps_the_previous_value() -> Res
         };
         let crashed = file_system.clone_disk();
         overwrite_file(&crashed, WITNESS_PATH.as_ref(), block_offset, &[0xff; 4096]);
-        assert_eq!(log.recover(&crashed).opened.report.witnessed, acknowledged);
+        let message = log.expect_lost_witness_slot(&crashed);
+        let expected = format!("durable beyond LSN {},", acknowledged.lsn);
+        assert!(message.contains(&expected), "{message}");
+    }
+    Ok(())
+}
+
+#[test]
+fn witness_write_that_is_torn_at_any_byte_needs_no_repair() -> Result {
+    let (file_system, mut log) = TestLog::create(0);
+    log.commit_groups(2)?;
+    let before = file_system.read_file(WITNESS_PATH).unwrap();
+    log.commit_groups(1)?;
+    for tear_offset in 0..4096 {
+        for lost_range in [0..tear_offset, tear_offset..4096] {
+            let (crashed, offset) = (file_system.clone_disk(), lost_range.start as u64);
+            overwrite_file(&crashed, WITNESS_PATH.as_ref(), offset, &before[lost_range]);
+            assert!(log.recover(&crashed).opened.report.witnessed.lsn >= 4);
+        }
     }
     Ok(())
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use waybill_faultfs::FaultFileSystem;
 use waybill_vfs::{FileSystem, OpenMode, SharedFileSystem, StorageError};
 use waybill_wal::{
-    BatchBuilder, DatabaseId, FrameBatch, FrameKind, Log, LogOptions, LogPosition, LogScanner, Lsn,
-    OpenedLog, SyncedGroup, create_log, open_log,
+    BatchBuilder, DatabaseId, FrameBatch, FrameKind, Log, LogOptions, LogPosition, LogSalvager,
+    LogScanner, Lsn, OpenedLog, SyncedGroup, create_log, open_log,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -142,6 +142,27 @@ impl TestLog {
         history.assert_matches(&opened.log, last);
         history.0.retain(|(position, _)| position.lsn <= last.lsn);
         Self { opened, history }
+    }
+
+    /// Asserts that recovery halts at a lost witness slot and changes no file, and that the salvager
+    /// distrusts the witness and returns the whole history. Returns the message of the halt.
+    #[track_caller]
+    pub fn expect_lost_witness_slot(&self, file_system: &FaultFileSystem) -> String {
+        let message = expect_halt(file_system, get_origin()).to_string();
+        assert!(
+            message.contains("a whole block of /wal/witness is damaged"),
+            "{message}"
+        );
+        let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref()).unwrap();
+        assert_eq!(salvager.get_witnessed_position(), None);
+        let mut salvaged = History::default();
+        while let batch = salvager.read_after(salvaged.get_last()).unwrap()
+            && !batch.is_empty()
+        {
+            salvaged.extend(&batch);
+        }
+        assert!(salvaged.0 == self.history.0, "the salvaged frames differ");
+        message
     }
 
     /// Writes and syncs one group without witnessing it.

@@ -123,11 +123,9 @@ fn destroyed_blocks_of_all_witnesses_in_flight_keep_the_acknowledged_value() -> 
                 );
             }
         }
-        let report = log.recover(&crashed).opened.report;
-        assert_eq!(
-            (report.witnessed, report.invalid_witness_copy_count),
-            (acknowledged, 2 * count)
-        );
+        let message = log.expect_lost_witness_slot(&crashed);
+        let expected = format!("durable beyond LSN {},", acknowledged.lsn);
+        assert!(message.contains(&expected), "{message}");
         for write in writes {
             log.opened.witness.finish_record(write)?;
         }

@@ -50,17 +50,14 @@ fn unreadable_block_above_the_witness_is_trimmed() -> Result {
 }
 
 #[test]
-fn one_unreadable_witness_slot_loses_no_frame_and_two_halt() -> Result {
+fn unreadable_witness_slots_halt_and_lose_no_frame() -> Result {
     let (file_system, mut log) = TestLog::create(0);
     log.commit_groups(3)?;
     let slot_offsets = [0, BLOCK_SIZE_BYTES as u64];
     for offset in slot_offsets {
         let disk = file_system.clone_disk();
         disk.make_block_unreadable(WITNESS_PATH, offset);
-        assert_eq!(
-            log.recover(&disk).opened.report.invalid_witness_copy_count,
-            2
-        );
+        log.expect_lost_witness_slot(&disk);
     }
     for offset in slot_offsets {
         file_system.make_block_unreadable(WITNESS_PATH, offset);

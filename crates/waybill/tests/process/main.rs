@@ -29,3 +29,4 @@ mod syncing;
 mod tls;
 mod transfer;
 mod wal_commands;
+mod witness_repair;

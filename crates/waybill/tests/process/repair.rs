@@ -6,7 +6,7 @@ use waybill_faultfs::{Fault, Operation};
 
 use crate::harness::{Disk, Node, Output, assert_contains, flip_bit, run_in_directory, wait_until};
 
-fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
+pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
     let arguments = format!(
         "repair --no-discovery --address {} {arguments}",
         source.address
@@ -32,7 +32,7 @@ fn create_pair() -> (Node, Node) {
 }
 
 #[track_caller]
-fn assert_halts(node: &mut Node) {
+pub fn assert_halts(node: &mut Node) {
     node.spawn();
     assert_eq!(node.wait_for_exit(), Some(3));
 }
