@@ -38,6 +38,8 @@ pub struct Archive {
     pub lost_position: Option<LogPosition>,
     stored_head: Option<Head>,
     head_written_at: Instant,
+    /// Whether the stored head may have an earlier format version.
+    needs_head_upgrade: bool,
     verification_times: VerificationTimes,
     /// Holds at most one task. It returns the next `verification_times`.
     maintenance: JoinSet<Result<VerificationTimes>>,
@@ -62,6 +64,7 @@ impl Archive {
                 .filter(|last| end.is_none_or(|end| end.position.lsn < last.lsn)),
             stored_head,
             head_written_at: Instant::now(),
+            needs_head_upgrade: stored_head.is_some(),
             verification_times: VerificationTimes::new(),
             maintenance: JoinSet::new(),
         })
@@ -159,6 +162,16 @@ impl Archive {
         self.stored_head = None;
         self.write_head().await?;
         Ok(end.position.lsn)
+    }
+
+    /// Must precede uploads, so that an earlier release refuses frames that it would misread.
+    pub async fn upgrade_head(&mut self) -> Result<()> {
+        if let Some(head) = self.stored_head.filter(|_| self.needs_head_upgrade) {
+            self.writer.write_head(&head).await?;
+            self.head_written_at = Instant::now();
+        }
+        self.needs_head_upgrade = false;
+        Ok(())
     }
 
     /// Does nothing if the stored head is current, or is ahead of the end.

@@ -41,13 +41,10 @@ pub(crate) const DATABASE: &str = "database";
 pub(crate) const HEAD: &str = "head";
 
 /// The format of all small objects. Its version also covers the names and the layout of the others.
+/// Before version 3, no barrier frame has a payload.
 const RECORD_FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBBACKUP",
-    version: 2,
-};
-const RECORD_FORMAT_1: SealedFormat = SealedFormat {
-    version: 1,
-    ..RECORD_FORMAT
+    version: 3,
 };
 
 /// A lower bound of the backup's end. Without it, a lost last object would shorten the backup
@@ -55,7 +52,7 @@ const RECORD_FORMAT_1: SealedFormat = SealedFormat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub position: LogPosition,
-    /// Part of format version 2. It is written as 0 and ignored.
+    /// Part of the format since version 2. It is written as 0 and ignored.
     pub audited_time_us: u64,
 }
 
@@ -196,10 +193,12 @@ impl Repository {
             result => result?.bytes().await?,
         };
         let display_path = self.location.get_display_path(path);
-        Ok(Some(match RECORD_FORMAT_1.unseal(&bytes, &display_path) {
-            Ok(contents) => convert(postcard::from_bytes(contents)?),
-            Err(_) => postcard::from_bytes(RECORD_FORMAT.unseal(&bytes, &display_path)?)?,
-        }))
+        Ok(Some(
+            match RECORD_FORMAT.unseal_any_version(&bytes, &display_path)? {
+                (1, contents) => convert(postcard::from_bytes(contents)?),
+                (_, contents) => postcard::from_bytes(contents)?,
+            },
+        ))
     }
 
     pub(crate) async fn write_record(

@@ -167,6 +167,7 @@ impl Backup<'_> {
             self.archive.writer.write_database_id(database_id).await?;
             self.archive.database_id = Some(database_id);
         }
+        self.archive.upgrade_head().await?;
         tracing::info!(address, after_lsn = start.lsn, "archiving the log");
         let start_lsn = (end.filter(|end| end.position == start)).map(|end| end.start_lsn);
         // Another node's checkpoint can be older than the archived log, and so of no use.

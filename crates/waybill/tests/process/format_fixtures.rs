@@ -184,3 +184,22 @@ fn backup_of_format_2_restores_to_its_end_and_to_an_earlier_term() {
     assert_final_state_of_format_2(&restore_backup(2, ""));
     assert_common_state(&restore_backup(2, "--lsn 24"));
 }
+
+/// An earlier release ignores the payload of a barrier, and reads the version from the head.
+#[test]
+fn backup_of_format_2_gets_the_current_version_before_new_frames() {
+    let _listeners = FORMAT_2_ADDRESSES.map(TcpListener::bind);
+    let (directory, repository) = (extract_archive(2), Repository::create());
+    fs::rename(directory.path().join("backup"), repository.directory.path()).unwrap();
+    let primary = start_primary(extract_data_directory(2, "data"));
+    let lsn = (primary.connect()).execute_for_number("COMMIT - INCR tracking T100 scan_count 1");
+    let archiver = repository.start_backup(&format!(
+        "--continuous --log-interval 0s --no-discovery --address {}",
+        primary.address
+    ));
+    repository.wait_for_lsn(lsn);
+    let head = fs::read(repository.directory.path().join("head")).unwrap();
+    assert_eq!(head[..12], *b"WBBACKUP\x03\0\0\0");
+    archiver.stop();
+    repository.assert_restores_end_of(&primary);
+}
