@@ -31,14 +31,17 @@ Recording restores in the repository would not record the promotions.
 
 An independent tester (a model) found that after an archived promotion, `--keep-checkpoints` lowered the distance with each
 removed object, so a later restore began below an earlier one. The distance is rounded up to a multiple of 2^40
-(`removal_of_old_objects_does_not_lower_jump`). With retention it still drops by 2^40 once per 12.7 days until it is 0
-(`removal_of_objects_older_than_a_jump_does_not_lower_jump`, an expected failure). Keeping the maximum in `head` would close
-that, but changes the format, and was not built.
+(`removal_of_old_objects_does_not_lower_jump`). It still dropped by 2^40 once per 12.7 days, so retention now records the distance
+in `offsets/` before it removes anything (`backup::clock_steps::retention_does_not_lower_the_lsn_of_a_later_restore`). A field in `head`
+would not do: the late write of a displaced backup can lower it. The distance counts only up to 200 days beyond the archived LSNs,
+so that a clock which was far behind cannot use up the LSNs.
 
 That rounding first began at 10 minutes. Another tester (a model) showed that a clock which was one hour fast then moved a restore 12.7 days
 ahead of later ones. It begins at 26 hours, the largest difference of time zones (`clock_error_of_an_hour_is_not_rounded_to_a_jump`).
 
 ## Expected failures
 
-Besides that one, `backup::promotions::restore_passes_lsns_of_earlier_restore_with_lossy_promotion` shows the promotion that was
-not archived. It checks the order of the LSNs, not that one is used twice.
+`backup::promotions::restore_passes_lsns_of_earlier_restore_with_lossy_promotion` shows the promotion that was
+not archived. It checks the order of the LSNs, not that one is used twice. A promotion jumps to an LSN whose remainder by 2^40
+is the time, so the later restore shares LSNs with it only if it runs a multiple of 12.7 days after that promotion, within one microsecond
+per frame of either history.

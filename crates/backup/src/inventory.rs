@@ -93,6 +93,19 @@ impl Inventory {
         }
     }
 
+    /// Returns the last LSN and the time of each object. The time is 0 for log without a commit.
+    pub fn list_lsn_times(&self) -> impl Iterator<Item = (Lsn, u64)> {
+        let log = (self.log_objects.iter()).map(|object| (object.last_lsn, object.max_time_us));
+        let checkpoints = self.checkpoints.iter();
+        log.chain(checkpoints.map(|object| (object.position_lsn, object.upload_time_us)))
+    }
+
+    /// Returns the largest distance by which an LSN is ahead of its time in microseconds.
+    pub fn get_lsn_offset(&self) -> u64 {
+        let times = self.list_lsn_times().filter(|&(_, time_us)| time_us > 0);
+        (times.map(|(lsn, time_us)| lsn.saturating_sub(time_us))).fold(0, u64::max)
+    }
+
     pub fn trace_path(&self, end_lsn: Lsn) -> LogPath {
         let (mut spans, mut lsn) = (Vec::new(), end_lsn);
         for object in self.log_objects.iter().rev() {

@@ -8,6 +8,7 @@
 //! tables/NAME       a table file
 //! leases/NAME       the current writer
 //! removals/NAME     objects that a writer is about to remove
+//! offsets/NUMBER    how far the LSNs of removed objects were ahead of the clock
 //! damaged/...       objects that failed verification
 //! ```
 //!
@@ -39,6 +40,7 @@ use crate::planner::Planner;
 
 pub(crate) const DATABASE: &str = "database";
 pub(crate) const HEAD: &str = "head";
+pub(crate) const OFFSETS: &str = "offsets";
 
 /// The format of all small objects. Its version also covers the names and the layout of the others.
 /// Before version 3, no barrier frame has a payload.
@@ -119,6 +121,13 @@ impl Repository {
         let name = self.location.get_name();
         let head = self.read_head().await?;
         head.with_context(|| format!("{name} holds no complete backup: {HEAD} is missing"))
+    }
+
+    /// Returns the largest offset that [`crate::writer::Writer::record_lsn_offset`] has stored, or 0.
+    pub(crate) async fn read_lsn_offset(&self) -> Result<u64> {
+        let entries = self.list_prefix(OFFSETS).await?.into_iter();
+        let offsets = entries.filter_map(|entry| entry.location.filename()?.parse().ok());
+        Ok(offsets.fold(0, u64::max))
     }
 
     /// Lists the objects of one kind, apart from `excluded_paths`.

@@ -89,8 +89,15 @@ pub async fn restore_database(
 ) -> Result<RestoreReport> {
     let head = repository.require_head().await?;
     let mut planner = Planner::load(repository, &HashSet::new()).await?;
+    // After the listing, because retention records the offset before it removes objects.
+    let recorded_offset = repository.read_lsn_offset().await?;
     let now_us = convert_to_unix_us(SystemTime::now());
-    let jump_lsn = choose_jump_lsn(&planner.inventory, head.position.lsn, now_us)?;
+    let jump_lsn = choose_jump_lsn(
+        &planner.inventory,
+        recorded_offset,
+        head.position.lsn,
+        now_us,
+    )?;
     let plan = plan_restore(&mut planner, target, head.position.lsn).await?;
     let path = &plan.path;
     let primary = NewPrimary::begin(file_system, directory, NodeId(rand::random()))?;
@@ -130,18 +137,19 @@ pub async fn restore_database(
 /// The backup cannot know how far the old history went, or whether it was restored before. The
 /// clock has passed both, because it advances faster than any log. If archived LSNs were ahead of
 /// the clock, as after a lossy promotion of a restored database, their largest offset is added.
-fn choose_jump_lsn(inventory: &Inventory, head_lsn: Lsn, now_us: u64) -> Result<Lsn> {
-    let log = (inventory.log_objects.iter()).map(|object| (object.last_lsn, object.max_time_us));
-    let checkpoints = inventory.checkpoints.iter();
-    let checkpoints = checkpoints.map(|object| (object.position_lsn, object.upload_time_us));
-    let (mut last_lsn, mut last_time_us, mut offset) = (head_lsn, 0, 0);
-    for (lsn, time_us) in log.chain(checkpoints) {
+/// `recorded_offset` is that of the objects which retention has removed.
+fn choose_jump_lsn(
+    inventory: &Inventory,
+    recorded_offset: u64,
+    head_lsn: Lsn,
+    now_us: u64,
+) -> Result<Lsn> {
+    let (mut last_lsn, mut last_time_us) = (head_lsn, 0);
+    for (lsn, time_us) in inventory.list_lsn_times() {
         (last_lsn, last_time_us) = (last_lsn.max(lsn), last_time_us.max(time_us));
-        if time_us > 0 {
-            offset = offset.max(lsn.saturating_sub(time_us));
-        }
     }
-    // The offset shrinks as old objects are removed. Rounded, it changes only once per jump length.
+    let mut offset = inventory.get_lsn_offset().max(recorded_offset);
+    // The offset shrinks after a jump, and the first archived object may be much later than that.
     if offset > MAX_CLOCK_SKEW_US {
         offset = offset.min(MAX_LSN).next_multiple_of(JUMP_LENGTH);
     }
@@ -297,9 +305,13 @@ mod tests {
 
     const TIME_US: u64 = 1_800_000_000_000_000;
 
-    fn choose_after_commit(lsn: Lsn, time_us: u64, now_us: u64) -> Result<Lsn> {
+    fn create_inventory(lsn: Lsn, time_us: u64) -> Inventory {
         let object = LogObject::parse_name(&format!("{lsn}-{lsn}-0-0-{time_us}"), 0).unwrap();
-        choose_jump_lsn(&Inventory::new(vec![object], Vec::new()), lsn, now_us)
+        Inventory::new(vec![object], Vec::new())
+    }
+
+    fn choose_after_commit(lsn: Lsn, time_us: u64, now_us: u64) -> Result<Lsn> {
+        choose_jump_lsn(&create_inventory(lsn, time_us), 0, lsn, now_us)
     }
 
     #[test]
@@ -319,11 +331,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the later restore has lower LSNs")]
     fn removal_of_objects_older_than_a_jump_does_not_lower_jump() {
         let (lsn, later_us) = (TIME_US + JUMP_LENGTH, TIME_US + JUMP_LENGTH + 5);
         let first = choose_after_commit(lsn, TIME_US, later_us).unwrap();
-        let second = choose_after_commit(lsn + 1, later_us, later_us + 1).unwrap();
+        let offset = create_inventory(lsn, TIME_US).get_lsn_offset();
+        let inventory = create_inventory(lsn + 1, later_us);
+        let second = choose_jump_lsn(&inventory, offset, lsn + 1, later_us + 1).unwrap();
         assert!(second > first, "the later restore has lower LSNs");
     }
 

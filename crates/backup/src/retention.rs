@@ -28,6 +28,7 @@ pub async fn remove_old_objects(
         read_paths,
         ..
     } = audit;
+    (writer.record_lsn_offset(planner.inventory.get_lsn_offset())).await?;
     let mut unused_tables = planner.tables.clone();
     let mut start_lsn = plan.checkpoint.object.replay_after_lsn;
     // Two nodes' checkpoints of one state count once, or they would displace an older state.

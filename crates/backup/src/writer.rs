@@ -24,7 +24,7 @@ use waybill_wal::DatabaseId;
 use crate::lease::Lease;
 use crate::objects::{CheckpointObject, LogObject, Object, TableObject, UploadId};
 use crate::planner::Planner;
-use crate::repository::{DATABASE, HEAD, Head, Listing};
+use crate::repository::{DATABASE, HEAD, Head, Listing, OFFSETS};
 use crate::{Repository, ignore_corruption};
 
 const REMOVALS: &str = "removals";
@@ -108,6 +108,15 @@ impl Writer {
     pub async fn write_head(&self, head: &Head) -> Result<()> {
         self.lease.check_held().await?;
         self.repository.write_record(&HEAD.into(), head).await
+    }
+
+    /// Keeps `offset` for later restores. It is the object's name, so a late write cannot lower it.
+    pub async fn record_lsn_offset(&self, offset: u64) -> Result<()> {
+        if offset > 0 && offset > self.repository.read_lsn_offset().await? {
+            let path = ObjectPath::from(format!("{OFFSETS}/{offset}"));
+            self.repository.write_record(&path, &()).await?;
+        }
+        Ok(())
     }
 
     pub async fn write_object(&self, object: &impl Object, bytes: Vec<u8>) -> Result<()> {

@@ -162,3 +162,38 @@ fn clock_that_is_behind_until_a_restart_does_not_shift_the_restored_state() {
     let restored = repository.restore(&arguments).connect().get_digest();
     assert_eq!(restored, digest, "the state of another time is restored");
 }
+
+#[test]
+fn retention_does_not_lower_the_lsn_of_a_later_restore() {
+    let (directory, mut original) = (TempDir::new().unwrap(), Node::create_primary(""));
+    let offset_path = preload_clock_library(&mut original, &directory);
+    let run_on_day = |day: i64, repository: &Repository, arguments: String| {
+        fs::write(&offset_path, (day * 86_400).to_ne_bytes()).unwrap();
+        let mut command = repository.build_command(&arguments);
+        run_command(command.envs(original.environment.clone())).expect_status(0);
+    };
+    let restore_on_day = |day, repository: &Repository| {
+        let mut node = Node::new(Disk::create_plain(), "");
+        let path = node.disk.get_data_directory();
+        run_on_day(
+            day,
+            repository,
+            format!("restore --data-dir {}", path.display()),
+        );
+        node.start();
+        node
+    };
+    let [first_repository, repository] = [(); 2].map(|()| Repository::create());
+    first_repository.back_up(&original, "");
+    // Its LSNs are ahead of its clock, as after a lossy promotion.
+    let primary = restore_on_day(10, &first_repository);
+    primary.connect().put_rows("a/", 1);
+    repository.back_up(&primary, "");
+    let used_lsn = restore_on_day(20, &repository).connect().put_rows("b/", 1);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    let arguments = format!("backup --keep-checkpoints 1 --address {}", primary.address);
+    run_on_day(20, &repository, arguments);
+    assert_eq!(repository.list_objects("checkpoints").len(), 1);
+    let later_lsn = restore_on_day(20, &repository).connect().put_rows("c/", 1);
+    assert!(later_lsn > used_lsn, "the later restore has lower LSNs");
+}
