@@ -7,3 +7,5 @@ No promise covers this: that primary still commits, and its answers are right. I
 
 Nothing further was built or tried. A node cannot tell a weak machine from a load that no voter could carry, and then each hand-over would only add a pause and abort the imports.
 The operator can move the role with `waybill promote`.
+
+**Expected failure:** `handover::primary_that_is_short_of_processor_time_hands_over` lets the primary run for 5 of each 40 ms, for a simulated minute.

@@ -9,6 +9,7 @@ No follower can then catch up, with or without a seed. [Sending the files first]
 
 `seeding::reseed_on_a_link_slower_than_the_log_backs_off_until_the_load_drops` shows what does hold: the follower names the cause, the primary
 goes on committing and truncating, and the seed ends without an operator once the load drops.
+`seeding::reseed_on_a_link_slower_than_the_log_ends_under_load` is the expected failure.
 
 ## A burst of read errors counts as damage
 

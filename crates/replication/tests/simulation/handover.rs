@@ -89,3 +89,24 @@ fn silent_primary_is_replaced_sooner_than_one_that_cannot_commit() {
         assert_eq!(cluster.get_status(primary).term, expected_term);
     }
 }
+
+/// An expected failure: see `journal/limit-starved-primary.md`.
+#[test]
+#[should_panic(expected = "the starved primary keeps its role")]
+fn primary_that_is_short_of_processor_time_hands_over() {
+    let mut cluster = create_cluster(2, 1);
+    let initial_lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    // For 60 s, the primary runs for 5 of each 40 ms.
+    for _ in 0..1500 {
+        if cluster.get_node(PRIMARY).get_writable().is_ok() {
+            cluster.log_command("COMMIT - DELETE parcels a");
+        }
+        cluster.machines[PRIMARY].is_frozen = true;
+        cluster.run_for(Duration::from_millis(35));
+        cluster.machines[PRIMARY].is_frozen = false;
+        cluster.run_tick();
+    }
+    let primary = cluster.wait_for_primary();
+    assert!(cluster.get_database(primary).get_applied_lsn() > initial_lsn);
+    assert_ne!(primary, PRIMARY, "the starved primary keeps its role");
+}

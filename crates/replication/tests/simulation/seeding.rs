@@ -131,6 +131,27 @@ fn reseed_on_a_link_slower_than_the_log_backs_off_until_the_load_drops() {
     assert_eq!(cluster.get_status(follower).reseed_count, 1);
 }
 
+/// An expected failure: see `journal/slow-seeds-and-read-errors.md`.
+#[test]
+#[should_panic(expected = "the log grows faster")]
+fn reseed_on_a_link_slower_than_the_log_ends_under_load() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(60, 60_000);
+    cluster.start_node(follower).unwrap();
+    // The link carries 0.4 MB/s, and so the checkpoint in 9 s. The log grows by 1.2 MB/s.
+    cluster.machines[follower].link.bytes_per_tick = Some(2000);
+    let mut errors = std::collections::BTreeSet::new();
+    let has_served = (1..=60).any(|second| {
+        cluster.commit_rows("load", 20, 60_000);
+        cluster.run_for(Duration::from_secs(1));
+        if second % 10 == 0 {
+            cluster.take_checkpoint(PRIMARY);
+        }
+        errors.insert(cluster.get_last_error(follower));
+        cluster.get_status(follower).state == State::Serving
+    });
+    assert!(has_served, "the re-seed does not end: {errors:?}");
+}
+
 #[test]
 fn reseed_resumes_across_connection_losses_and_primary_restart() {
     let (mut cluster, follower) = create_cluster_with_follower_behind_retention(100, 60_000);
