@@ -1,27 +1,29 @@
-# An old copy of the primary halts, and can block an election (open)
+# An old copy of the primary halted, and could block an election
 
-**Found by:** the simulation, in 2 of 38,000 new seeds of `transitions`. Neither loses a commit or gives a wrong answer.
+**Found by:** the simulation, in 2 of 38,000 new seeds of `transitions`. Neither lost a commit or gave a wrong answer.
 
 ## Symptom
 
-In both seeds, a synchronous primary is killed and started on an old file-level copy of its directory, and halts as outdated.
+In both seeds, a synchronous primary is killed and started on a file-level copy from when k was 0.
 
-- Seed 930180800: one of the two other voters had restarted 60 ms earlier. They elect nobody, and ask for one more voter or for `--trust-copied-directory`.
-- Seed 930060663: the primary had been promoted. The simulation stops at the halt, which it allows only for the first primary.
+- Seed 930180800: the copy halted for good. Another voter had just restarted, so nobody was elected, and `member remove --lost` was refused.
+- Seed 930060663: the copy, that of a promoted primary, halted until its next survey.
 
 ## Cause
 
-These causes are from the traces. Restarted voters need one more vote, and the halted copy gives none.
+A copy of an asynchronous primary halts if a follower is ahead, as its original may hold further commits. Once the log is synchronous, a quorum holds them all, and the copy
+should step down under a new node id. But only the answer to a call shows that mode, and a follower's `Hello` could come first. The copy of the first seed knew no voter, so it never made a call.
 
-The copy of a promoted primary used to start as a follower. Since [it keeps its role](bug-moved-promoted-primary-follows.md), it halts as the copy of a
-first primary does. The check may therefore be outdated. It was left as it is, because widening it would be a new exemption.
-On real processes, an independent tester (a model) saw that halt end by itself within 0.1 s, and a lossless election in 13 of 13 runs.
+**Wrong guesses:** that the simulation's check was outdated, and that the voters of the first seed should need no operator. One has restarted and the primary's own disk is absent, so they rightly wait for `member remove --lost`.
 
 ## Fix
 
-None has been tried.
+A starting copy postpones a follower that is ahead, and calls it. It steps down if that log is synchronous. After any other answer, or a failed call, it halts as before.
 
 ## Tests
 
-`simulation::voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter` and `simulation::old_copy_of_a_promoted_primary_rejoins_without_a_halt`
-are expected failures. They replay the seeds, so a change of the code can invalidate them; they should then become directed tests.
+`voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter` and `old_copy_of_a_promoted_primary_rejoins_without_a_halt`.
+
+## Cost
+
+A copy halts one call later. It serves nothing meanwhile.

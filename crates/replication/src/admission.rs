@@ -214,7 +214,10 @@ impl NodeState {
                         "the upstream is a primary that must first fetch frames that it lacks",
                     );
                 } else if is_upstream_outdated && role == Role::Primary {
-                    self.refuse_service(&source, follower, &reason);
+                    if self.try_defer_refusal(follower, &reason) {
+                        return postpone("the upstream is a copy that is behind this follower");
+                    }
+                    self.refuse_service(source.term, follower, &reason);
                 }
                 return Ok(Admission::Rejected(reason));
             }
@@ -372,20 +375,38 @@ impl NodeState {
         Ok(decide_handshake(&upstream, follower))
     }
 
+    /// Returns whether a starting copy first calls `follower`. A [`Hello`] does not show that the log
+    /// has become synchronous, in which case the copy steps down and nothing needs to halt.
+    fn try_defer_refusal(&self, follower: &Peer, reason: &CloseReason) -> bool {
+        matches!(reason, CloseReason::Ahead { .. })
+            && follower.address != self.options.advertise_address
+            && (self.update_startup_check(|check| check.defer_refusal(follower, reason))).is_some()
+    }
+
+    /// Refuses service if that has waited for the call to `address`, which has now ended.
+    pub(crate) fn apply_pending_refusal(&self, address: &str) {
+        let refusal = self.update_startup_check(|check| check.get_pending_refusal(address));
+        if let Some((follower, reason)) = refusal.flatten() {
+            self.refuse_service(self.get_record().term, &follower, &reason);
+        }
+    }
+
     /// Stops serving for the rest of this process. The next start waits for `follower`,
     /// so a restart alone does not lift the refusal.
-    fn refuse_service(&self, source: &Source, follower: &Peer, reason: &CloseReason) {
+    fn refuse_service(&self, term: u64, follower: &Peer, reason: &CloseReason) {
         let message = format!(
             "this primary is outdated and refuses service; follower {} reports: {reason}",
             follower.address
         );
         let is_primary = self.update_shared(|shared| {
             // The start-up check can have passed meanwhile, which does not end the term.
-            let is_primary = shared.role == Role::Primary && self.get_record().term == source.term;
+            let is_primary = shared.role == Role::Primary && self.get_record().term == term;
             if is_primary && shared.halt.is_none() {
                 tracing::error!("{message}");
                 shared.halt = Some(Unavailable::Refused(message));
-                source.database.end_epoch();
+                if let Some(database) = &shared.database {
+                    database.end_epoch();
+                }
             }
             is_primary
         });

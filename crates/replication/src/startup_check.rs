@@ -15,7 +15,7 @@ use waybill_engine::{Database, Membership};
 use crate::failover::format_loss_advice;
 use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
-use crate::protocol::{FollowerSet, MemberState, Process, find_epoch_end};
+use crate::protocol::{CloseReason, FollowerSet, MemberState, Process, find_epoch_end};
 use crate::{NodeId, NodeState, Peer};
 
 const OVERRIDE_ADVICE: &str =
@@ -42,6 +42,9 @@ pub(crate) struct StartupCheck {
     previous_address: Option<String>,
     /// The address of the new upstream, until that node has answered.
     new_upstream: Option<String>,
+    /// The follower that is ahead of this copied directory, and the verdict on it, until a call to
+    /// it has ended.
+    pending_refusal: Option<(Peer, CloseReason)>,
     /// Only with a trusted directory.
     deadline: Option<Duration>,
 }
@@ -66,6 +69,16 @@ impl StartupCheck {
         self.lost_ids.push(node_id);
     }
 
+    /// Delays the refusal of service for `reason` until a call to `follower` has ended.
+    pub fn defer_refusal(&mut self, follower: &Peer, reason: &CloseReason) {
+        (self.pending_refusal).get_or_insert_with(|| (follower.clone(), reason.clone()));
+    }
+
+    /// Returns the refusal that is due once a call to `address` has ended.
+    pub fn get_pending_refusal(&self, address: &str) -> Option<(Peer, CloseReason)> {
+        (self.pending_refusal.clone()).filter(|(follower, _)| follower.address == address)
+    }
+
     pub fn list_members(&self) -> Vec<Peer> {
         self.followers.peers.clone()
     }
@@ -74,9 +87,12 @@ impl StartupCheck {
         self.reports.keys().copied().collect()
     }
 
-    /// Returns the address that must answer before any follower is asked.
+    /// Returns the address that must answer before any other one is asked.
     pub fn get_awaited_address(&self) -> Option<&str> {
-        (self.previous_address.as_deref()).or(self.new_upstream.as_deref())
+        (self.pending_refusal.as_ref())
+            .map(|(follower, _)| &*follower.address)
+            .or(self.previous_address.as_deref())
+            .or(self.new_upstream.as_deref())
     }
 
     /// Returns whether the original of this node's disk may still be running as the primary.
@@ -110,10 +126,17 @@ impl StartupCheck {
             && ((has_member_report && self.retired_ids.is_empty())
                 || now >= self.earliest_end_time);
         self.new_upstream.is_none()
+            && self.pending_refusal.is_none()
             && (is_confirmed || self.deadline.is_some_and(|deadline| now >= deadline))
     }
 
     pub fn describe_wait(&self) -> String {
+        if let Some((follower, _)) = &self.pending_refusal {
+            return format!(
+                "waiting for the state of follower {}, which is ahead of this copied data directory",
+                follower.address
+            );
+        }
         if let Some(address) = &self.previous_address {
             return format!(
                 "waiting until {address}, the previous address of this primary, answers or refuses \
@@ -225,6 +248,7 @@ impl NodeState {
             previous_address: (logged.map(|peer| peer.address.clone()))
                 .filter(|address| has_followers && *address != self.options.advertise_address),
             new_upstream: self.get_new_upstream(&record).map(str::to_owned),
+            pending_refusal: None,
             deadline: self.process.is_trusted.then_some(deadline),
         }
     }

@@ -172,6 +172,7 @@ impl Supervisor {
                 if !may_be_original {
                     self.node.record_vacant_address(&call.address);
                 }
+                self.node.apply_pending_refusal(&call.address);
             }
         }
     }
@@ -284,9 +285,10 @@ impl Supervisor {
             self.node.adopt_new_upstream();
         }
         let own_log = self.node.get_database().as_deref().map(get_log_rank);
+        let is_outdated =
+            self.node.get_record().has_refused_service || !self.node.may_step_down_to_fetch();
         // A quorum holds each commit of this disk's original, and may need this node to elect another.
-        if self.node.get_record().has_refused_service && state.is_synchronous && state.log > own_log
-        {
+        if is_outdated && state.is_synchronous && state.log > own_log {
             self.node.step_down(now);
             (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
             return self.resume_following(now);

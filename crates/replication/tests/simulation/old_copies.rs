@@ -21,9 +21,7 @@ fn wait_for_rejoin(cluster: &mut Cluster, index: usize) {
     cluster.wait_until(|cluster| has_same_data(cluster, index, successor));
 }
 
-/// Open bug: `journal/bug-old-copy-of-primary-halts.md`.
 #[test]
-#[should_panic(expected = "the copy keeps its role")]
 fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
     let mut cluster = Cluster::new();
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
@@ -42,9 +40,7 @@ fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
     wait_for_rejoin(&mut cluster, PRIMARY);
 }
 
-/// Open bug: `journal/bug-old-copy-of-primary-halts.md`.
 #[test]
-#[should_panic(expected = "has halted")]
 fn old_copy_of_a_promoted_primary_rejoins_without_a_halt() {
     let (mut cluster, promoted) = (create_cluster(2, 0), 1);
     cluster.run_admin_command(promoted, PROMOTE).unwrap();
