@@ -278,6 +278,7 @@ impl Supervisor {
             self.handle_term(now, &state.peer, state.term);
         }
         let RoleState::Lead(leader) = &mut self.role_state else {
+            self.node.record_last_answer(state);
             return self.node.advance_quorum_lsn_from_peer(state);
         };
         leader.handle_answer(now, call, state);

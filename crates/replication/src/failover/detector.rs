@@ -420,7 +420,8 @@ impl FailureDetector {
                     .any(|logged| logged.membership.find_voter(state.peer.node_id).is_some())
         });
         if support.is_lossless()
-            && let Err(reason) = self.node.check_later_commits(answers, &voters)
+            && let Err(reason) = (self.node.check_later_commits(answers, &voters))
+                .and_then(|()| self.node.check_last_answers(&voters))
         {
             self.node.set_wait_reason(Some(reason));
             return None;
@@ -435,6 +436,7 @@ impl FailureDetector {
             && membership.find_voter(node_id).is_some()
             && support.includes(node_id)
             && support.is_lossless()
+            && !self.node.awaits_first_answer(survey)
             && is_improvement)
         {
             return None;

@@ -21,6 +21,7 @@ mod disk_probe;
 mod enrollment;
 mod follower_set;
 mod handover;
+mod last_answers;
 mod leader;
 mod lease;
 mod lost_members;

@@ -222,6 +222,11 @@ impl Survey {
         self.errors.contains_key(address)
     }
 
+    /// Returns whether the current round has an unfinished call to `address`.
+    pub fn is_calling(&self, address: &str) -> bool {
+        (self.list_unfinished_calls()).any(|call| call.address == address)
+    }
+
     pub fn get_answers(&self) -> &[MemberState] {
         &self.answers
     }

@@ -12,6 +12,7 @@ use waybill_wal::Lsn;
 use crate::failover::{Candidates, MovedPeers, QuorumTracker};
 use crate::lag::LagTracker;
 use crate::node_file::NodeRecord;
+use crate::protocol::MemberState;
 use crate::startup_check::StartupCheck;
 use crate::{
     FollowerStatus, NodeId, NodeOptions, Peer, ProcessId, Role, SeedProgress, Unavailable,
@@ -63,6 +64,8 @@ pub(crate) struct Shared {
     pub lost_ids: Vec<NodeId>,
     /// The nodes that have called this one since a primary could last commit.
     pub caller_addresses: BTreeSet<String>,
+    /// The last answer of each node to this follower since then.
+    pub last_answers: BTreeMap<NodeId, MemberState>,
     pub lag: LagTracker,
     /// The lag behind an asynchronous primary whose lease has expired.
     pub unconfirmed_lag: LagTracker,
@@ -150,6 +153,7 @@ impl Shared {
             candidates: Candidates::default(),
             lost_ids: Vec::new(),
             caller_addresses: BTreeSet::new(),
+            last_answers: BTreeMap::new(),
             lag: LagTracker::default(),
             unconfirmed_lag: LagTracker::default(),
             upstream_address: None,
@@ -203,6 +207,7 @@ impl Shared {
     pub fn end_election(&mut self) {
         self.lost_ids.clear();
         self.caller_addresses.clear();
+        self.last_answers.clear();
         self.stalled_process_ids.clear();
         self.election_count = 0;
     }

@@ -6,7 +6,7 @@ use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, AdminResult, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::{PROMOTE, create_cluster};
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
 use crate::support::get_digest;
 
 const FOLLOWER: usize = 1;
@@ -489,8 +489,9 @@ fn emptied_voter_takes_over_its_vote_while_most_others_follow_a_relay() {
     });
 }
 
-#[test]
-fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
+/// Returns a cluster whose primary waits on a disk that knows only the lost [`FOLLOWER`], the running
+/// and the stopped later voter, and the LSN of the last commit.
+fn roll_back_to_before_later_voters() -> (Cluster, [usize; 2], u64) {
     let mut cluster = create_cluster(1, 1);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     cluster.crash_node(FOLLOWER);
@@ -506,6 +507,37 @@ fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
     cluster.restart_node(successor, None);
     cluster.restart_node(PRIMARY, Some(backup));
     cluster.assert_node_waits(PRIMARY, "member remove --lost");
+    (cluster, [successor, stopped_voter], lsn)
+}
+
+#[test]
+fn declared_loss_elects_no_old_disk_while_a_node_with_later_commits_answers_late() {
+    let (mut cluster, [successor, _], _) = roll_back_to_before_later_voters();
+    cluster.machines[successor].is_frozen = true;
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.run_for(Duration::from_millis(500));
+    cluster.machines[successor].is_frozen = false;
+    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+}
+
+#[test]
+fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped() {
+    let (mut cluster, [successor, _], _) = roll_back_to_before_later_voters();
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.crash_node(successor);
+    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();
+    assert_eq!(cluster.get_status(PRIMARY).term, 1);
+
+    cluster.start_follower(PRIMARY);
+    let change = cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert!(change.may_lose_commits);
+}
+
+#[test]
+fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
+    let (mut cluster, [_, stopped_voter], lsn) = roll_back_to_before_later_voters();
     cluster.declare_lost(PRIMARY, FOLLOWER);
     cluster.assert_node_waits(PRIMARY, "2 has applied commits");
     cluster.run_admin_command(PRIMARY, PROMOTE).unwrap_err();

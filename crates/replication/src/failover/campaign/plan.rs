@@ -155,6 +155,10 @@ impl Campaign {
         }
         (self.node.check_later_commits(answers, &supporters)).map_err(AttemptError::Final)?;
         let proof = choose_proof(&support, options).map_err(AttemptError::Final)?;
+        let lacks_known_commits = match self.node.check_last_answers(&supporters) {
+            Err(reason) if !options.accepts_data_loss => return Err(AttemptError::Final(reason)),
+            result => result.is_err(),
+        };
         let highest_lsn = supporters
             .iter()
             .map(|state| state.jump_lsn)
@@ -169,7 +173,7 @@ impl Campaign {
             || (self.node.get_record().resumption == Some(Resumption::LostFrames)
                 && !lost_ids.is_empty());
         let jump_lsn = match proof {
-            Proof::Lossless if !has_lost_frames => None,
+            Proof::Lossless if !(has_lost_frames || lacks_known_commits) => None,
             Proof::Exclusive => Some(self.node.choose_unique_jump_lsn(highest_lsn)),
             // The missing voters may have jumped from about the same LSN.
             _ => Some(self.node.choose_unique_jump_lsn(highest_lsn + JUMP_LENGTH)),
