@@ -15,7 +15,7 @@ use waybill_replication::protocol::{CloseReason, CopyRequest, Heartbeat};
 use waybill_replication::{CopyError, CopyEvent, CopyStream, Role, StoppedNode};
 use waybill_store::{install_checkpoint, read_checkpoint, verify_checkpoint_file};
 use waybill_vfs::{SharedFileSystem, StorageError};
-use waybill_wal::{LogPosition, LogSalvager, LogScanner, Lsn};
+use waybill_wal::{FrameBatch, LogPosition, LogSalvager, LogScanner, Lsn};
 
 use crate::file_receiver::{CheckpointDirectory, FileReceiver};
 use crate::log_copy::LogCopy;
@@ -108,7 +108,7 @@ pub async fn repair_node(
         return Ok(RepairReport::Discarded(node.discard_database()?));
     }
     let log_directory = directory.join(LOG_DIRECTORY_NAME);
-    let salvager = LogSalvager::open(file_system, &log_directory)?;
+    let mut salvager = LogSalvager::open(file_system, &log_directory)?;
     let own_checkpoint = ignore_corruption(verify_store(
         file_system,
         &directory.join(STORE_DIRECTORY_NAME),
@@ -125,6 +125,9 @@ pub async fn repair_node(
         .and_then(|mut scanner| scanner.verify_through(pin.position))
         .context("the log and the checkpoint are intact, but one of them is not this node's")?;
         return Ok(RepairReport::Intact);
+    }
+    if let Some(pin) = &own_checkpoint {
+        salvager.discard_outdated_witness(pin.position.lsn);
     }
     let has_witness = salvager.get_witnessed_position().is_some();
     ensure!(
@@ -223,6 +226,16 @@ fn is_end_of_log(error: &anyhow::Error) -> bool {
     }
 }
 
+/// Salvaged frames that leave the expected history count as missing.
+fn append_salvaged_batch(log: &mut LogCopy, batch: FrameBatch) -> Result<()> {
+    let last_lsn = batch.get_last().lsn;
+    log.append_batch(batch)
+        .map_err(|error| match error.is_corruption() {
+            true => anyhow!(error).context(MissingFrame(last_lsn)),
+            false => error.into(),
+        })
+}
+
 struct Repair<'a> {
     file_system: &'a SharedFileSystem,
     sources: &'a Sources,
@@ -275,28 +288,34 @@ impl Repair<'_> {
     }
 
     async fn build_log(&mut self, start: LogPosition, pin: &CheckpointPin) -> Result<LogPosition> {
-        let error = match self.copy_frames(start, pin, None).await {
-            Ok(last) => return Ok(last),
-            Err(error) => error,
-        };
-        let (Some(&MissingFrame(lsn)), Some(_)) =
-            (error.downcast_ref(), self.salvager.get_witnessed_position())
-        else {
-            return Err(error);
-        };
-        // Frames that a rejoin has discarded stay in their segment, and look valid if the next is lost.
-        self.copy_frames(start, pin, Some(lsn.saturating_sub(1)))
-            .await
-            .or(Err(error))
+        // Frames that a rejoin has discarded stay in their segment, and look valid if the next is
+        // lost. So can bytes in the payload of a damaged frame.
+        let (mut distrusted_lsns, mut last_error) = (Vec::new(), None);
+        loop {
+            let error = match self.copy_frames(start, pin, &distrusted_lsns).await {
+                Ok(last) => return Ok(last),
+                Err(error) => error,
+            };
+            let has_witness = self.salvager.get_witnessed_position().is_some();
+            let lsn = (error.downcast_ref()).map(|&MissingFrame(lsn)| lsn.saturating_sub(1));
+            match lsn {
+                Some(lsn) if has_witness && distrusted_lsns.last() < Some(&lsn) => {
+                    distrusted_lsns.push(lsn);
+                    last_error = Some(error);
+                }
+                _ => return Err(last_error.unwrap_or(error)),
+            }
+        }
     }
 
-    /// Copies the node's own frames wherever they are intact, and fetches the others. In the segment
-    /// that continues after `distrusted_lsn`, it fetches all frames through that LSN and the next.
+    /// Copies the node's own frames wherever they are intact, and fetches the others. In a segment
+    /// that continues after one of `distrusted_lsns`, it prefers fetched frames through that LSN and
+    /// the next.
     async fn copy_frames(
         &mut self,
         start: LogPosition,
         pin: &CheckpointPin,
-        distrusted_lsn: Option<Lsn>,
+        distrusted_lsns: &[Lsn],
     ) -> Result<LogPosition> {
         let directory = self.node.get_replacement_log_directory();
         if self.file_system.exists(&directory)? {
@@ -315,15 +334,16 @@ impl Repair<'_> {
             self.salvager.get_quorum_lsn(),
         )?;
         self.fetched_frame_count = 0;
+        let mut has_failed_fetch = false;
         loop {
             let lsn = log.get_position().lsn;
             let batch = self.salvager.read_after(log.get_position())?;
             let boundary_lsn = self.salvager.find_segment_boundary(lsn);
-            let is_distrusted = distrusted_lsn.is_some_and(|other| {
+            let is_distrusted = distrusted_lsns.iter().any(|&other| {
                 lsn <= other && self.salvager.find_segment_boundary(other) == boundary_lsn
             });
-            if !batch.is_empty() && !is_distrusted {
-                log.append_batch(batch)?;
+            if !batch.is_empty() && (!is_distrusted || has_failed_fetch) {
+                append_salvaged_batch(&mut log, batch)?;
                 continue;
             }
             if witnessed.is_some_and(|witnessed| witnessed.lsn <= lsn)
@@ -338,9 +358,14 @@ impl Repair<'_> {
             let fetch = async |repair: &mut Self, address: &str| {
                 repair.fetch_frames(address, &mut log, end_lsn).await
             };
-            let Err(mut errors) = self.try_sources(fetch).await else {
+            let result = self.try_sources(fetch).await;
+            has_failed_fetch = result.is_err();
+            let Err(mut errors) = result else {
                 continue;
             };
+            if !batch.is_empty() {
+                continue;
+            }
             if end_lsn.is_some() {
                 let error = anyhow!("no node has the frame after LSN {lsn}: {errors}");
                 return Err(error.context(MissingFrame(lsn)));

@@ -1,9 +1,10 @@
 //! Reads the intact frames of a damaged log, for a repair. Changes no file.
 //!
-//! Behind damage, the caller has the missing frames from elsewhere, and the next one follows the header
-//! of the last of them. Only if that header is damaged is the segment searched for bytes that continue
-//! their running checksum, because a damaged payload could hold such bytes.
+//! Behind damage, the caller has the missing frames from elsewhere, and the offset of the next one is
+//! a guess. A value can hold bytes that continue their running checksum, but only after the start of
+//! the true next frame, so the first match counts. Above the witness, nothing is guessed.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use waybill_vfs::{
@@ -12,6 +13,7 @@ use waybill_vfs::{
 
 use crate::frame::Header;
 use crate::packed_frame::{peek_positions, unpack_frames};
+use crate::reader::is_zeroed;
 use crate::segment::{SegmentHeader, list_segments};
 use crate::witness::Witness;
 use crate::{FRAME_HEADER_BYTES, Frame, FrameBatch, LogPosition, Lsn, Result};
@@ -72,6 +74,12 @@ impl LogSalvager {
         Ok(positions)
     }
 
+    /// Treats the witness as lost if it ends before `durable_lsn`, which is known to have been durable.
+    pub fn discard_outdated_witness(&mut self, durable_lsn: Lsn) {
+        self.witness
+            .take_if(|witness| witness.position.lsn < durable_lsn);
+    }
+
     /// Returns the position through which the log was durable, unless the witness is lost.
     pub fn get_witnessed_position(&self) -> Option<LogPosition> {
         self.witness.map(|witness| witness.position)
@@ -99,9 +107,8 @@ impl LogSalvager {
         let (_, bytes) = self.loaded.as_ref().expect("the segment was just loaded");
         let resumed = self.last_read.filter(|last| last.0 == previous);
         let is_segment_start = self.segments[index].0 == previous.lsn;
-        let mut end_offset = (resumed.map(|last| last.1))
-            .or(is_segment_start.then_some(BLOCK_SIZE_BYTES))
-            .or_else(|| find_end_offset(previous, bytes));
+        let mut end_offset =
+            (resumed.map(|last| last.1)).or(is_segment_start.then_some(BLOCK_SIZE_BYTES));
         let (mut last, mut output) = (previous, Vec::new());
         while last.lsn < end_lsn && output.len() < MAX_BATCH_BYTES {
             let copy_from = |offset: usize| {
@@ -109,11 +116,16 @@ impl LogSalvager {
                     copy_frames(last, end_lsn, bytes.get(offset..)?, &mut output)?;
                 Some((position, offset + length))
             };
+            let may_guess = (self.witness).is_none_or(|witness| last.lsn < witness.position.lsn);
             let found = match end_offset {
-                Some(end) => {
-                    ([end, end.next_multiple_of(BLOCK_SIZE_BYTES)].into_iter()).find_map(copy_from)
-                }
-                None => (0..bytes.len()).find_map(copy_from),
+                Some(end) => list_next_offsets(bytes, end, may_guess).find_map(copy_from),
+                None if may_guess => match find_stored_range(last, bytes) {
+                    Some(range) => (0..range.start)
+                        .chain(list_next_offsets(bytes, range.end, true))
+                        .find_map(copy_from),
+                    None => (0..bytes.len()).find_map(copy_from),
+                },
+                None => None,
             };
             let Some((position, offset)) = found else {
                 break;
@@ -135,8 +147,27 @@ impl LogSalvager {
     }
 }
 
-/// Returns the end offset of the first frame, plain or packed, whose intact header has `position`.
-fn find_end_offset(position: LogPosition, bytes: &[u8]) -> Option<usize> {
+/// Returns the offsets at which the frame after `end_offset` can start. Bytes before the next block
+/// are padding if they are zeros, or if `accepts_damaged_padding` and they start with no header.
+fn list_next_offsets(
+    bytes: &[u8],
+    end_offset: usize,
+    accepts_damaged_padding: bool,
+) -> impl Iterator<Item = usize> {
+    let block_offset = end_offset.next_multiple_of(BLOCK_SIZE_BYTES);
+    [end_offset, block_offset]
+        .into_iter()
+        .filter(move |&offset| {
+            bytes.get(end_offset..offset).is_some_and(|padding| {
+                let header = bytes[end_offset..].first_chunk();
+                is_zeroed(padding)
+                    || (accepts_damaged_padding && header.and_then(Header::verify).is_none())
+            })
+        })
+}
+
+/// Returns the offsets of the first frame, plain or packed, whose intact header has `position`.
+fn find_stored_range(position: LogPosition, bytes: &[u8]) -> Option<Range<usize>> {
     bytes
         .array_windows()
         .enumerate()
@@ -144,7 +175,7 @@ fn find_end_offset(position: LogPosition, bytes: &[u8]) -> Option<usize> {
             let Header { lsn, checksum, .. } = Header::decode(bytes);
             let header =
                 (LogPosition { lsn, checksum } == position).then(|| Header::verify(bytes))??;
-            Some(offset + FRAME_HEADER_BYTES + header.payload_length)
+            Some(offset..offset + FRAME_HEADER_BYTES + header.payload_length)
         })
 }
 

@@ -258,9 +258,7 @@ fn salvager_ignores_a_frame_in_a_damaged_payload_behind_fetched_frames() -> Resu
     Ok(())
 }
 
-/// Open bug: `journal/bug-salvager-takes-embedded-frame.md`.
 #[test]
-#[should_panic(expected = "the salvager returned the embedded frame")]
 fn salvager_ignores_an_embedded_frame_if_the_last_fetched_header_is_damaged() {
     let (file_system, mut log, fetched) = create_packed_log(1);
     let embedded = build_batch(fetched.get_last(), &[100]);
@@ -275,6 +273,77 @@ fn salvager_ignores_an_embedded_frame_if_the_last_fetched_header_is_damaged() {
     assert_ne!(
         salvaged.get_last(),
         embedded.get_last(),
+        "the salvager returned the embedded frame"
+    );
+}
+
+#[test]
+fn salvager_prefers_an_intact_frame_to_a_header_and_a_frame_in_its_payload() -> Result {
+    let (file_system, mut log, fetched) = create_packed_log(1);
+    let embedded = build_batch(fetched.get_last(), &[100]);
+    let mut builder = BatchBuilder::new(fetched.get_last());
+    builder.append(
+        FrameKind::Commit,
+        &[fetched.as_bytes(), embedded.as_bytes()],
+    );
+    let (batch, path) = (builder.take_batch(), &list_segments(&file_system)[0]);
+    let group = log.write_batch(batch.clone())?;
+    log.opened.witness.record(&[group])?;
+    overwrite_file(&file_system, path, 4096, &[0; 4096]);
+    overwrite_file(&file_system, path, 8192, batch.as_bytes());
+    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    assert_eq!(salvager.read_after(fetched.get_last())?, batch);
+    Ok(())
+}
+
+#[test]
+fn salvager_does_not_take_a_frame_with_an_intact_header_for_padding() -> Result {
+    let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+    log.commit_frames(&[100, 6000])?;
+    let embedded = build_batch(log.history.get_position(1), &[100]);
+    let path = &list_segments(&file_system)[0];
+    overwrite_file(&file_system, path, 8192, embedded.as_bytes());
+    cut_file(&file_system, WITNESS_PATH.as_ref(), 0);
+    let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref())?;
+    assert_eq!(salvage_after(&mut salvager, &log, 0), 1);
+    Ok(())
+}
+
+/// No fix is possible: `journal/bug-salvager-takes-embedded-frame.md`.
+#[test]
+#[should_panic(expected = "the salvager returned the embedded frame")]
+fn salvager_without_a_witness_tells_an_embedded_frame_from_a_written_one() {
+    let fetched = build_batch(get_origin(), &[100]);
+    let next = build_batch(fetched.get_last(), &[100]);
+    let mut builder = BatchBuilder::new(fetched.get_last());
+    let filler = build_payload(0, 4096 - fetched.get_length() - 24);
+    builder.append(FrameKind::Commit, &[&filler, next.as_bytes()]);
+    let [written, embedded] = [
+        vec![vec![fetched.clone()], vec![next.clone()]],
+        vec![vec![fetched.clone(), builder.take_batch()]],
+    ]
+    .map(|groups| {
+        let (file_system, mut log) = TestLog::create_with(0, &OPTIONS);
+        for group in groups {
+            log.opened.writer.write_group(&group).unwrap();
+        }
+        overwrite_file(
+            &file_system,
+            &list_segments(&file_system)[0],
+            4096,
+            &[0; 4096],
+        );
+        cut_file(&file_system, WITNESS_PATH.as_ref(), 0);
+        file_system
+    });
+    assert!(written.snapshot_files() == embedded.snapshot_files());
+    let [written, embedded] = [written, embedded].map(|file_system| {
+        let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref()).unwrap();
+        salvager.read_after(fetched.get_last()).unwrap()
+    });
+    assert_eq!(written, next);
+    assert!(
+        embedded.is_empty(),
         "the salvager returned the embedded frame"
     );
 }

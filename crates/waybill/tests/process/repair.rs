@@ -3,8 +3,12 @@
 use std::fs;
 
 use waybill_faultfs::{Fault, Operation};
+use waybill_vfs::{OsFileSystem, SharedFileSystem};
+use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 
-use crate::harness::{Disk, Node, Output, assert_contains, flip_bit, run_in_directory, wait_until};
+use crate::harness::{
+    Disk, Node, Output, assert_contains, flip_bit, overwrite_bytes, run_in_directory, wait_until,
+};
 
 pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
     let arguments = format!(
@@ -374,6 +378,40 @@ fn discarded_frames_before_lost_segment_are_not_salvaged() {
     run_repair(&former, &successor, "").expect_status(0);
     former.start();
     former.assert_same_data(&successor);
+}
+
+#[test]
+fn salvaged_frame_that_contradicts_the_witness_is_fetched() {
+    let (mut primary, follower) = create_pair();
+    let digest = primary.connect().get_digest();
+    primary.kill();
+    let last = primary.dump_frames().pop().unwrap();
+    let file_system: SharedFileSystem = std::sync::Arc::new(OsFileSystem);
+    let mut scanner = LogScanner::open(&file_system, last.path.parent().unwrap(), 0).unwrap();
+    while scanner.read_frame().unwrap().unwrap().frame.lsn < last.lsn - 1 {}
+    let mut builder = BatchBuilder::new(scanner.get_report().last);
+    builder.append(FrameKind::Commit, &[b"forged"]);
+    overwrite_bytes(&last.path, last.offset, builder.take_batch().as_bytes());
+
+    run_repair(&primary, &follower, "").expect_status(0);
+
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
+}
+
+#[test]
+fn witness_that_is_older_than_the_checkpoint_counts_as_lost() {
+    let mut node = Node::create_primary("");
+    let path = node.disk.list_files("wal", "witness").remove(0);
+    let old_witness = fs::read(&path).unwrap();
+    node.connect().put_rows("checkpointed/", 1);
+    node.connect().execute_for_number("DB.CHECKPOINT");
+    node.connect().put_rows("logged/", 1);
+    node.kill();
+    node.dump_frames().last().unwrap().flip_bit();
+    fs::write(path, old_witness).unwrap();
+    let output = run_repair(&node, &node, "").expect_status(1);
+    assert_contains(&output.stderr, "the witness is lost");
 }
 
 #[test]
