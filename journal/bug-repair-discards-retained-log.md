@@ -17,9 +17,9 @@ with the damaged segment, and is in the report.
 
 `repair::log_before_checkpoint_is_given_up_only_with_consent`.
 
-## Expected failures
+## A destroyed header
 
-`repair::oldest_segment_of_truncated_log_is_fetched_without_its_header`, from an independent tester (a model). If the checksum in
-the oldest segment's header is lost, the repair is refused although a follower has the frames. A request for frames needs that
-checksum, and the protocol has no request for the checksum at an LSN; none was built. `--accept-data-loss` gives up the segment
-and keeps all rows.
+An independent tester (a model) then found that the repair was refused if the checksum in the oldest segment's header was lost, although a
+follower had the frames: a request for frames needs that checksum. The repair now asks another node for the position at that LSN. The
+checkpoint and the witness verify the answer, like any fetched frame. The request is an existing message with the checksum 0, which a node of an earlier
+release refuses. `repair::oldest_segment_of_truncated_log_is_fetched_without_its_header` shows it.

@@ -269,12 +269,10 @@ impl Repair<'_> {
                 continue;
             }
             self.first_lsn = (min_start_lsn > 0).then_some(start_lsn + 1);
-            let result =
-                match start.or((start_lsn == 0).then_some(origin)) {
-                    Some(start) => self.build_log(start, &pin).await,
-                    None => Err(anyhow!("no node can be asked for it, because the checksum in the header of its segment is lost")
-                        .context(MissingFrame(start_lsn))),
-                };
+            let result = match start.or((start_lsn == 0).then_some(origin)) {
+                Some(start) => self.build_log(start, &pin).await,
+                None => self.build_log_after_lsn(start_lsn, &pin).await,
+            };
             match result.as_ref().err().and_then(|error| error.downcast_ref()) {
                 Some(&MissingFrame(lsn)) if lsn < pin.replay_after.lsn => min_start_lsn = lsn + 1,
                 _ => return result,
@@ -285,6 +283,27 @@ impl Repair<'_> {
         }
         self.first_lsn = (min_start_lsn > 0).then_some(pin.replay_after.lsn + 1);
         self.build_log(pin.replay_after, &pin).await
+    }
+
+    /// As [`Self::build_log`], from the position that another node has at `lsn`.
+    async fn build_log_after_lsn(&mut self, lsn: Lsn, pin: &CheckpointPin) -> Result<LogPosition> {
+        let fetch =
+            async |repair: &mut Self, address: &str| repair.fetch_position(address, lsn).await;
+        let start = self.try_sources(fetch).await.map_err(|errors| {
+            anyhow!(
+                "the checksum in the header of its segment is lost, and no node has it: {errors}"
+            )
+            .context(MissingFrame(lsn))
+        })?;
+        self.build_log(start, pin).await
+    }
+
+    async fn fetch_position(&self, address: &str, lsn: Lsn) -> Result<LogPosition> {
+        let request = CopyRequest::for_position(self.node.get_database_id(), lsn);
+        let (stream, _) = CopyStream::open(&self.sources.connector, address, request).await?;
+        let position = stream.get_position();
+        ensure!(position.lsn == lsn, "its log does not hold LSN {lsn}");
+        Ok(position)
     }
 
     async fn build_log(&mut self, start: LogPosition, pin: &CheckpointPin) -> Result<LogPosition> {

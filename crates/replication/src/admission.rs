@@ -299,7 +299,10 @@ impl NodeState {
                 )));
             }
             resume_after = database.get_log().find_position(lsn)?;
-            if resume_after.is_some() && resume_after != request.after {
+            if resume_after.is_some()
+                && resume_after != request.after
+                && request != CopyRequest::for_position(database_id, lsn)
+            {
                 // A successor may have replaced this frame.
                 if lsn > database.get_quorum_lsn() {
                     return Ok(Admission::Postponed(format!(

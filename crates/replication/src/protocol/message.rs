@@ -167,6 +167,18 @@ pub struct CopyRequest {
     pub includes_checkpoint: bool,
 }
 
+impl CopyRequest {
+    /// Asks for the position of `lsn`, which is the `stream_after` of the offer if the log holds it.
+    /// A node of an earlier release takes the checksum 0 for that of another history.
+    pub fn for_position(database_id: DatabaseId, lsn: Lsn) -> Self {
+        Self {
+            database_id: Some(database_id),
+            after: Some(LogPosition { lsn, checksum: 0 }),
+            includes_checkpoint: true,
+        }
+    }
+}
+
 /// The frames in the spool of a seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpoolRange {

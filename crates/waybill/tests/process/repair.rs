@@ -446,13 +446,17 @@ fn interrupted_reseed_loses_no_old_file() {
 }
 
 #[test]
-#[should_panic(expected = "the checksum in the header of its segment is lost")]
 fn oldest_segment_of_truncated_log_is_fetched_without_its_header() {
     let mut primary = Node::create_primary("--log-retention 4MiB");
     let follower = Node::create_follower(&primary.address);
     primary.connect().truncate_log_past(1);
     follower.assert_same_data(&primary);
+    let digest = primary.connect().get_digest();
     primary.kill();
+    let frames = primary.dump_frames();
     fs::write(&primary.disk.list_files("wal", ".wal")[0], []).unwrap();
     run_repair(&primary, &follower, "").expect_status(0);
+    assert_eq!(primary.dump_frames()[0].lsn, frames[0].lsn);
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
 }
