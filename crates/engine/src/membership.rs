@@ -41,6 +41,7 @@ pub struct Membership {
     /// The primary and the voting followers.
     pub voters: Vec<Peer>,
     /// The nodes that an operator has removed, which do not become voters again by themselves.
+    /// A voter among them is or was a primary that declines the vote.
     pub removed_ids: Vec<NodeId>,
     /// The process of each voter. Any other process with its node id may run on an old or cloned
     /// disk. Format version 1 lacks it, so it is stored last in a frame and in a checkpoint.

@@ -76,6 +76,27 @@ pub fn plan_enrollment(
     (next != *current && can_commit(&next, followers)).then_some(next)
 }
 
+/// Returns the membership without a former primary that declines the vote, if commits can do
+/// without it. Such a node has named itself in `removed_ids`.
+pub fn plan_vote_withdrawal(
+    current: &Membership,
+    followers: &[LiveFollower],
+) -> Option<Membership> {
+    let node_id = (followers.iter().filter(|follower| !follower.is_ready))
+        .map(|follower| follower.peer.node_id)
+        .find(|&node_id| {
+            node_id != current.primary_id
+                && current.removed_ids.contains(&node_id)
+                && current.find_voter(node_id).is_some()
+        })?;
+    let mut next = current.clone();
+    next.voters.retain(|voter| voter.node_id != node_id);
+    // It enrolls again if it offers its vote.
+    next.removed_ids.retain(|&removed_id| removed_id != node_id);
+    confirm_processes(&mut next, followers);
+    can_commit(&next, followers).then_some(next)
+}
+
 /// Returns whether enough voters would learn of a replacement. The replaced voter may only have
 /// moved, and must not elect an old disk of the primary, or be promoted while the lease lasts.
 fn can_replace_voter(
@@ -206,7 +227,7 @@ pub fn plan_command(
             }
             next.voters.retain(|voter| voter.node_id != node_id);
             next.removed_ids.retain(|&removed_id| removed_id != node_id);
-            if next.removed_ids.len() == MAX_REMOVED_COUNT {
+            if next.removed_ids.len() >= MAX_REMOVED_COUNT {
                 next.removed_ids.remove(0);
             }
             next.removed_ids.push(node_id);

@@ -11,7 +11,7 @@ use waybill_wal::Lsn;
 
 use super::enrollment::{
     LiveFollower, confirm_processes, is_live, plan_address_changes, plan_command, plan_enrollment,
-    set_voter,
+    plan_vote_withdrawal, set_voter,
 };
 use super::follower_set::{AbsentFollowers, announce_followers};
 use super::handover::{Handover, ResignationCause};
@@ -82,6 +82,12 @@ impl NodeState {
         match (membership.voters.iter_mut()).find(|voter| voter.node_id == peer.node_id) {
             Some(voter) => *voter = peer,
             None => set_voter(&mut membership, &peer, &[]),
+        }
+        let node_id = membership.primary_id;
+        (membership.removed_ids).retain(|&removed_id| removed_id != node_id);
+        if self.options.declines_vote {
+            // Its successor then takes its vote away.
+            membership.removed_ids.push(node_id);
         }
         membership
     }
@@ -527,6 +533,8 @@ impl Leader {
             plan_address_changes(&current.membership, &cascaded)
                 .filter(|_| !self.database.is_synchronous())
         };
+        let plan_withdrawal =
+            || plan_vote_withdrawal(&current.membership, &self.followers).filter(|_| is_committed);
         if self.can_log_membership()
             && let Some(membership) = plan_enrollment(
                 &current.membership,
@@ -535,6 +543,7 @@ impl Leader {
                 &cascaded,
             )
             .or_else(plan_moves)
+            .or_else(plan_withdrawal)
         {
             log_membership(tracker, &membership);
             self.enrolling_until = now + self.node.options.timings.heartbeat_interval;

@@ -468,21 +468,25 @@ fn follower_of_a_relay_stays_with_it_and_can_be_promoted() {
 }
 
 #[test]
-#[should_panic(expected = "the --no-vote node stays a voter")]
 fn follower_that_declines_the_vote_loses_it_after_a_forced_promotion_and_a_switchover() {
-    let mut cluster = create_cluster(1, 0);
-    let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
-    cluster.machines[index].options.declines_vote = true;
-    cluster.start_node(index).unwrap();
-    cluster.wait_for_convergence(index);
-    for (candidate, command) in [(index, FORCE_PROMOTE), (PRIMARY, PROMOTE)] {
-        cluster.run_admin_command(candidate, command).unwrap();
-        cluster.run_for(Duration::from_secs(10));
+    for sync_follower_count in [0, 1] {
+        let mut cluster = create_cluster(1, sync_follower_count);
+        let index = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+        cluster.machines[index].options.declines_vote = true;
+        cluster.start_node(index).unwrap();
+        cluster.wait_for_convergence(index);
+        for (candidate, command) in [(index, FORCE_PROMOTE), (PRIMARY, PROMOTE)] {
+            cluster.run_admin_command(candidate, command).unwrap();
+            cluster.run_for(Duration::from_secs(10));
+        }
+        let node_id = cluster.get_status(index).node_id;
+        let is_voter = |cluster: &mut Cluster| {
+            let membership = cluster.get_status(PRIMARY).membership.unwrap();
+            membership.find_voter(node_id).is_some()
+        };
+        assert!(!is_voter(&mut cluster), "the --no-vote node stays a voter");
+        cluster.machines[index].options.declines_vote = false;
+        cluster.restart_node(index, None);
+        cluster.wait_until(is_voter);
     }
-    let node_id = cluster.get_status(index).node_id;
-    let voters = cluster.get_status(PRIMARY).membership.unwrap().voters;
-    assert!(
-        voters.iter().all(|voter| voter.node_id != node_id),
-        "the --no-vote node stays a voter"
-    );
 }
