@@ -14,5 +14,10 @@
 - **Rejected:** keeping the frames and answering `DIVERGED` for their LSNs. Their row versions would still match those of the lost history.
 - **Tests:** `lsn_of_a_commit_in_an_unknown_term_is_reported_as_discarded`, `promotions_that_do_not_know_each_other_share_no_lsn`.
 - **Cost:** such a promotion also discards acknowledged commits whose quorum no survivor had learned, or after a restart had stored. That takes up to 100 ms.
-- **What remains:** a voter on an old disk could hide a term from a forced promotion. Allowing for that would discard acknowledged commits after every power loss.
+- **What remains:** a voter on an old disk can hide a term from a forced promotion, if the other voters of that term are missing too.
   The expected failure `forced_promotion_with_a_supporter_on_an_old_disk_reuses_no_lsn` shows it.
+- **The attempt that failed:** each restarted supporter counted as a possible voter of an unknown primary, and `--accept-data-loss` alone cut the log too. That test then passed, but
+  `forced_promotion_after_a_power_loss_keeps_the_last_acknowledged_commit` failed: a plain power loss with one dead node discarded an acknowledged commit that the promoted primary held. The attempt was undone, as that fault is far more common.
+- **Why no rule for the promotion passes both:** take voters P, A and B with k = 1. B is gone, P and A have restarted in term 1, and P's log ends with frames whose quorum it has not stored.
+  In one history B synced them, P acknowledged them, and the power failed. In the other, A and B elected a successor that acknowledged other commits with those LSNs, and A was rolled back.
+  The two disks are the same in both. Only storing the quorum before each acknowledgement, a further sync per commit, would separate them, and only if P survives. That was not built.

@@ -9,6 +9,7 @@
   The node file (version 3) now holds each set of voters that the lease covers, including the current one. A set that differs from the log's is therefore an unsettled change,
   also on a disk from before that change. A primary that steps down at its start is never asked to pause, so its vote completes no majority for `--accept-data-loss`.
   The tests are `asynchronous_switchover_waits_for_the_earlier_voters_after_a_restart_of_the_primary` and those after it.
+- **Same mistake:** the promotion of a node without a vote adds a voter, and its lease ignored the earlier ones (`promoted_node_without_a_vote_has_no_lease_until_half_of_the_earlier_voters_know_it`).
 - **Rejected:** requiring a strict majority of the followers after each restart, which needs no stored state. One dead follower of two would then stop `MAXLAG`.
 - **A mistake in the first fix:** another tester (a model) bypassed it with `CLUSTER.SYNC 1`, because the check applied only with k = 0. It also applies until half of the voters hold that rise (`rise_of_k_does_not_allow_a_switchover_during_a_change_of_voters`).
 - **Cost:** such a switchover is refused after 10 s, with the absent voters and the remedy. Each change of voters writes the node file twice. Earlier builds cannot read version 3.

@@ -138,6 +138,12 @@ pub fn describe_absent_voters<'a>(
         "(absent: {}){}{}{last_resort}",
         survey.describe_addresses(&addresses),
         restarts.unwrap_or_default(),
-        format_loss_advice(voters)
+        advise_loss_of_silent_members(voters, survey)
     )
+}
+
+/// As [`format_loss_advice`], without the `members` that have answered their last call.
+pub fn advise_loss_of_silent_members(mut members: Vec<&Peer>, survey: &Survey) -> String {
+    members.retain(|peer| survey.get_node_id(&peer.address) != Some(peer.node_id));
+    format_loss_advice(members)
 }

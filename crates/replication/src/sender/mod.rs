@@ -208,10 +208,12 @@ impl Sender {
                 Err(TryRecvError::Empty) if now < hello_deadline => {
                     wait_until(now + POSTPONEMENT_POLL_INTERVAL)
                 }
-                Err(_) => fail(
-                    (self.node.get_status(now).progress)
-                        .unwrap_or_else(|| "the node cannot handle the request".to_owned()),
-                ),
+                Err(_) => {
+                    // A primary refuses to pause while it waits for voters.
+                    let status = self.node.get_status(now);
+                    let reason = status.progress.filter(|_| status.role == Role::Primary);
+                    fail(reason.unwrap_or_else(|| "the node cannot handle the request".to_owned()))
+                }
             },
             Stage::Closed => Ok(SenderStep::Close),
         }

@@ -534,3 +534,45 @@ fn refused_switchover_ends_despite_a_long_election_timeout() {
     let result = cluster.run_admin_command(1, PROMOTE);
     assert!(matches!(result, Err(AdminError::Refused(_))), "{result:?}");
 }
+
+#[test]
+fn waiting_primary_advises_no_loss_of_a_voter_that_answers() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.machines[1].link.bytes_per_tick = Some(0);
+    let lost_id = cluster.get_status(2).node_id;
+    cluster.crash_node(2);
+    cluster.run_for(SETTLING_TIME);
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    let expected = format!("never runs again ({lost_id} at 2)");
+    assert!(progress.contains(&expected), "{progress}");
+}
+
+#[test]
+fn promoted_node_without_a_vote_has_no_lease_until_half_of_the_earlier_voters_know_it() {
+    let mut cluster = create_cluster(4, 0);
+    let command = AdminCommand::RemoveVoter("4".into());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    cluster.set_reachable(3, false);
+    let _reply = cluster.get_node(4).submit_command(PROMOTE);
+    cluster.wait_until(|cluster| cluster.get_status(4).role == Role::Primary);
+    cluster.set_reachable(2, false);
+    cluster.run_for(SETTLING_TIME);
+    // Nodes 2 and 3 are a majority of the followers that their logs name.
+    assert_eq!(cluster.get_status(2).log_term, 1);
+    assert!(!has_lease(&cluster, 4));
+    cluster.set_reachable(2, true);
+    cluster.wait_until(|cluster| has_lease(cluster, 4));
+}
+
+#[test]
+fn forced_promotion_after_a_power_loss_keeps_the_last_acknowledged_commit() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.log_command(&format!("COMMIT - {}", format_put("a", 10)));
+    let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_view().get_lsn() == lsn);
+    (0..3).for_each(|index| cluster.crash_node(index));
+    (0..2).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
+}

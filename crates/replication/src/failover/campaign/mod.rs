@@ -358,7 +358,17 @@ impl Campaign {
             .membership
             .iter()
             .flat_map(|membership| &membership.voters);
+        let previous = self.node.shared.lock().get_membership();
         let result = self.node.update_record(|record| {
+            // The promotion of a node without a vote is a change of voters.
+            if let Some(previous) = previous
+                && !previous.is_synchronous()
+                && previous.find_voter(record.node_id).is_none()
+            {
+                let primary_ids = [previous.primary_id, record.node_id];
+                let earlier = (voters.clone()).filter(|peer| !primary_ids.contains(&peer.node_id));
+                record.set_voter_sets(vec![earlier.cloned().collect()]);
+            }
             record.role = Role::Primary;
             record.follows_primary = true;
             record.primary = None;
