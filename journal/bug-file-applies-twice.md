@@ -13,12 +13,18 @@ Each file has its own receipt. A file that has one is compared and skipped, and 
 was suggested, but would stop every nightly job with one unchanged file. Only a pipe is refused, because its rows are sent
 before its hash is known. The comparison precedes `IMPORT.BEGIN`, or a long one would let the import time out.
 
-An empty run id is refused. A rerun under the same run id with a corrected `--null` still says `already imported`. An attempt
-to detect that from row versions was undone: an imported row has the LSN of its part, not of its commit, so a concurrent
-import that commits later would fail a right retry.
+An empty run id is refused. The cost is up to three reads per file.
 
-A combined receipt of an earlier release is still found, but only for the same set of files. The cost is up to three reads
-per file.
+A rerun with a corrected `--null` at first still said `already imported`, because the other values looked like updates. A receipt now
+has a hash of the parsed rows, and a rerun with another hash is refused unless the table holds its rows. Applying it instead would undo
+later updates. Comparing the options would refuse those that change no row.
+
+A receipt of an earlier release has no such hash. There, a differing row whose version is not after the receipt refuses the rerun. That
+rule alone had been tried and undone: an imported row has the LSN of its part, so a concurrent import of the same key that commits later
+fails a right retry. For old receipts, that refusal is the lesser harm.
+
+A combined receipt of an earlier release was at first found only for the same set of files. Its key lists the tables and the hashes in
+the same order, so each import now scans for them, and skips the ranges of single tables.
 
 ## Test
 
@@ -30,7 +36,8 @@ An independent tester (a model) found that one read per receipt could see half o
 read in one request.
 The test is `concurrent_imports_of_many_tables_succeed_and_apply_once`.
 
-## Expected failures
+## Expected failure
 
-`rerun_with_a_corrected_null_option_applies_or_fails` and `receipt_of_an_earlier_release_covers_a_file_in_another_set` in
-`transfer::receipts`.
+`receipt_without_rows_hash_reveals_other_options_of_a_skipping_import`. With `--if-exists skip`, a differing row can have been written
+just before the import. That and an import with other options leave the same row and the same old receipt. The rule is also off with
+`--allow-duplicate-keys`, where a superseded line differs from the table too.

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::encoder::RowVec;
 use super::options::{IfExists, ImportOptions};
+use super::receipt::EarlierImport;
 use crate::notation::{format_text, quote_excerpt};
 
 const MAX_READ_ROW_COUNT: usize = 1024;
@@ -62,6 +63,15 @@ impl RowDigest {
     }
 }
 
+/// Receipts store a sum of these hashes, so they must never change.
+pub fn hash_row(key: &[u8], columns: &Columns, null_columns: &[&str]) -> u64 {
+    let null_hashes = null_columns.iter().map(|name| xxh3_64(name.as_bytes()));
+    xxh3_64_with_seed(
+        key,
+        null_hashes.fold(hash_columns(columns), u64::wrapping_add),
+    )
+}
+
 pub fn hash_columns(columns: &Columns) -> u64 {
     let hashes = columns.iter().map(|&(name, value)| match value {
         ColumnValue::Int(integer) => hash_column(
@@ -84,7 +94,8 @@ struct Difference {
     lsn: Lsn,
     line: u64,
     key: Option<Box<[u8]>>,
-    is_present: bool,
+    /// The version of the table's row, if it has one.
+    version: Option<Lsn>,
 }
 
 /// The differences between one file and its table that decide whether a repetition succeeds.
@@ -94,6 +105,10 @@ pub struct Differences<'a> {
     first: Option<Difference>,
     /// Those that a later row of the file can supersede, by the hash of their key and part.
     pending: HashMap<u128, Difference>,
+    /// Whether the table holds every compared row. It is `None` before the first.
+    is_identical: Option<bool>,
+    /// The lowest version of a row whose other values count as an update, and the LSN of its read.
+    oldest_update: (Lsn, Lsn),
 }
 
 impl<'a> Differences<'a> {
@@ -102,6 +117,8 @@ impl<'a> Differences<'a> {
             options,
             first: None,
             pending: HashMap::new(),
+            is_identical: None,
+            oldest_update: (Lsn::MAX, 0),
         }
     }
 
@@ -110,13 +127,28 @@ impl<'a> Differences<'a> {
         self.first.is_some()
     }
 
+    /// Returns whether `earlier` has parsed other rows from the same bytes than those with
+    /// `rows_hash`, and the table is not known to hold the latter.
+    pub fn has_other_rows(&self, earlier: EarlierImport, rows_hash: u64) -> bool {
+        match earlier.rows_hash {
+            Some(hash) => hash != rows_hash && self.is_identical != Some(true),
+            // An update has a later version, unless it belongs to a concurrent import.
+            None => {
+                let (version, read_lsn) = self.oldest_update;
+                (version..=read_lsn).contains(&earlier.lsn)
+                    && self.options.if_exists != IfExists::Skip
+                    && !self.options.allow_duplicate_keys
+            }
+        }
+    }
+
     /// Describes a row that contradicts the import of the file into `table` at `import_lsn`.
     pub fn describe_conflict(&self, table: &str, import_lsn: Lsn) -> Option<String> {
         let difference = (self.first.iter().chain(self.pending.values()))
             // A difference from before that import was found while a concurrent run applied the file.
             .filter(|difference| difference.lsn >= import_lsn)
             .min_by_key(|difference| difference.line)?;
-        let state = if difference.is_present {
+        let state = if difference.version.is_some() {
             "now has other values in"
         } else {
             "is now absent from"
@@ -127,6 +159,7 @@ impl<'a> Differences<'a> {
     }
 
     fn add_row(&mut self, digest: &RowDigest, difference: Option<(Difference, Vec<u64>)>) {
+        *self.is_identical.get_or_insert(true) &= difference.is_none();
         if !self.pending.is_empty() {
             for &(name_hash, _) in &digest.parts {
                 self.pending
@@ -139,12 +172,13 @@ impl<'a> Differences<'a> {
         // A run id asks for exactly one application, whatever is written to the rows afterwards.
         let is_update_allowed =
             self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip;
-        if difference.is_present && is_update_allowed {
+        if is_update_allowed && let Some(version) = difference.version {
+            self.oldest_update = self.oldest_update.min((version, difference.lsn));
             return;
         }
         difference.key =
             (self.pending.len() < MAX_NAMED_DIFFERENCE_COUNT).then(|| digest.key[..].into());
-        if difference.is_present && self.options.allow_duplicate_keys {
+        if difference.version.is_some() && self.options.allow_duplicate_keys {
             for name_hash in name_hashes {
                 self.pending.insert(
                     xxh3_128_with_seed(&digest.key, name_hash),
@@ -224,7 +258,7 @@ async fn search_share(
                 lsn: reply.lsn,
                 line: digest.line,
                 key: None,
-                is_present: !rows.is_empty(),
+                version: rows.first().map(|row| row.version),
             };
             differences.push(
                 (rows.is_empty() || !name_hashes.is_empty()).then_some((difference, name_hashes)),

@@ -12,7 +12,7 @@ use waybill_protocol::limits::{MAX_KEY_BYTES, MAX_MERGED_VALUE_BYTES, MAX_ROW_BY
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ImportOptions;
-use super::comparison::{RowDigest, hash_columns};
+use super::comparison::{RowDigest, hash_columns, hash_row};
 use super::fields::{Field, FieldMatcher};
 use super::options::IfExists;
 use crate::job::Job;
@@ -32,6 +32,8 @@ pub struct Batch {
     pub operations: Transaction,
     /// Empty unless the rows are being compared with the table.
     pub digests: Vec<RowDigest>,
+    /// The wrapping sum of [`hash_row`] over the rows.
+    pub rows_hash: u64,
 }
 
 /// The result of encoding consecutive rows.
@@ -131,9 +133,13 @@ impl<'a> RowEncoder<'a> {
             IfExists::Merge => operations.merge(table, &key, &columns, &row.null_columns),
             IfExists::Skip => operations.put_if_absent(table, &key, &columns),
         };
+        // Only a merge tells a null column from an omitted one.
+        let is_merge = self.options.if_exists == IfExists::Merge;
+        let null_columns = if is_merge { &row.null_columns[..] } else { &[] };
+        batch.rows_hash = (batch.rows_hash).wrapping_add(hash_row(&key, &columns, null_columns));
         if self.is_comparing.load(Ordering::Relaxed) {
             let mut digest = RowDigest::new(line, &key, &columns);
-            if self.options.if_exists == IfExists::Merge {
+            if is_merge {
                 digest.limit_to_columns(&columns, &row.null_columns);
             }
             batch.digests.push(digest);

@@ -1,6 +1,7 @@
 //! Loads files in one transaction. Other threads parse and encode while the caller's task sends.
 
 mod blocks;
+mod combined_receipts;
 mod comparison;
 mod csv_records;
 mod csv_rows;
@@ -26,10 +27,11 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::timeout;
 use waybill_client::{Client, ErrorCode, Import, Lsn, Transaction};
 
+use self::combined_receipts::{CombinedReceipts, read_combined_receipts};
 use self::comparison::{Comparer, Differences};
 pub use self::options::ImportOptions;
 use self::reader::{BatchReader, InputSummary, SharedState};
-use self::receipt::{Receipt, find_import_lsns};
+use self::receipt::{EarlierImport, Receipt, find_earlier_imports};
 use self::source::Source;
 use crate::job::{Job, plan_jobs};
 
@@ -78,11 +80,12 @@ pub async fn import_files(
     let describe_file = |job: &Job| format!("{NOT_IMPORTED}: cannot read {}", job.file.display());
     let open_source = |job: &Job| Source::open(&job.file).with_context(|| describe_file(job));
     let sources = jobs.iter().map(open_source).collect::<Result<Vec<_>>>()?;
-    receipt::create_table(client).await?;
+    receipt::create_table(client, &tables).await?;
+    let combined_receipts = read_combined_receipts(client, &tables, &jobs, options).await?;
 
     // This only avoids the upload. The receipt in the commit is what prevents a repetition.
     let mut hashes = vec![None; jobs.len()];
-    if receipt::has_earlier_import(client, &jobs).await? {
+    if !combined_receipts.is_empty() || receipt::has_earlier_import(client, &jobs).await? {
         for ((job, source), hash) in jobs.iter().zip(&sources).zip(&mut hashes) {
             let result = source.get_length().map(|_| source.hash_in_advance());
             *hash = result.transpose().with_context(|| describe_file(job))?;
@@ -93,17 +96,19 @@ pub async fn import_files(
         options,
         jobs: &jobs,
         report_progress: &report_progress,
-        import_lsns: find_import_lsns(client, &jobs, &hashes, options).await?,
+        earlier_imports: find_earlier_imports(client, &jobs, &hashes, &combined_receipts, options)
+            .await?,
+        combined_receipts,
         differences: jobs.iter().map(|_| Differences::new(options)).collect(),
         summaries: vec![InputSummary::default(); jobs.len()],
     };
     // The primary would abort an import that stays idle while files are compared.
-    let (known_sources, sources) =
-        (sources.into_iter().enumerate()).partition(|(index, _)| run.import_lsns[*index].is_some());
+    let (known_sources, sources) = (sources.into_iter().enumerate())
+        .partition(|(index, _)| run.earlier_imports[*index].is_some());
     run.read_rows(known_sources, None)
         .await
         .context(NOT_IMPORTED)?;
-    if !run.import_lsns.contains(&None) {
+    if !run.earlier_imports.contains(&None) {
         run.check_row_count()?;
         return run.confirm_repetition();
     }
@@ -123,7 +128,8 @@ struct ImportRun<'a> {
     jobs: &'a [Job],
     report_progress: &'a dyn Fn(u64, Option<u64>),
     /// For each job, the earlier import that is known to have applied its file.
-    import_lsns: Vec<Option<Lsn>>,
+    earlier_imports: Vec<Option<EarlierImport>>,
+    combined_receipts: CombinedReceipts,
     /// For each job, the rows that its table lacks.
     differences: Vec<Differences<'a>>,
     summaries: Vec<InputSummary>,
@@ -193,17 +199,22 @@ impl ImportRun<'_> {
             .context(NOT_IMPORTED)?;
         self.check_row_count()?;
         import.flush().await.context(NOT_IMPORTED)?;
-        self.update_import_lsns().await?;
-        if !self.import_lsns.contains(&None) {
+        self.update_earlier_imports().await?;
+        if !self.earlier_imports.contains(&None) {
             return self.confirm_repetition();
         }
         self.check_differences()?;
 
         let (mut transaction, mut row_count, mut skipped_files) =
             (Transaction::new(), 0, Vec::new());
-        for ((job, summary), lsn) in self.jobs.iter().zip(&self.summaries).zip(&self.import_lsns) {
-            if let Some(lsn) = *lsn {
-                skipped_files.push((job.file.clone(), lsn));
+        for ((job, summary), earlier) in self
+            .jobs
+            .iter()
+            .zip(&self.summaries)
+            .zip(&self.earlier_imports)
+        {
+            if let Some(earlier) = earlier {
+                skipped_files.push((job.file.clone(), earlier.lsn));
                 continue;
             }
             let receipt = Receipt::new(
@@ -211,7 +222,7 @@ impl ImportRun<'_> {
                 &[summary.content_hash],
                 self.options,
             );
-            transaction.append(&receipt.build_insert(summary.row_count));
+            transaction.append(&receipt.build_insert(summary));
             transaction.check_columns(&job.table.name, job.table.columns.len());
             row_count += summary.row_count;
         }
@@ -224,8 +235,8 @@ impl ImportRun<'_> {
                 skipped_files,
             }),
             Err(error) if error.get_code() == Some(ErrorCode::Conflict) => {
-                self.update_import_lsns().await?;
-                if self.import_lsns.contains(&None) {
+                self.update_earlier_imports().await?;
+                if self.earlier_imports.contains(&None) {
                     bail!("{NOT_IMPORTED}: a table changed during the import ({error})");
                 }
                 self.confirm_repetition()
@@ -239,19 +250,27 @@ impl ImportRun<'_> {
     }
 
     /// Fails if only some of the uploaded rows are new, because a commit cannot leave out the others.
-    async fn update_import_lsns(&mut self) -> Result<()> {
+    async fn update_earlier_imports(&mut self) -> Result<()> {
         let hashes: Vec<_> = self
             .summaries
             .iter()
             .map(|summary| Some(summary.content_hash))
             .collect();
-        let lsns = find_import_lsns(self.client, self.jobs, &hashes, self.options)
-            .await
-            .context(NOT_IMPORTED)?;
+        let imports = find_earlier_imports(
+            self.client,
+            self.jobs,
+            &hashes,
+            &self.combined_receipts,
+            self.options,
+        )
+        .await
+        .context(NOT_IMPORTED)?;
         for (index, job) in self.jobs.iter().enumerate() {
             let is_uploaded =
-                self.import_lsns[index].is_none() && self.summaries[index].row_count > 0;
-            if let Some(lsn) = lsns[index].filter(|_| is_uploaded && lsns.contains(&None)) {
+                self.earlier_imports[index].is_none() && self.summaries[index].row_count > 0;
+            if let Some(EarlierImport { lsn, .. }) =
+                imports[index].filter(|_| is_uploaded && imports.contains(&None))
+            {
                 bail!(
                     "{NOT_IMPORTED}: the input of table {} was imported at LSN {lsn}, but not all \
                      other inputs were; leave it out, or pass a new --run-id to import it again",
@@ -259,22 +278,24 @@ impl ImportRun<'_> {
                 );
             }
         }
-        self.import_lsns = lsns;
+        self.earlier_imports = imports;
         Ok(())
     }
 
     /// An earlier import counts as a success of this run only while the table holds its rows.
     /// Otherwise the run may be a retry, which must not undo later commits, or a deliberate reload.
     fn check_differences(&self) -> Result<()> {
-        for ((job, differences), lsn) in self
-            .jobs
-            .iter()
-            .zip(&self.differences)
-            .zip(&self.import_lsns)
-        {
-            if let Some(lsn) = *lsn
-                && let Some(conflict) = differences.describe_conflict(&job.table.name, lsn)
-            {
+        for (index, (job, differences)) in self.jobs.iter().zip(&self.differences).enumerate() {
+            let Some(earlier @ EarlierImport { lsn, .. }) = self.earlier_imports[index] else {
+                continue;
+            };
+            ensure!(
+                !differences.has_other_rows(earlier, self.summaries[index].rows_hash),
+                "{NOT_IMPORTED}: the same input was imported at LSN {lsn}, but gave other rows for \
+                 table {}, as with other options or columns; pass a new --run-id to import it again",
+                job.table.name
+            );
+            if let Some(conflict) = differences.describe_conflict(&job.table.name, lsn) {
                 bail!(
                     "{NOT_IMPORTED}: the same input was imported at LSN {lsn}, but {conflict}; pass \
                      a new --run-id to import it again"
@@ -288,7 +309,12 @@ impl ImportRun<'_> {
     fn confirm_repetition(&self) -> Result<ImportReport> {
         self.check_differences()?;
         Ok(ImportReport {
-            lsn: self.import_lsns.iter().flatten().copied().fold(0, Lsn::max),
+            lsn: self
+                .earlier_imports
+                .iter()
+                .flatten()
+                .map(|earlier| earlier.lsn)
+                .fold(0, Lsn::max),
             row_count: self.summaries.iter().map(|summary| summary.row_count).sum(),
             is_repeated: true,
             skipped_files: Vec::new(),

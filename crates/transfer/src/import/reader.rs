@@ -43,6 +43,8 @@ pub struct InputSummary {
     pub row_count: u64,
     /// The hash of the bytes from which the rows were parsed.
     pub content_hash: u128,
+    /// The hash of the parsed rows, which also depend on the options and on the table's columns.
+    pub rows_hash: u64,
 }
 
 pub struct BatchReader {
@@ -86,7 +88,11 @@ fn read_inputs(
     for (job_index, (job, source)) in inputs.iter().enumerate() {
         let mut contents = (source.read_contents(&state.byte_count))
             .with_context(|| format!("cannot read {}", job.file.display()))?;
-        let send_batch = |batch| Ok(batch_sender.blocking_send((job_index, batch))?);
+        let mut rows_hash = 0_u64;
+        let send_batch = |batch: Batch| {
+            rows_hash = rows_hash.wrapping_add(batch.rows_hash);
+            Ok(batch_sender.blocking_send((job_index, batch))?)
+        };
         let mut result = std::thread::scope(|scope| {
             let input: &mut (dyn Read + Send) = if contents.is_gzip {
                 &mut ReadAhead::start(scope, &mut contents)
@@ -107,6 +113,7 @@ fn read_inputs(
         summaries.push(InputSummary {
             row_count: result?,
             content_hash: contents.get_hash(),
+            rows_hash,
         });
     }
     Ok(summaries)

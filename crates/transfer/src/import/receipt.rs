@@ -9,20 +9,51 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use waybill_client::ColumnType::{self, Int, Text};
-use waybill_client::{Client, Command, Lsn, Query, ReadReply, Row, Scan, Transaction};
+use waybill_client::{
+    Client, Command, Lsn, Query, ReadReply, Row, Scan, TableDefinition, Transaction,
+};
 use waybill_protocol::limits::MAX_KEY_BYTES;
 
 use super::ImportOptions;
+use super::combined_receipts::CombinedReceipts;
 use super::options::IfExists;
+use super::reader::InputSummary;
 use crate::job::Job;
 
-const TABLE: &str = "waybill_imports";
-const COLUMNS: [(&str, ColumnType); 3] = [("file", Text), ("row_count", Int), ("unix_time", Int)];
+pub const TABLE: &str = "waybill_imports";
+const ROWS_HASH: &str = "rows_hash";
+const COLUMNS: [(&str, ColumnType); 4] = [
+    ("file", Text),
+    ("row_count", Int),
+    ("unix_time", Int),
+    (ROWS_HASH, Int),
+];
 
-pub async fn create_table(client: &Client) -> Result<()> {
-    if !(client.list_tables().await?.iter()).any(|table| table.name == TABLE) {
-        client.create_table(TABLE, &COLUMNS, None).await?;
+/// What a receipt says about the import of a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct EarlierImport {
+    pub lsn: Lsn,
+    /// See [`InputSummary::rows_hash`]. Earlier releases stored none.
+    pub rows_hash: Option<u64>,
+}
+
+impl EarlierImport {
+    pub fn from_receipt(row: &Row) -> Self {
+        Self {
+            // The commit has one frame, so a receipt's version is the commit's LSN.
+            lsn: row.version,
+            rows_hash: row.get(ROWS_HASH).ok().map(i64::cast_unsigned),
+        }
     }
+}
+
+/// Creates or upgrades the table of receipts, unless `tables` has it with all columns.
+pub async fn create_table(client: &Client, tables: &[TableDefinition]) -> Result<()> {
+    match tables.iter().find(|table| table.name == TABLE) {
+        Some(table) if table.columns.iter().any(|(name, _)| name == ROWS_HASH) => return Ok(()),
+        Some(_) => client.add_column(TABLE, ROWS_HASH, Int).await?,
+        None => client.create_table(TABLE, &COLUMNS, None).await?,
+    };
     Ok(())
 }
 
@@ -41,14 +72,15 @@ pub async fn has_earlier_import(client: &Client, jobs: &[Job]) -> Result<bool> {
     Ok(false)
 }
 
-/// Returns the LSN of the import that has applied each job's file, if its hash is known.
-pub async fn find_import_lsns(
+/// Returns the import that has applied each job's file, if its hash is known.
+pub async fn find_earlier_imports(
     client: &Client,
     jobs: &[Job],
     content_hashes: &[Option<u128>],
+    combined_receipts: &CombinedReceipts,
     options: &ImportOptions,
-) -> Result<Vec<Option<Lsn>>> {
-    // Earlier releases wrote one receipt for all files of an import.
+) -> Result<Vec<Option<EarlierImport>>> {
+    // An earlier release may have imported the same files since `combined_receipts` were read.
     let all_hashes = content_hashes.iter().copied().collect::<Option<Vec<_>>>();
     let combined = all_hashes.map(|hashes| Receipt::new(jobs, &hashes, options));
     let combined = combined.filter(|receipt| receipt.key.len() <= MAX_KEY_BYTES);
@@ -63,16 +95,32 @@ pub async fn find_import_lsns(
     }
     // One read sees all receipts of a concurrent import, or none.
     let mut results = read_on_primary(client, &queries).await?.results.into_iter();
-    // The commit has one frame, so a receipt's version is the commit's LSN.
-    let mut lsns: Vec<_> = (receipts.iter())
+    let mut imports: Vec<_> = (receipts.iter())
         .map(|receipt| {
             receipt
                 .as_ref()
-                .and_then(|_| Some(results.next()?.first()?.version))
+                .and_then(|_| results.next()?.first().map(EarlierImport::from_receipt))
         })
         .collect();
-    let combined_lsn = lsns.pop().flatten();
-    Ok(lsns.into_iter().map(|lsn| lsn.or(combined_lsn)).collect())
+    let combined = imports.pop().flatten();
+    for (index, import) in imports.iter_mut().enumerate() {
+        let find_combined = || {
+            combined_receipts
+                .get(&(index, content_hashes[index]?))
+                .copied()
+        };
+        *import = import.or(combined).or_else(find_combined);
+    }
+    Ok(imports)
+}
+
+pub fn build_key_suffix(options: &ImportOptions) -> String {
+    let mode = match options.if_exists {
+        IfExists::Replace => "",
+        IfExists::Merge => "+merge",
+        IfExists::Skip => "+skip",
+    };
+    format!("{mode}/{}", options.run_id.as_deref().unwrap_or_default())
 }
 
 fn build_key_prefix(jobs: &[Job]) -> String {
@@ -81,7 +129,7 @@ fn build_key_prefix(jobs: &[Job]) -> String {
     tables.join(",") + "/"
 }
 
-async fn read_on_primary(client: &Client, queries: &[Query]) -> Result<ReadReply> {
+pub async fn read_on_primary(client: &Client, queries: &[Query]) -> Result<ReadReply> {
     let mut command = Command::new("READ");
     let reply = client.execute_on_primary(command.add_queries(queries));
     Ok(ReadReply::parse(reply.await?, queries)?)
@@ -99,30 +147,26 @@ impl Receipt {
         let tables = jobs.iter().map(|job| &*job.table.name);
         let sorted: BTreeMap<_, _> = tables.zip(content_hashes).collect();
         let hashes: Vec<_> = sorted.values().map(|hash| format!("{hash:032x}")).collect();
-        let run_id = options.run_id.as_deref().unwrap_or_default();
-        let mode = match options.if_exists {
-            IfExists::Replace => "",
-            IfExists::Merge => "+merge",
-            IfExists::Skip => "+skip",
-        };
         let file_names: Vec<_> = jobs.iter().map(|job| job.file.to_string_lossy()).collect();
         Self {
             key: format!(
-                "{}{}{mode}/{run_id}",
+                "{}{}{}",
                 build_key_prefix(jobs),
-                hashes.join(",")
+                hashes.join(","),
+                build_key_suffix(options)
             ),
             file_names: file_names.join(", "),
         }
     }
 
-    pub fn build_insert(&self, row_count: u64) -> Transaction {
+    pub fn build_insert(&self, summary: &InputSummary) -> Transaction {
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH);
         let unix_time = unix_time.unwrap_or_default().as_secs();
         let columns = [
             ("file", self.file_names.as_bytes().into()),
-            ("row_count", (row_count as i64).into()),
+            ("row_count", (summary.row_count as i64).into()),
             ("unix_time", (unix_time as i64).into()),
+            (ROWS_HASH, summary.rows_hash.cast_signed().into()),
         ];
         let mut transaction = Transaction::new();
         transaction.insert(TABLE, &self.key, &columns);

@@ -113,7 +113,6 @@ async fn concurrent_imports_of_many_tables_succeed_and_apply_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rerun succeeds and keeps the text NULL")]
 async fn rerun_with_a_corrected_null_option_applies_or_fails() {
     let fixture = Fixture::start().await;
     Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("TABLE.CREATE u s TEXT");
@@ -128,7 +127,6 @@ async fn rerun_with_a_corrected_null_option_applies_or_fails() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the unchanged file has applied twice")]
 async fn receipt_of_an_earlier_release_covers_a_file_in_another_set() {
     let fixture = Fixture::start().await;
     fixture.cluster.create_table("u").await;
@@ -143,4 +141,106 @@ async fn receipt_of_an_earlier_release_covers_a_file_in_another_set() {
     fixture.run("import t t.csv u u.csv --run-id r");
     let rows = fixture.run("export t").expect_status(0).stdout;
     assert_eq!(rows, "key,n\na,7\n", "the unchanged file has applied twice");
+}
+
+#[tokio::test]
+async fn rerun_fails_only_if_its_options_give_other_rows() {
+    let fixture = Fixture::start().await;
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    connection.execute_for_number("TABLE.CREATE u s TEXT");
+    let contents = b"key,s\na,NULL\nb,x \n";
+    fs::write(fixture.get_path("u.csv"), contents).unwrap();
+    for mode in ["replace", "merge", "skip"] {
+        let import = |flags: &str| {
+            let flags = format!("--run-id r --if-exists {mode} {flags}");
+            [
+                fixture.run(&format!("import u u.csv {flags}")),
+                fixture.run_with_input(&format!("import u - {flags}"), contents),
+            ]
+        };
+        for flags in ["", "--null unused --format csv"] {
+            for output in import(flags) {
+                output.expect_status(0);
+            }
+            connection.execute_for_number("COMMIT - PUT u a 1 s updated PUT u b 1 s updated");
+        }
+        for output in ["--null NULL", "--trim"].into_iter().flat_map(import) {
+            assert_contains(&output.expect_status(1).stderr, "gave other rows");
+        }
+    }
+    fixture
+        .run("import u u.csv --run-id s --trim")
+        .expect_status(0);
+    let output = fixture.run("import u u.csv --run-id r --trim");
+    assert_contains(&output.expect_status(0).stdout, "already imported");
+}
+
+/// Imports the text `NULL` into table `u` with `flags`, and leaves the receipt of an earlier release.
+async fn import_without_rows_hash(fixture: &Fixture, flags: &str) {
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    connection.execute_for_number("TABLE.CREATE u s TEXT");
+    connection
+        .execute_for_number("TABLE.CREATE waybill_imports file TEXT row_count INT unix_time INT");
+    fs::write(fixture.get_path("u.csv"), "key,s\na,NULL\n").unwrap();
+    fixture
+        .run(&format!("import u u.csv {flags}"))
+        .expect_status(0);
+    let key = fixture.read_table("waybill_imports").await.remove(0).0;
+    let key = str::from_utf8(&key).unwrap();
+    connection.execute_for_number(&format!("COMMIT - PUT waybill_imports {key} 1 row_count 1"));
+}
+
+#[tokio::test]
+async fn receipt_without_rows_hash_tells_other_options_from_an_update() {
+    let fixture = Fixture::start().await;
+    import_without_rows_hash(&fixture, "--run-id r").await;
+    let output = fixture.run("import u u.csv --run-id r --null NULL");
+    assert_contains(&output.expect_status(1).stderr, "gave other rows");
+    Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("COMMIT - PUT u a 1 s x");
+    let output = fixture.run("import u u.csv --run-id r");
+    assert_contains(&output.expect_status(0).stdout, "already imported");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rerun succeeds and keeps the text NULL")]
+async fn receipt_without_rows_hash_reveals_other_options_of_a_skipping_import() {
+    let fixture = Fixture::start().await;
+    import_without_rows_hash(&fixture, "--if-exists skip").await;
+    let output = fixture.run("import u u.csv --if-exists skip --null NULL");
+    assert_eq!(
+        output.status,
+        Some(1),
+        "the rerun succeeds and keeps the text NULL"
+    );
+}
+
+#[tokio::test]
+async fn combined_receipt_is_found_among_many_others() {
+    let fixture = Fixture::start().await;
+    fs::write(fixture.get_path("t.csv"), "key,n\na,1\n").unwrap();
+    fixture.run("import t t.csv").expect_status(0);
+    let key = fixture.read_table("waybill_imports").await.remove(0).0;
+    let hash = str::from_utf8(&key).unwrap().split('/').nth(1).unwrap();
+    let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
+    connection.execute_for_number("TABLE.CREATE b/c n INT");
+    let mut keys = vec![
+        format!("a0,t/1,{hash}/r"),
+        format!("b/c,t/1,{hash}/s"),
+        format!("t,u/1,{hash}/x"),
+    ];
+    for prefix in ["a/1", "a0,t/0,0", "b/1"] {
+        keys.extend((0..600).map(|run_id| format!("{prefix}/{run_id}")));
+    }
+    let puts: String = keys
+        .iter()
+        .map(|key| format!(" PUT waybill_imports {key} 0"))
+        .collect();
+    connection.execute_for_number(&format!("COMMIT -{puts}"));
+    for (run_id, expected) in [("r", "already"), ("s", "already"), ("x", "imported")] {
+        let output = fixture.run(&format!("import t t.csv --run-id {run_id}"));
+        assert!(
+            output.expect_status(0).stdout.starts_with(expected),
+            "{run_id}"
+        );
+    }
 }

@@ -1,0 +1,96 @@
+//! Finds the receipts that release `154fe1c` wrote for all files of an import together.
+//!
+//! Their key is `TABLE,TABLE.../HASH,HASH...[+MODE]/RUN_ID`. A table name can contain both separators.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use waybill_client::{Client, Query, Row, Scan, TableDefinition};
+
+use super::ImportOptions;
+use super::receipt::{EarlierImport, TABLE, build_key_suffix, read_on_primary};
+use crate::job::Job;
+
+const PAGE_ROW_COUNT: usize = 256;
+
+/// The imports by the index of a job and the content hash of its file.
+pub type CombinedReceipts = HashMap<(usize, u128), EarlierImport>;
+
+/// Reads those with the mode and the run id of `options`. `tables` are all tables of the database.
+pub async fn read_combined_receipts(
+    client: &Client,
+    tables: &[TableDefinition],
+    jobs: &[Job],
+    options: &ImportOptions,
+) -> Result<CombinedReceipts> {
+    let (mut receipts, suffix) = (CombinedReceipts::new(), build_key_suffix(options));
+    let mut scan = Scan::new(TABLE, PAGE_ROW_COUNT);
+    loop {
+        let mut reply = read_on_primary(client, &[Query::scan(&scan)]).await?;
+        let rows = reply.take_rows::<Row>(0)?;
+        for row in &rows {
+            let Some((names, hashes)) = split_key(&row.key, &suffix) else {
+                continue;
+            };
+            for (index, job) in jobs.iter().enumerate() {
+                for hash in list_content_hashes(names, hashes, &job.table.name) {
+                    receipts.insert((index, hash), EarlierImport::from_receipt(row));
+                }
+            }
+        }
+        let Some(Row { key, .. }) = rows.get(PAGE_ROW_COUNT - 1) else {
+            return Ok(receipts);
+        };
+        let name = key.split(|&byte| byte == b'/').next().unwrap_or_default();
+        let prefix = [name, b"/"].concat();
+        let is_single_table = !name.contains(&b',')
+            && !(tables.iter()).any(|table| table.name.as_bytes().starts_with(&prefix));
+        scan = if is_single_table {
+            // `0` follows `/`, so this skips the other receipts of that table.
+            scan.start_at([name, b"0"].concat())
+        } else {
+            scan.start_after(key)
+        };
+    }
+}
+
+/// Returns the table names and the content hashes in the key of a combined receipt with `suffix`.
+fn split_key<'a>(key: &'a [u8], suffix: &str) -> Option<(&'a str, &'a str)> {
+    let parts = str::from_utf8(key)
+        .ok()?
+        .strip_suffix(suffix)?
+        .rsplit_once('/');
+    parts.filter(|(_, hashes)| hashes.contains(',') && !hashes.contains('+'))
+}
+
+/// Returns those of `hashes` that can belong to `table`. There are several if names contain commas.
+fn list_content_hashes(names: &str, hashes: &str, table: &str) -> Vec<u128> {
+    let Some(offset) = format!(",{names},").find(&format!(",{table},")) else {
+        return Vec::new();
+    };
+    let count_commas = |text: &str| text.matches(',').count();
+    let max_index = count_commas(&names[..offset]);
+    let surplus_count = count_commas(names).saturating_sub(count_commas(hashes));
+    (hashes.split(',').take(max_index + 1))
+        .skip(max_index.saturating_sub(surplus_count))
+        .filter_map(|hash| u128::from_str_radix(hash, 16).ok())
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_are_assigned_to_tables_by_their_index() {
+        let (names, hashes) = split_key(b"a/b,t,tt/1,2,3/2027/01", "/2027/01").unwrap();
+        for (table, expected) in [("a/b", &[1][..]), ("t", &[2]), ("tt", &[3]), ("b", &[])] {
+            assert_eq!(list_content_hashes(names, hashes, table), expected);
+        }
+        assert_eq!(list_content_hashes("a,b,t", "1,2", "t"), [2]);
+        assert_eq!(list_content_hashes("a,b,t", "1,2", "a,b"), [1]);
+        for key in ["t/1/r", "t,u/1,2/s", "t,u/1,2+merge/r", "t,u/1,2/x/r"] {
+            assert_eq!(split_key(key.as_bytes(), "/r"), None, "{key}");
+        }
+    }
+}
