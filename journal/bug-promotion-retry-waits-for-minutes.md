@@ -6,3 +6,5 @@
 - **Fix:** the pause is at most 1 s. With the default timeout, nothing changes.
 - **Test:** `refused_switchover_ends_despite_a_long_election_timeout`.
 - **Cost:** none.
+- **Same mistake,** found by an independent tester (a model): the fetch from a dead primary waited for a whole election timeout, and blocked the forced promotion. The sync after it and the primary's pause waited for two.
+  In an operator's promotion, that timeout now counts as at most 5 s (`fetch_from_a_dead_primary_ends_despite_a_long_election_timeout`, `pause_for_a_dead_candidate_ends_despite_a_long_election_timeout`).

@@ -9,8 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use waybill_wal::Lsn;
 
-use super::format_loss_advice;
-use super::proof::describe_absent_voters;
+use super::proof::{advise_loss_of_silent_members, describe_absent_voters};
 use super::quorum::Support;
 use super::survey::Survey;
 use crate::follower::Follower;
@@ -518,6 +517,6 @@ fn describe_unfinished_promotion(survey: &Survey, support: &Support<'_>) -> Stri
         "a promotion has not finished; the former primary resumes once that is known to lose no \
          commit (absent: {}){}; if the candidate is lost, run `waybill promote --accept-data-loss`",
         survey.describe_addresses(&addresses),
-        format_loss_advice(members)
+        advise_loss_of_silent_members(members, survey)
     )
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use waybill_engine::{Database, DiskLevel};
 
+use super::campaign::MAX_STAGE_TIMEOUT;
 use super::disk_probe::DiskProbe;
 use super::quorum::{Standing, find_standing};
 use super::survey::Survey;
@@ -138,7 +139,10 @@ impl Handover {
 
     fn advance_pause(&mut self, now: Duration) -> Option<ResignationCause> {
         let pause = self.pause.as_mut()?;
-        let timeout = self.node.options.timings.election_timeout;
+        let mut timeout = self.node.options.timings.election_timeout;
+        if pause.resignation.is_none() {
+            timeout = timeout.min(MAX_STAGE_TIMEOUT);
+        }
         if is_drained(&self.database) || now >= pause.started_at + timeout / 4 {
             for reply in pause.replies.drain(..) {
                 let _ = reply.send(self.node.describe_member(now));

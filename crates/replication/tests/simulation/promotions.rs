@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::{Fault, FaultFileSystem, Operation};
+use waybill_replication::protocol::Action;
 use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State};
 use waybill_wal::Lsn;
 
@@ -575,4 +576,71 @@ fn forced_promotion_after_a_power_loss_keeps_the_last_acknowledged_commit() {
     (0..2).for_each(|index| cluster.start_node(index).unwrap());
     cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
     assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
+}
+
+#[test]
+fn forced_promotion_of_an_old_disk_fetches_the_later_commits_of_a_running_node() {
+    let mut cluster = create_cluster(1, 1);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    cluster.crash_node(1);
+    let successor = cluster.start_follower(PRIMARY);
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, 1);
+    let lost_voter = cluster.add_follower(PRIMARY);
+    let lsn = commit_row(&mut cluster, PRIMARY, "acknowledged");
+    cluster.crash_node(lost_voter);
+    cluster.restart_node(successor, None);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, 1);
+    cluster.assert_node_waits(PRIMARY, "2 has applied commits");
+    let change = cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert!(change.may_lose_commits);
+    assert_eq!(cluster.get_database(PRIMARY).get_view().get_lsn(), lsn);
+}
+
+#[test]
+fn lease_needs_no_voters_that_were_replaced_in_synchronous_mode() {
+    let mut cluster = create_cluster(3, 1);
+    for index in 2..4 {
+        cluster.restart_node(index, Some(FaultFileSystem::with_seed(index as u64)));
+    }
+    cluster.run_for(SETTLING_TIME);
+    let command = AdminCommand::SetSyncFollowerCount(0);
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.run_for(SETTLING_TIME);
+    assert!(has_lease(&cluster, PRIMARY));
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+}
+
+fn create_cluster_with_long_election_timeout() -> Cluster {
+    let mut cluster = create_cluster(1, 0);
+    for index in 0..2 {
+        cluster.machines[index].options.timings.election_timeout = Duration::from_secs(3600);
+        cluster.restart_node(index, None);
+    }
+    cluster.run_for(SETTLING_TIME);
+    cluster
+}
+
+#[test]
+fn fetch_from_a_dead_primary_ends_despite_a_long_election_timeout() {
+    let mut cluster = create_cluster_with_long_election_timeout();
+    cluster.machines[1].link.bytes_per_tick = Some(0);
+    cluster.commit_rows("unshipped", 1, 10);
+    let mut reply = cluster.get_node(1).submit_command(PROMOTE);
+    cluster.run_for(Duration::from_millis(200));
+    cluster.crash_node(PRIMARY);
+    cluster.wait_until(|_| reply.try_recv().is_ok());
+    cluster.run_admin_command(1, FORCE_PROMOTE).unwrap();
+}
+
+#[test]
+fn pause_for_a_dead_candidate_ends_despite_a_long_election_timeout() {
+    let mut cluster = create_cluster_with_long_election_timeout();
+    let candidate = cluster.get_status(PRIMARY).membership.unwrap().voters[1].clone();
+    cluster.call_node(PRIMARY, candidate, Action::PauseWrites);
+    let lsn = cluster.get_database(PRIMARY).get_view().get_lsn();
+    assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_view().get_lsn() > lsn);
 }

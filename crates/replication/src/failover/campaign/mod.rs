@@ -29,6 +29,8 @@ use voting::Voting;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// An operator's promotion makes no further attempt after this time.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replaces a longer election timeout in the waits of an operator's promotion.
+pub(super) const MAX_STAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Campaign {
     node: Arc<NodeState>,
@@ -194,6 +196,10 @@ impl Campaign {
         };
         let (own, timings) = (self.node.describe_member(now), self.node.options.timings);
         let own_rank = get_log_rank(&database);
+        let stage_timeout = match self.request {
+            Some(_) => timings.election_timeout.min(MAX_STAGE_TIMEOUT),
+            None => timings.election_timeout,
+        };
         self.stage = match &mut self.stage {
             Stage::Waiting { start_time } if now >= *start_time => {
                 start_survey(now, self.node.list_member_addresses(), survey)
@@ -224,7 +230,7 @@ impl Campaign {
                     None => {
                         follower.suspend();
                         // A paused primary resumes its writes then, and would refuse its vote.
-                        Stage::Settling(plan.clone(), now + 2 * timings.election_timeout)
+                        Stage::Settling(plan.clone(), now + 2 * stage_timeout)
                     }
                 }
             }
@@ -237,7 +243,7 @@ impl Campaign {
                     *last_progress = (own_rank, now);
                     (self.node.shared.lock().stalled_process_ids)
                         .retain(|&id| Some(id) != plan.source_id);
-                } else if now >= last_progress.1 + timings.election_timeout {
+                } else if now >= last_progress.1 + stage_timeout {
                     let error = AttemptError::Transient(format!(
                         "cannot fetch the log from LSN {} through LSN {}",
                         own_rank.lsn, target.lsn

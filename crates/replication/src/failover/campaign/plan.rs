@@ -128,7 +128,12 @@ impl Campaign {
         let others = answers.iter().filter(|state| {
             state.log.is_some() && (is_voter(state) || is_candidate(state) || !is_synchronous)
         });
-        let supporters: Vec<_> = others.chain([&own]).collect();
+        let mut supporters: Vec<_> = others.chain([&own]).collect();
+        if options.accepts_data_loss && self.node.check_later_commits(answers, &supporters).is_err()
+        {
+            let others = answers.iter().filter(|state| state.log.is_some());
+            supporters = others.chain([&own]).collect();
+        }
         let primary = find_primary(answers, term - 1);
 
         let source = supporters
