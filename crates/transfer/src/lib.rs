@@ -10,12 +10,14 @@ mod export;
 mod import;
 mod job;
 mod notation;
+mod overload;
 
 use std::path::Path;
 
 pub use export::{ExportOptions, ExportReport, export_tables};
 pub use import::{ImportOptions, ImportReport, import_files};
 pub use notation::{write_json_string, write_json_text};
+pub use overload::ignore_memory_refusal;
 
 /// The file name that stands for standard input or standard output.
 const STANDARD_STREAM: &str = "-";

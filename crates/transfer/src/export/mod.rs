@@ -19,7 +19,9 @@ use self::chunks::{Chunk, ChunkEncoder, ChunkWriter};
 use self::destination::{Destination, publish_files};
 use self::rows::{CsvOptions, RowFormatter};
 use crate::job::{Job, KeyOptions, plan_jobs};
-use crate::{Format, STANDARD_STREAM, get_content_extension, has_gzip_extension};
+use crate::{
+    Format, STANDARD_STREAM, get_content_extension, has_gzip_extension, ignore_memory_refusal,
+};
 
 /// The number of pages that are being formatted, or that wait for the output.
 const QUEUE_CAPACITY: usize = 4;
@@ -199,7 +201,12 @@ async fn fetch_pages(
     report_progress: impl Fn(u64),
 ) -> Result<u64> {
     let mut total_row_count = 0;
-    while let Some(page) = pages.next_encoded_page().await? {
+    loop {
+        let page = match ignore_memory_refusal(pages.next_encoded_page().await)? {
+            Some(Some(page)) => page,
+            Some(None) => break,
+            None => continue,
+        };
         let row_count = page.get_row_count();
         pages.set_limit((row_count * PAGE_BYTES / page.get_length()).clamp(1, MAX_PAGE_ROW_COUNT));
         total_row_count += row_count as u64;

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 use super::encoder::RowVec;
 use super::options::{IfExists, ImportOptions};
 use super::receipt::EarlierImport;
+use crate::ignore_memory_refusal;
 use crate::notation::{format_text, quote_excerpt};
 
 const MAX_READ_ROW_COUNT: usize = 1024;
@@ -248,7 +249,10 @@ async fn search_share(
                 limit = chunk.len().div_ceil(4);
                 continue;
             }
-            reply => reply?,
+            reply => ignore_memory_refusal(reply)?,
+        };
+        let Some(reply) = reply else {
+            continue;
         };
         for (digest, rows) in chunk.iter().zip(&reply.results) {
             let name_hashes = rows

@@ -1,5 +1,6 @@
 //! Clients that need the memory or the permits that other clients hold.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -78,6 +79,49 @@ fn export_requests_smaller_pages_beside_a_slow_reader() {
     let output = run_command(&mut build_command(&arguments)).expect_status(0);
 
     assert_eq!(output.stdout.lines().count(), 1001);
+}
+
+#[test]
+fn tools_wait_for_a_slow_reader_beyond_the_retry_timeout() {
+    let primary = Node::create_primary(MEMORY_OPTION);
+    let (mut client, value) = (primary.connect(), "x".repeat(300_000));
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| directory.path().join(name);
+    fs::write(get_path("t.csv"), format!("key,n,s\nx,1,{value}\n")).unwrap();
+    let build_tool = |arguments: &str| {
+        let mut command = build_command(&format!("{arguments} --address {}", primary.address));
+        command.current_dir(&directory);
+        command
+    };
+    let lsn = client.put_rows("b", 1);
+    run_command(&mut build_tool("import t t.csv")).expect_status(0);
+    let reader = start_slow_reader(&primary);
+
+    let tools = [
+        ("export", "t --prefix x", &*value),
+        ("tail", &format!("--once --after {lsn}"), &value),
+        ("import", "t t.csv", "already imported"),
+    ];
+    std::thread::scope(|scope| {
+        for (name, arguments, expected) in tools {
+            let mut command = build_tool(&format!("{name} {arguments}"));
+            command.stderr(fs::File::create(get_path(name)).unwrap());
+            scope.spawn(move || {
+                let output = command.output().unwrap();
+                assert!(output.status.success(), "{name} has failed");
+                assert!(String::from_utf8_lossy(&output.stdout).contains(expected));
+            });
+        }
+        for (name, ..) in tools {
+            wait_until("the retry timeout has expired, or memory is free", || {
+                fs::read_to_string(get_path(name))
+                    .unwrap()
+                    .contains("no memory")
+                    || client.get_info_number("connection_buffer_bytes") <= BUDGET_BYTES
+            });
+        }
+        drop(reader);
+    });
 }
 
 #[test]

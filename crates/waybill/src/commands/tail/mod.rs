@@ -11,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use tokio::sync::{mpsc, oneshot, watch};
 use waybill_client::{ChangeFeed, ErrorCode, FeedPage, Query, Snapshot};
+use waybill_transfer::ignore_memory_refusal;
 
 use self::cursor::Cursor;
 use self::lines::LineWriter;
@@ -82,10 +83,8 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     );
 
     // The feed would start before a cursor's transaction, and miss that a promotion discarded it.
-    client
-        .open_feed(start.lsn)
-        .read_page(Duration::ZERO)
-        .await?;
+    let mut probe = client.open_feed(start.lsn);
+    while ignore_memory_refusal(probe.read_page(Duration::ZERO).await)?.is_none() {}
     let feed = client.open_feed(start.get_feed_lsn());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
     let last_lsn = options.once.then_some(newest_lsn);
@@ -190,7 +189,9 @@ async fn fetch_pages(
 ) -> Result<()> {
     let timeout = last_lsn.map_or(WAIT_TIMEOUT, |_| CATCH_UP_TIMEOUT);
     loop {
-        let page = feed.read_encoded_page(timeout).await?;
+        let Some(page) = ignore_memory_refusal(feed.read_encoded_page(timeout).await)? else {
+            continue;
+        };
         page_sender.send(page).await?;
         // The feed's cursor inside a transaction is not a number.
         if let (Some(last_lsn), Ok(lsn)) = (last_lsn, feed.get_cursor().parse::<u64>())
