@@ -245,7 +245,6 @@ def test_field_without_a_column_is_reported_after_another_client_recreates_the_t
         client.get(shipments, "a")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the columns are cached")
 def test_column_that_a_recreated_table_omits_is_reported(cluster, client, shipments):
     @dataclass
     class Reduced:

@@ -81,7 +81,9 @@ pub enum Command<'a> {
         table: &'a [u8],
         bound: ExpiryBound,
     },
-    ListTables,
+    ListTables {
+        table: Option<&'a [u8]>,
+    },
     ListTableSizes,
     BeginImport,
     AddImportPart {
@@ -221,7 +223,9 @@ impl<'a> Command<'a> {
                 table: arguments.take_bytes("table")?,
                 bound: arguments.take_expiry_bound()?,
             },
-            CommandKind::ListTables => Self::ListTables,
+            CommandKind::ListTables => Self::ListTables {
+                table: arguments.next(),
+            },
             CommandKind::ListTableSizes => Self::ListTableSizes,
             CommandKind::BeginImport => Self::BeginImport,
             CommandKind::AbortImport => Self::AbortImport {

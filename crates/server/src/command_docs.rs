@@ -25,7 +25,10 @@ const COMMANDS: &[(&str, &str)] = &[
         "table.expire",
         "id [AFTER lsn] table AGE duration | BEFORE lsn: deletes the old rows of a table",
     ),
-    ("table.list", "lists the tables and their columns"),
+    (
+        "table.list",
+        "[table]: lists the tables, or that one, and their columns",
+    ),
     (
         "commit",
         "id [AFTER lsn] operation ...: applies the operations atomically and returns the commit LSN",

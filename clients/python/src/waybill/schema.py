@@ -5,13 +5,16 @@ A reply leaves out null columns, so it cannot tell one from a field whose name i
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterable
+from contextlib import closing, suppress
 from typing import Any
 
-from waybill.connection import encode_command
+from waybill.connection import PENDING, encode_command
 from waybill.errors import ColumnTypeError, WaybillError
 from waybill.query import Query, Scan
 from waybill.router import ReadPolicy, Router
+from waybill.table import Table
 from waybill.topology import Node
 
 
@@ -20,38 +23,49 @@ class SchemaCache:
 
     def __init__(self, router: Router) -> None:
         self._router = router
-        self._columns: dict[bytes, frozenset[bytes]] = {}
+        self._listings: dict[bytes, tuple[int, frozenset[bytes]]] = {}
+        """The LSN of each table's last listing, and its columns."""
 
     def clear(self) -> None:
-        self._columns = {}
+        self._listings = {}
 
     def check_queries(self, queries: Iterable[Query[Any]], node: Node, reply: Any) -> None:
         """Raises if an optional field has no column. `node` has answered `queries` with `reply`."""
         lsn, results = reply
         for query, result in zip(queries, results, strict=True):
             table = query.table
-            if not table.optional_columns:
-                continue
-            columns = self._columns.get(table.encoded_name, frozenset())
             rows = result if isinstance(query, Scan) else filter(None, [result])
-            # A column that is not listed may belong to a new table with the same name.
-            if table.optional_columns <= columns and all(
-                columns.issuperset(row[2]) for row in rows
-            ):
+            if not table.optional_columns or self._has_listed_columns(table, rows):
                 continue
-            _, tables = self._list_tables(node, lsn)
-            self._columns = {name: frozenset(columns) for name, columns in tables}
+            listed_lsn, tables = self._list_tables(node, lsn, table.encoded_name)
             # A snapshot can hold a table that has been dropped since.
-            columns = self._columns.setdefault(table.encoded_name, table.optional_columns)
+            columns = frozenset(dict(tables).get(table.encoded_name, table.optional_columns))
+            self._listings[table.encoded_name] = (listed_lsn, columns)
             if missing := table.optional_columns - columns:
                 raise ColumnTypeError(
                     f"field {min(missing).decode()} is not a column of table {table.name}, which "
                     f"has {b', '.join(sorted(columns)).decode()}; rename it, or call add_column"
                 )
 
-    def _list_tables(self, node: Node, lsn: int) -> Any:
+    def _has_listed_columns(self, table: Table[Any], rows: Iterable[Any]) -> bool:
+        listed_lsn, columns = self._listings.get(table.encoded_name, (0, frozenset()))
+        optional_columns = table.optional_columns
+        # A row that is newer than the listing may belong to a new table with the same name.
+        return optional_columns <= columns and all(
+            version <= listed_lsn or values.keys() >= optional_columns
+            for _, version, values in rows
+        )
+
+    def _list_tables(self, node: Node, lsn: int, table_name: bytes) -> Any:
+        """Asks `node` for one table. If it fails or is late, asks any node at `lsn` for all."""
+        request = encode_command([b"TABLE.LIST", table_name])
+        deadline = time.monotonic() + node.lateness_threshold
+        with suppress(WaybillError), closing(self._router.start_on_node(node, request)) as exchange:
+            reply = PENDING
+            while reply is PENDING and (timeout := deadline - time.monotonic()) > 0:
+                reply = exchange.poll_reply(timeout)
+            if reply is not PENDING and not isinstance(reply, WaybillError):
+                return reply
+        # A node of an earlier release refuses the name.
         request = encode_command([b"TABLE.LIST"])
-        try:
-            return self._router.finish_exchange(self._router.start_on_node(node, request))
-        except WaybillError:
-            return self._router.execute_read(request, ReadPolicy(min_applied_lsn=lsn))[0]
+        return self._router.execute_read(request, ReadPolicy(min_applied_lsn=lsn))[0]

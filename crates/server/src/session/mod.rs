@@ -220,7 +220,7 @@ impl<'a> Session<'a> {
             Command::AbortImport { import_id } => {
                 self.submit(WriteRequest::AbortImport(import_id))?
             }
-            Command::ListTables => self.list_tables().await?,
+            Command::ListTables { table } => self.list_tables(table).await?,
             Command::ListTableSizes => self.list_table_sizes().await?,
             Command::SetClientName(name) => {
                 self.slot.client.set_name(name);

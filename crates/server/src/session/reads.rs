@@ -220,9 +220,10 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) async fn list_tables(&mut self) -> Result<(), Failure> {
+    pub(super) async fn list_tables(&mut self, name: Option<&[u8]>) -> Result<(), Failure> {
         let view = self.get_database().await?.get_view();
-        let tables = view.get_schema().list_tables();
+        let mut tables: Vec<_> = view.get_schema().list_tables().collect();
+        tables.retain(|table| name.is_none_or(|name| table.definition.name.as_bytes() == name));
         let mut reservation = self.transport.replies.create_reservation();
         let mut output = Vec::new();
         let mut writer = ReplyWriter::new(&mut output, self.transport.replies.version);
