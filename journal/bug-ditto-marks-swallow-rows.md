@@ -30,4 +30,6 @@ refused. Such a file has two readings, so the refusal stays, and `--quoting csv`
 
 ## Expected failures
 
-`refuses_stray_quotes_that_form_valid_csv`. Its three rows are also a valid row with a value of three lines.
+`refuses_stray_quotes_that_form_valid_csv`. Its three rows are, byte for byte, what any RFC 4180 writer makes of one row with the
+value `Fragile\nb,2,x\nc,3,this side up`. A rule that refuses them also refuses `"Ada\nMain St 1, Springfield, IL 62704"`, an ordinary address
+whose lines fit the columns in the same way.

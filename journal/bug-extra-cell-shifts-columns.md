@@ -19,4 +19,8 @@ delimiter.
 ## Expected failures
 
 `refuses_an_unquoted_delimiter_in_every_row`, and `refuses_an_unquoted_delimiter_below_a_header_that_ends_with_a_delimiter`, in
-which the shifted row has as many cells as the header. Stricter rules would refuse ordinary files.
+which the shifted row has as many cells as the header.
+
+Each has the same bytes as a right file that imports today, so no rule can refuse only the wrong one. Take a writer that ends each value
+with a delimiter, and omits nulls at the end of a row. It writes the name `Visser` with the note ` Ada` as `b,Visser, Ada,`, and the name `Roth`
+without a note as `a,Roth,`. The leading space is no evidence: right values have one too, and `Visser,Ada` shifts without it.
