@@ -226,6 +226,12 @@ impl Log {
             .remove_longer_than(2 * self.choose_segment_bytes())
     }
 
+    /// Returns whether [`Self::truncate`] would wait for a lock. A simulation that nests steps on one
+    /// thread must not call it then.
+    pub fn is_truncation_locked(&self) -> bool {
+        self.truncated_segments.is_locked()
+    }
+
     /// Fails as corruption if the witness, or a segment that holds or will hold a frame after
     /// `after_lsn`, was deleted, or if such a segment was replaced or truncated. The writers check only
     /// the files that they write.

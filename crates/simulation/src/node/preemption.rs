@@ -54,10 +54,7 @@ impl Preemptor {
         };
         let can_nest = |&stage: &Stage| {
             let is_reentrant = matches!(stage, Stage::Flush | Stage::Compact);
-            // The file check repeats a failed access under the lock that a truncation takes.
-            let needs_held_lock = stage == Stage::Maintain && task == Task::Stage(Stage::CheckDisk);
-            !(excluded.contains(&stage) || needs_held_lock)
-                && (is_reentrant || task != Task::Stage(stage))
+            !excluded.contains(&stage) && (is_reentrant || task != Task::Stage(stage))
         };
         *self.0.lock() = Some(Preemption {
             node: Arc::downgrade(node),
@@ -87,9 +84,17 @@ impl Preemptor {
             results,
         } = &mut preemption;
         if let Some(node) = node.upgrade().filter(|_| random.random_ratio(1, 4)) {
+            // The file check repeats a failed access under that lock.
+            let holds_truncation_lock = (node.get_database())
+                .is_some_and(|database| database.get_log().is_truncation_locked());
             for _ in 0..random.random_range(1..=MAX_NESTED_STEP_COUNT) {
                 let stage = *stages.choose(random).expect("some stage can always nest");
-                if !(may_hold_manifest_lock && matches!(stage, Stage::Flush | Stage::Compact)) {
+                let needs_held_lock = match stage {
+                    Stage::Flush | Stage::Compact => may_hold_manifest_lock,
+                    Stage::Maintain => holds_truncation_lock,
+                    _ => false,
+                };
+                if !needs_held_lock {
                     let result = run_stage(&node, stage);
                     results.extend(
                         result
