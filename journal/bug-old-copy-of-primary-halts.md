@@ -18,11 +18,12 @@ should step down under a new node id. But only the answer to a call shows that m
 
 ## Fix
 
-A starting copy postpones a follower that is ahead, and calls it. It steps down if that log is synchronous. After any other answer, or a failed call, it halts as before.
+A starting copy postpones a follower that is ahead, and calls it. It steps down if that log is synchronous. After any other answer, or a failed call, it halts as before, and keeps calling its followers.
 
 ## Tests
 
-`voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter` and `old_copy_of_a_promoted_primary_rejoins_without_a_halt`.
+`voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter`, `halted_copy_that_knows_no_voter_steps_down_once_a_follower_answers` and
+`old_copy_of_a_promoted_primary_rejoins_without_a_halt`.
 
 ## Cost
 

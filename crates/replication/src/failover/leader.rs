@@ -393,6 +393,8 @@ impl Leader {
             // Asked alone, so that the followers of an original are not called away from it.
             Some((Some(address), _)) => return [address].into(),
             Some((None, members)) => members,
+            // An old disk may not name the follower that has halted it as a voter.
+            None if self.node.get_record().has_refused_service => self.node.list_known_peers(),
             None => Vec::new(),
         };
         peers.extend(self.node.create_membership(&self.database).voters);

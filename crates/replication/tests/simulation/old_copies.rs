@@ -21,8 +21,8 @@ fn wait_for_rejoin(cluster: &mut Cluster, index: usize) {
     cluster.wait_until(|cluster| has_same_data(cluster, index, successor));
 }
 
-#[test]
-fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
+/// Also returns the two other voters, of which the second has restarted.
+fn start_copy_from_before_the_first_follower() -> (Cluster, [usize; 2]) {
     let mut cluster = Cluster::new();
     let copy = cluster.machines[PRIMARY].disk.copy_disk();
     cluster.commit_rows("acknowledged", 5, 10);
@@ -30,6 +30,10 @@ fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
     enable_synchronous_commits(&mut cluster, PRIMARY);
     cluster.restart_node(PRIMARY, Some(copy));
     cluster.restart_node(voters[1], None);
+    (cluster, voters)
+}
+
+fn assert_copy_steps_down_and_rejoins(cluster: &mut Cluster, voters: [usize; 2]) {
     cluster.run_for(Duration::from_secs(5));
     let role = cluster.get_status(PRIMARY).role;
     assert_eq!(role, Role::Follower, "the copy keeps its role");
@@ -37,7 +41,13 @@ fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
     // The restarted voter may be on an old disk, and the original of the copy may still exist.
     cluster.assert_node_waits(voters[1], "member remove --lost");
     cluster.declare_lost(voters[0], PRIMARY);
-    wait_for_rejoin(&mut cluster, PRIMARY);
+    wait_for_rejoin(cluster, PRIMARY);
+}
+
+#[test]
+fn voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter() {
+    let (mut cluster, voters) = start_copy_from_before_the_first_follower();
+    assert_copy_steps_down_and_rejoins(&mut cluster, voters);
 }
 
 #[test]
@@ -59,4 +69,17 @@ fn old_copy_of_a_promoted_primary_rejoins_without_a_halt() {
         cluster.get_status(promoted).state == State::Serving
     });
     wait_for_rejoin(&mut cluster, promoted);
+}
+
+#[test]
+fn halted_copy_that_knows_no_voter_steps_down_once_a_follower_answers() {
+    let (mut cluster, voters) = start_copy_from_before_the_first_follower();
+    for index in voters {
+        cluster.machines[index].is_listening = false;
+    }
+    cluster.wait_for_state(PRIMARY, State::Halted);
+    for index in voters {
+        cluster.machines[index].is_listening = true;
+    }
+    assert_copy_steps_down_and_rejoins(&mut cluster, voters);
 }
