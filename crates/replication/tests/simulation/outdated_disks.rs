@@ -472,3 +472,13 @@ fn rollback_that_loses_only_unshipped_commits_reuses_no_lsn() {
     let result = cluster.get_database(PRIMARY).check_lsn_is_in_history(lsn);
     result.expect_err("the LSN of a lost commit stays valid");
 }
+
+#[test]
+fn restart_of_an_asynchronous_primary_leaves_no_gap_in_the_lsns() {
+    let mut cluster = create_cluster(1, 0);
+    let lsn = cluster.get_database(PRIMARY).get_applied_lsn();
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    let epochs = cluster.get_database(PRIMARY).get_epochs();
+    assert_eq!(epochs.last().unwrap().first_lsn, lsn + 1);
+}
