@@ -1,4 +1,4 @@
-# On a disk without any free byte, a drop frees no space (open)
+# On a disk without any free byte, a drop freed no space
 
 **Found by:** an independent tester (a model), following the runbook for a nearly full disk.
 
@@ -8,13 +8,22 @@ Another program filled the disk completely. `TABLE.DROP` and `TABLE.EXPIRE` were
 
 ## Cause
 
-Files are removed only after a checkpoint, whose manifest needs space. The node releases `wal/reserve` at a start, but not for a checkpoint.
+Files are removed only after a checkpoint, whose manifest needs space. The node released `wal/reserve` at a start, but not for a checkpoint.
+Checkpoints from before the drop also kept waiting for the flush of the dropped table, ahead of all later flushes.
 
 ## Fix
 
-None has been tried. Releasing the reserve for a checkpoint would give it to a program that is still writing, and the node could then not start again.
-A fix should release only a part, as the write of the node file does.
+A flush or compaction step that lacks space is repeated with half of the reserve file. The file takes the free space back directly afterwards,
+because a program that is still writing would otherwise get it. The other half stays for a start.
+A failed flush cancels the checkpoints that wait for a dropped table.
 
-## Test
+## Tests
 
-`engine::drop_frees_space_on_a_disk_without_any_free_byte` is an expected failure.
+`disk_space::deletions_free_space_on_a_disk_without_any_free_byte` and `disk_space::drop_frees_space_although_the_unflushed_rows_of_its_table_do_not_fit` in the engine.
+The first replaces an expected failure that no fix could have passed: its table was smaller than the reserve.
+
+## What remains
+
+A checkpoint must still flush the recent rows of all remaining tables. If they exceed that half, at most 4 MiB, and the retained log has gone to the other program too,
+nothing is freed until the operator makes room for them. Removing the dropped files first would break the durable checkpoint, from which recovery, seeds and backups start.
+The expected failure is `disk_space::drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit`.

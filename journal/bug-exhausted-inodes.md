@@ -8,6 +8,11 @@
 
 **Fix.** A file system with fewer than 64 free inodes has no free space. A start that fails for lack of space or quota releases the reserve file, whatever the free space is, and tries again.
 
-**Tests.** `os::tests::file_system_without_free_inodes_has_no_available_bytes` in `vfs`, and the tester's script on a tmpfs with 200 inodes. A real quota was not tried.
+**Tests.** `os::tests::file_system_without_free_inodes_has_no_available_bytes` in `vfs`, and the tester's script on a tmpfs with 200 inodes.
 
-**Limit.** `statvfs` does not show user quotas, so a node under one stops instead of refusing writes. Each start keeps one inode for a new segment until the log is truncated.
+**Quotas.** `statvfs` does not show user quotas, so a node under one stopped instead of refusing writes. Now an `EDQUOT` of a background step, usually the one that prepares
+a spare segment, makes the disk count as full. Once per second the node tries to allocate `--disk-reserve` in a temporary file, and accepts writes again when that succeeds.
+`quotactl` was rejected: it does not cover NFS, and a system call filter can kill the process for it.
+The test is `disk_space::quota_refuses_writes_until_it_is_raised_or_space_is_freed` in the engine. A kernel's quota was not tried.
+
+**Limit.** A node still stops if its log needs a segment while it has neither a spare nor any quota, as when another program suddenly fills a disk. Each start keeps one inode for a new segment until the log is truncated.

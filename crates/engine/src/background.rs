@@ -83,11 +83,13 @@ impl Background {
 
 impl Database {
     pub(crate) fn run_flush(&self) -> Result<bool, StorageError> {
-        let has_worked = self.store.run_flush().inspect_err(|error| {
-            self.background
-                .checkpoint
-                .send_modify(|status| status.error = Some(error.clone()));
-        })?;
+        let has_worked = self
+            .run_with_reserve(|| self.store.run_flush())
+            .inspect_err(|error| {
+                self.background
+                    .checkpoint
+                    .send_modify(|status| status.error = Some(error.clone()));
+            })?;
         if has_worked {
             self.update_checkpoint_status()?;
         }
@@ -117,7 +119,7 @@ impl Database {
         let is_disk_low = self.get_disk_level() > DiskLevel::Normal;
         self.store
             .set_write_load(if is_disk_low { WriteLoad::Idle } else { load });
-        self.store.run_compaction()
+        self.run_with_reserve(|| self.store.run_compaction())
     }
 
     pub(crate) fn run_id_maintenance(&self) -> Result<bool, StorageError> {
@@ -262,6 +264,7 @@ impl Database {
             Err(error) if error.is_corruption() => self.report_corruption(error.clone()),
             Err(error) => {
                 tracing::error!(?stage, %error, "background step failed; it will be retried");
+                self.record_quota_error(error);
                 self.background.errors.lock().insert(stage, error.clone());
             }
         }

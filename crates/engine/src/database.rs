@@ -14,6 +14,7 @@ use crate::background::Background;
 use crate::commit::Submission;
 use crate::commit_ids::CommitIds;
 use crate::disk_space::DiskSpace;
+use crate::exhausted_disk::Exhaustion;
 use crate::feed_cache::FeedCache;
 use crate::pipeline::{Pipeline, Role};
 use crate::progress::PublishedLsn;
@@ -72,6 +73,7 @@ pub struct Database {
     pub(crate) pipeline: Pipeline,
     pub(crate) background: Background,
     pub(crate) disk_space: DiskSpace,
+    pub(crate) exhaustion: Exhaustion,
     pub(crate) feed_cache: FeedCache,
     pub(crate) signals: Signals,
     pub(crate) durable_lsn: watch::Sender<Lsn>,
@@ -103,6 +105,7 @@ impl Database {
             directory: directory.to_owned(),
             background: Background::new(&log.log, &*clock),
             disk_space: DiskSpace::new(),
+            exhaustion: Exhaustion::default(),
             clock,
             log: log.log.clone(),
             store,

@@ -182,7 +182,8 @@ impl Database {
     fn restore_reserve_file(&self, monitor: &mut Monitor) -> Result<(), StorageError> {
         let path = get_reserve_file_path(&self.directory);
         monitor.has_reserve_file &= self.file_system.exists(&path).context("access", &path)?;
-        if !monitor.has_reserve_file {
+        monitor.has_reserve_file &= !self.exhaustion.has_used_reserve.swap(false, Relaxed);
+        if !monitor.has_reserve_file && !self.exhaustion.is_over_quota.load(Relaxed) {
             let log_directory = self.directory.join(LOG_DIRECTORY_NAME);
             monitor.has_reserve_file =
                 create_reserve_file(&*self.file_system, &log_directory, &self.options)?;
@@ -200,19 +201,23 @@ impl Database {
             .get_frame_bytes_after(self.get_checkpoint_position_lsn());
         let log_capacity_bytes = self.log.get_written_bytes() + self.log.get_spare_bytes();
         let available_bytes = self.file_system.get_available_bytes(&self.directory);
-        let available_bytes = available_bytes.context("access", &self.directory)?;
+        let mut available_bytes = available_bytes.context("access", &self.directory)?;
 
         let reserve_bytes = self.options.disk_reserve_bytes;
         // Files have indexes and filters, and the spare segments grow with the log.
         let flush_bytes = unflushed_bytes + unflushed_bytes / 2;
         let critical_bytes = reserve_bytes / CRITICAL_RESERVE_DIVISOR + flush_bytes;
+        let low_bytes = reserve_bytes.max(critical_bytes);
+        if self.probe_quota(low_bytes.max(MAX_RESERVE_FILE_BYTES))? {
+            available_bytes = 0;
+        }
         let get_limit = |required_bytes: u64| {
             let free_bytes = available_bytes.checked_sub(required_bytes);
             free_bytes.map_or(0, |free_bytes| written_bytes.saturating_add(free_bytes))
         };
         let disk_space = &self.disk_space;
         disk_space.available_bytes.store(available_bytes, Relaxed);
-        let low_limit = get_limit(reserve_bytes.max(critical_bytes));
+        let low_limit = get_limit(low_bytes);
         disk_space.low_appended_bytes.store(low_limit, Relaxed);
         let critical_limit = get_limit(critical_bytes);
         disk_space
@@ -235,6 +240,11 @@ impl Database {
             DiskLevel::Low => "replication will stop if it fills further",
             DiskLevel::Critical => "replication has stopped",
         };
+        if self.exhaustion.is_over_quota.load(Relaxed) {
+            return Some(format!(
+                "the disk quota leaves less than --disk-reserve or the next checkpoint needs; {effect}"
+            ));
+        }
         Some(format!(
             "the disk is almost full, with {} bytes free and a reserve of {}; {effect}",
             self.get_available_disk_bytes(),
@@ -243,11 +253,11 @@ impl Database {
     }
 }
 
-fn get_reserve_file_path(directory: &Path) -> PathBuf {
+pub(crate) fn get_reserve_file_path(directory: &Path) -> PathBuf {
     directory.join(LOG_DIRECTORY_NAME).join(RESERVE_FILE_NAME)
 }
 
-fn get_reserve_file_bytes(options: &DatabaseOptions) -> u64 {
+pub(crate) fn get_reserve_file_bytes(options: &DatabaseOptions) -> u64 {
     (options.disk_reserve_bytes / CRITICAL_RESERVE_DIVISOR).min(MAX_RESERVE_FILE_BYTES)
 }
 

@@ -19,6 +19,7 @@ mod commit_ids;
 mod database;
 mod digest;
 mod disk_space;
+mod exhausted_disk;
 mod feed;
 mod feed_cache;
 mod format;

@@ -1,6 +1,5 @@
 //! Creates a database, and rebuilds its state from the checkpoint and the log.
 
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::{iter, thread};
@@ -14,6 +13,7 @@ use waybill_wal::{
 
 use crate::commit_ids::{CommitIdWriter, CommitIds};
 use crate::disk_space::remove_reserve_file;
+use crate::exhausted_disk::is_out_of_space;
 use crate::format::operand::RowMerger;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
@@ -219,10 +219,6 @@ fn relieve_pressure(store: &Store<Catalog>) -> Result<bool, StorageError> {
         }
         result => result.map(|()| true),
     }
-}
-
-fn is_out_of_space(error: &StorageError) -> bool {
-    matches!(error.get_io_kind(), Some(StorageFull | QuotaExceeded))
 }
 
 /// Returns the frames through `last_lsn`.

@@ -41,7 +41,7 @@ impl FaultFileSystem {
         Arc::new(self.clone())
     }
 
-    /// Creates an instance that inherits only the capacity and the cache miss probability.
+    /// Creates an instance that inherits only the capacity, the quota and the cache miss probability.
     fn derive_instance(&self, derive_disk: impl FnOnce(&Disk, &mut SmallRng) -> Disk) -> Self {
         let state = &mut *self.instance.state.lock();
         let mut random = SmallRng::from_rng(&mut state.random);
@@ -197,6 +197,12 @@ impl FaultFileSystem {
     /// stores the part that fits and fails with `ENOSPC`. `None` removes the limit.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.instance.state.lock().settings.capacity_bytes = capacity_bytes;
+    }
+
+    /// Sets a limit like the capacity, which the available bytes do not show. A write beyond it
+    /// fails with `EDQUOT`.
+    pub fn set_quota(&self, quota_bytes: Option<u64>) {
+        self.instance.state.lock().settings.quota_bytes = quota_bytes;
     }
 
     /// Returns the size that counts against the capacity.

@@ -20,6 +20,7 @@ use crate::namespace::{InodeId, Link};
 #[derive(Clone, Copy, Default)]
 pub struct Settings {
     pub capacity_bytes: Option<u64>,
+    pub quota_bytes: Option<u64>,
     pub cache_miss_probability: f64,
 }
 
@@ -196,6 +197,20 @@ impl State {
         })
     }
 
+    /// Fails if a file would exceed the quota by growing to `length`.
+    fn check_quota(&self, inode: InodeId, length: u64) -> Result<()> {
+        let Some(quota_bytes) = self.settings.quota_bytes else {
+            return Ok(());
+        };
+        let current_length = self.disk.get_file(inode)?.get_contents().length;
+        let [old_bytes, new_bytes] =
+            [current_length, length].map(|length| length.next_multiple_of(PAGE_BYTES as u64));
+        match new_bytes > old_bytes + quota_bytes.saturating_sub(self.disk.get_used_bytes()) {
+            true => Err(Errno::DQUOT),
+            false => Ok(()),
+        }
+    }
+
     /// Opens an existing file. `Disk::close_handle` closes it.
     pub fn open_file(&mut self, inode: InodeId) -> Result<()> {
         self.run_step(Operation::Open, |disk| disk.get_path(inode))?;
@@ -250,6 +265,7 @@ impl State {
     /// Writes `bytes`. After an error, a prefix of them may have been written.
     pub fn write_at(&mut self, inode: InodeId, bytes: &[u8], offset: u64) -> Result<()> {
         let is_failed = self.begin_step(Operation::Write, |disk| disk.get_path(inode))?;
+        self.check_quota(inode, offset.saturating_add(bytes.len() as u64))?;
         let writable_bytes = self.get_maximum_length(inode)?.saturating_sub(offset);
         let mut length = writable_bytes.min(bytes.len() as u64) as usize;
         if is_failed {
@@ -270,6 +286,7 @@ impl State {
         if length > self.get_maximum_length(inode)? {
             return Err(Errno::NOSPC);
         }
+        self.check_quota(inode, length)?;
         self.disk.get_file_mut(inode)?.set_length(length);
         Ok(())
     }

@@ -41,6 +41,12 @@ struct RecentTable {
     slots: VecDeque<Arc<LayerSlot>>,
 }
 
+impl RecentTable {
+    fn is_flushed(&self) -> bool {
+        self.slots.iter().all(|slot| slot.get_run().is_some())
+    }
+}
+
 type RecentTables = BTreeMap<TableId, RecentTable>;
 
 /// A checkpoint that has begun and is not yet durable.
@@ -55,8 +61,7 @@ pub(crate) struct PendingCheckpoint {
 
 impl PendingCheckpoint {
     fn is_flushed(&self) -> bool {
-        let mut slots = self.tables.values().flat_map(|table| &table.slots);
-        slots.all(|slot| slot.get_run().is_some())
+        self.tables.values().all(RecentTable::is_flushed)
     }
 
     /// Returns the tables of this flushed checkpoint, given those of the durable one.
@@ -180,6 +185,19 @@ impl State {
             metadata,
             tables: self.recent_tables.clone(),
         });
+    }
+
+    /// Cancels the pending checkpoints that wait for the flush of a table which the newest one has
+    /// dropped. The memtables of that table then need no flush.
+    pub fn cancel_checkpoints_of_dropped_tables(&mut self) {
+        let Some(newest) = self.pending_checkpoints.pop_back() else {
+            return;
+        };
+        self.pending_checkpoints.retain(|checkpoint| {
+            let mut tables = checkpoint.tables.iter();
+            tables.all(|(id, table)| newest.tables.contains_key(id) || table.is_flushed())
+        });
+        self.pending_checkpoints.push_back(newest);
     }
 
     /// Returns the newest pending checkpoint that lacks only its manifest.

@@ -137,7 +137,8 @@ fn follower_uses_its_reserve_to_reach_a_remedy() {
 fn background_error_is_cleared_once_its_stage_succeeds() {
     let primary = Primary::create();
     primary.commit("COMMIT - PUT t a 0");
-    leave_free_bytes(&primary.disk, 0);
+    // With this capacity, the reserve file provides no space either.
+    primary.disk.set_capacity(Some(0));
     drop(primary.database.request_checkpoint());
     primary.run_stages(&[Stage::Apply, Stage::Publish]);
     while primary.database.run_stage(Stage::Flush).is_ok() {}
@@ -315,20 +316,124 @@ fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
     assert_eq!(database.get_applied_lsn(), epoch_lsn);
 }
 
-#[test]
-#[should_panic(expected = "the drop has freed no space")]
-fn drop_frees_space_on_a_disk_without_any_free_byte() {
-    let primary = create_primary();
-    fill_disk(&primary, |index| format!("k{index}"));
-    primary.take_checkpoint();
-    leave_free_bytes(&primary.disk, 0);
-    let mut table_drop = primary.submit("TABLE.DROP - t");
-    for _ in 0..100 {
+/// Runs all stages for `duration_s`. Background steps fail while the disk is full.
+fn run_failing_stages(primary: &Primary, duration_s: usize) {
+    for _ in 0..duration_s {
         primary.clock.advance(1);
-        // The checkpoint fails while the disk is full.
         drop(Stage::ALL.map(|stage| primary.database.run_stage(stage)));
     }
-    table_drop.poll_reply().unwrap().parse::<u64>().unwrap();
+}
+
+#[track_caller]
+fn assert_frees_space(primary: &Primary, command: &str) {
+    let mut pending = primary.submit(command);
+    run_failing_stages(primary, 100);
+    pending.poll_reply().unwrap().parse::<u64>().unwrap();
     let level = primary.database.get_disk_level();
-    assert_eq!(level, DiskLevel::Normal, "the drop has freed no space");
+    assert_eq!(level, DiskLevel::Normal, "{command} has freed no space");
+}
+
+fn get_reserve_file_length(disk: &FaultFileSystem) -> u64 {
+    let file = disk
+        .to_shared()
+        .open(Path::new("/data/wal/reserve"), OpenMode::Read);
+    file.unwrap().get_length().unwrap()
+}
+
+/// The rows of `t` take nearly twice `RESERVE_BYTES`.
+fn create_primary_with_flushed_rows() -> Primary {
+    let primary = create_primary();
+    for index in 0..30 {
+        let puts = generate_puts(&format!("k{index}"), 1000);
+        primary.commit(&format!("COMMIT - {puts}"));
+    }
+    primary.take_checkpoint();
+    primary
+}
+
+#[test]
+fn deletions_free_space_on_a_disk_without_any_free_byte() {
+    for command in [
+        "TABLE.DROP - t",
+        "TABLE.EXPIRE - t AGE 0s",
+        "COMMIT - DELETERANGE t a z",
+    ] {
+        let primary = create_primary_with_flushed_rows();
+        leave_free_bytes(&primary.disk, 0);
+        assert_frees_space(&primary, command);
+        assert_eq!(get_reserve_file_length(&primary.disk), RESERVE_BYTES / 8);
+    }
+}
+
+/// Returns a primary with 3 MB of unflushed rows in `table`, on a disk whose free space another
+/// program has kept taking.
+fn fill_disk_before_flush(table: &str) -> Primary {
+    let primary = create_primary_with_flushed_rows();
+    primary.commit("TABLE.CREATE u n INT s TEXT");
+    for prefix in ["a", "b", "c"] {
+        let puts = generate_puts(prefix, 1000).replace("PUT t ", &format!("PUT {table} "));
+        primary.commit(&format!("COMMIT - {puts}"));
+    }
+    for stage in Stage::ALL.into_iter().cycle().take(20 * Stage::ALL.len()) {
+        drop(primary.database.run_stage(stage));
+        leave_free_bytes(&primary.disk, 0);
+    }
+    assert_eq!(get_reserve_file_length(&primary.disk), RESERVE_BYTES / 8);
+    primary
+}
+
+#[test]
+fn drop_frees_space_although_the_unflushed_rows_of_its_table_do_not_fit() {
+    assert_frees_space(&fill_disk_before_flush("t"), "TABLE.DROP - t");
+}
+
+/// Open bug: `journal/bug-drop-on-full-disk-frees-nothing.md`.
+#[test]
+#[should_panic(expected = "TABLE.DROP - t has freed no space")]
+fn drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit() {
+    assert_frees_space(&fill_disk_before_flush("u"), "TABLE.DROP - t");
+}
+
+#[test]
+fn quota_refuses_writes_until_it_is_raised_or_space_is_freed() {
+    for (is_raised, has_restart) in [(false, false), (true, false), (false, true)] {
+        let mut primary = create_primary();
+        let quota_bytes = primary.disk.get_used_bytes() + 6 * RESERVE_BYTES;
+        primary.disk.set_quota(Some(quota_bytes));
+        let is_refused = |index| {
+            let puts = generate_puts(&format!("k{index}-"), 200);
+            let mut pending = primary.submit(&format!("COMMIT - {puts}"));
+            run_failing_stages(&primary, 3);
+            let reply = pending.poll_reply().expect("the node has stopped");
+            assert!(
+                reply.starts_with("TRYAGAIN") || reply.parse::<u64>().is_ok(),
+                "{reply}"
+            );
+            reply.starts_with("TRYAGAIN")
+        };
+        let commit_count = (0..1000).position(is_refused).unwrap();
+        assert!(
+            primary
+                .database
+                .get_background_error()
+                .unwrap()
+                .contains("quota")
+        );
+        if has_restart {
+            primary.disk = primary.disk.simulate_power_loss();
+            primary.database = primary.open_follower(&primary.disk);
+            primary.database.append_epoch(&Default::default());
+            primary.database.accept_writes();
+            run_failing_stages(&primary, 3);
+        }
+        assert_eq!(primary.list_rows().len(), 200 * commit_count);
+        if is_raised {
+            primary.disk.set_quota(None);
+            run_failing_stages(&primary, 3);
+        } else {
+            assert_frees_space(&primary, "TABLE.DROP - t");
+            primary.commit("TABLE.CREATE t n INT");
+        }
+        assert_recovers(&primary);
+    }
 }

@@ -174,6 +174,9 @@ impl<S> Store<S> {
     pub fn run_flush(&self) -> Result<bool> {
         self.run_with_cleanup(|| {
             let flush_result = self.flush_oldest_slots();
+            if flush_result.is_err() {
+                self.state.lock().cancel_checkpoints_of_dropped_tables();
+            }
             Ok(self.complete_checkpoint()? | flush_result?)
         })
     }
