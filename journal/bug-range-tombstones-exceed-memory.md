@@ -10,6 +10,8 @@ On a low disk nothing is refused, because a range delete may be what lets the me
 **Test.** `memory::range_deletes_are_refused_while_their_tombstones_wait_for_a_merge` in `crates/engine/tests`, which withholds the merges.
 A real node did not show it: on a table of 600 MB, its merges kept up with 800 MB of range deletes, at 332 of 512 MiB.
 
-**What remains.** The bound is per table. Many tables that each stay below their share of 1/16 are neither merged nor refused.
+**Many tables.** That bound was per table, so many tables that each stayed below it were neither merged nor refused. Both thresholds now apply to the sum over all tables.
+Above one, it affects each table that has more than an equal part of it, so a table with few range deletes is not refused because of another.
+The test is `memory::range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_merge`.
 
-**Expected failure.** `memory::range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_merge`, with 20 tables. It too withholds the merges, and counts the accepted bytes.
+**Cost.** Many range deletes on one table can make another table with range deletes merge all of its runs earlier. Not timed.

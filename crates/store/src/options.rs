@@ -87,7 +87,8 @@ impl StoreOptions {
         )
     }
 
-    /// Returns the memory of one table's range tombstones at which all of its runs are merged.
+    /// Returns the memory of all range tombstones above which each table that has more than an equal
+    /// share of it merges all of its runs.
     pub(crate) fn get_range_tombstone_bytes(&self) -> u64 {
         self.memory_limit_bytes / 16
     }

@@ -19,6 +19,7 @@ use crate::compaction::Compactor;
 use crate::layer::Layer;
 use crate::manifest::{MANIFEST_NAME, RunRecord};
 use crate::read::tombstone_spans::SpanQueue;
+use crate::read::view::TableView;
 use crate::row_cache::{RowCache, RowCacheStatistics};
 use crate::run::Run;
 use crate::run::directory::{Directory, parse_file_name};
@@ -34,7 +35,7 @@ use crate::{Checkpoint, Result, SequenceNumber, StoreOptions, StoreWriter, Table
 const BLOCK_SHARE_DIVISOR: u64 = 16;
 /// Indexes and filters are pinned in up to this fraction of the planned caches.
 const PINNED_SHARE_DIVISOR: u64 = 2;
-/// The range tombstones of a table may take this multiple of the memory at which their merge is due.
+/// The range tombstones of all tables may take this multiple of the memory at which their merge is due.
 const RANGE_TOMBSTONE_LIMIT_FACTOR: u64 = 4;
 
 /// The memory of the row cache and the block cache, without the pinned indexes and filters.
@@ -243,15 +244,15 @@ impl<S> Store<S> {
     /// freed the memory of its range tombstones.
     pub fn has_excess_range_tombstones(&self, id: TableId) -> bool {
         let view = self.load_view();
-        let layers = view
-            .find_table(id)
-            .into_iter()
-            .flat_map(|table| table.layers.iter());
-        let runs = layers.filter_map(Layer::as_run);
-        let memory_bytes: u64 = runs
-            .map(|run| run.range_tombstones.get_memory_bytes())
-            .sum();
-        memory_bytes > RANGE_TOMBSTONE_LIMIT_FACTOR * self.options.get_range_tombstone_bytes()
+        let sum_memory_bytes = |table: &TableView| -> u64 {
+            let runs = table.layers.iter().filter_map(Layer::as_run);
+            runs.map(|run| run.range_tombstones.get_memory_bytes())
+                .sum()
+        };
+        let limit_bytes = RANGE_TOMBSTONE_LIMIT_FACTOR * self.options.get_range_tombstone_bytes();
+        let table_bytes = view.find_table(id).map_or(0, sum_memory_bytes);
+        table_bytes * view.tables.len() as u64 > limit_bytes
+            && view.tables.iter().map(sum_memory_bytes).sum::<u64>() > limit_bytes
     }
 
     /// Replaces [`StoreOptions::checkpoint_bytes`]. With more, the store writes less and has fewer

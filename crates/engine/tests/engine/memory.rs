@@ -170,7 +170,6 @@ fn range_deletes_are_refused_while_their_tombstones_wait_for_a_merge() {
 }
 
 #[test]
-#[should_panic(expected = "the tombstones exceed the memory limit")]
 fn range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_merge() {
     const LIMIT_BYTES: usize = 64 << 20;
     const TABLE_COUNT: usize = 20;
@@ -199,8 +198,16 @@ fn range_deletes_over_many_tables_are_refused_while_their_tombstones_wait_for_a_
     };
     // The bounds of the ranges alone exceed `LIMIT_BYTES`.
     let commit_count = LIMIT_BYTES.div_ceil(BATCH_LENGTH * 2 * suffix.len());
+    let refused_index = (0..commit_count)
+        .position(is_refused)
+        .expect("the tombstones exceed the memory limit");
     assert!(
-        (0..commit_count).any(is_refused),
-        "the tombstones exceed the memory limit"
+        refused_index < commit_count / 4,
+        "refused_index={refused_index}"
     );
+    let mut pending = primary.submit("COMMIT - DELETERANGE t a b");
+    while primary.run_stages(&stages) {}
+    pending.poll_reply().unwrap().parse::<u64>().unwrap();
+    primary.run_until_idle();
+    assert!(!is_refused(refused_index));
 }

@@ -93,6 +93,7 @@ pub(crate) fn get_shadowed_fraction(run: &Run, newer_runs: &[Arc<Run>]) -> f64 {
 pub(crate) fn choose_merge(
     runs: &[Arc<Run>],
     is_bottom: bool,
+    max_tombstone_bytes: u64,
     options: &StoreOptions,
     has_space: impl Fn(&Range<usize>) -> bool,
 ) -> Option<Range<usize>> {
@@ -101,7 +102,7 @@ pub(crate) fn choose_merge(
         .iter()
         .map(|run| run.range_tombstones.get_memory_bytes());
     if is_bottom
-        && tombstone_sizes.sum::<u64>() > options.get_range_tombstone_bytes()
+        && tombstone_sizes.sum::<u64>() > max_tombstone_bytes
         && has_space(&(0..runs.len()))
     {
         return Some(0..runs.len());

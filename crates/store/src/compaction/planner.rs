@@ -25,6 +25,8 @@ pub(crate) struct TablePlanner<'a> {
     pub state: TableState,
     pub expiry_lsn: u64,
     pub budget: SpaceBudget,
+    /// The memory of the table's range tombstones above which all of its runs are merged.
+    pub max_tombstone_bytes: u64,
     pub options: &'a StoreOptions,
     /// Set once `budget` has ruled out a merge.
     pub lacks_space: Cell<bool>,
@@ -143,7 +145,15 @@ impl TablePlanner<'_> {
                 let (table_bytes, expiry_lsn) = (sum_lengths(self.runs), self.table.expiry_lsn);
                 let range = expiry::choose_merge(oldest_runs, table_bytes, expiry_lsn)
                     .filter(can_reclaim)
-                    .or_else(|| garbage::choose_merge(free_runs, is_bottom, options, can_reclaim))
+                    .or_else(|| {
+                        garbage::choose_merge(
+                            free_runs,
+                            is_bottom,
+                            self.max_tombstone_bytes,
+                            options,
+                            can_reclaim,
+                        )
+                    })
                     .or_else(|| {
                         let needs_space = budget.is_low || self.lacks_space.get();
                         expiry::choose_oldest_run(oldest_runs, expiry_lsn)

@@ -165,6 +165,12 @@ impl Scheduler {
     ) -> Vec<Job> {
         let mut jobs = Vec::new();
         self.blocked_tables.clear();
+        let all_runs = tables.values().flat_map(|table| &table.runs);
+        let tombstone_sizes = all_runs.map(|run| run.range_tombstones.get_memory_bytes());
+        let mut max_tombstone_bytes = options.get_range_tombstone_bytes();
+        if tombstone_sizes.sum::<u64>() > max_tombstone_bytes {
+            max_tombstone_bytes /= tables.len() as u64;
+        }
         for (&id, table) in tables {
             let runs = self.get_intact_runs(table);
             let planner = TablePlanner {
@@ -178,6 +184,7 @@ impl Scheduler {
                     false => table.expiry_lsn,
                 },
                 budget,
+                max_tombstone_bytes,
                 options,
                 lacks_space: Cell::new(false),
             };
