@@ -12,8 +12,9 @@ That frame would have aborted the import, and so ended the need for the flush.
 
 **Test.** `disk_space::restarted_primary_applies_its_epoch_frame_although_no_flush_fits` in the engine.
 
-**Limit.** The suspicion itself is right if the disk loses space that the last process had. At `--memory-limit 512MiB`, that start peaked at 219 MiB on a merely full disk,
-because the old spilled files make room for the new ones, and at 413 MiB without the space of those 20 files. A larger loss takes more. Committed rows that fit neither
-on the disk nor within the limit leave only the choice between exceeding the limit and not starting, and only a running node can accept a remedy.
+**Memory.** The suspicion itself was right if the disk loses space that the last process had. At `--memory-limit 512MiB`, that start peaked at 219 MiB on a merely full disk,
+because the old spilled files make room for the new ones, and at 413 MiB without the space of those 20 files. A larger loss took more, without a bound.
+Rows that fit neither on the disk nor within the limit leave only the choice between exceeding the limit and not starting. Recovery now fails once such memtables
+take 5/6 of the limit, and names both remedies: free space, or a higher limit. The test is `disk_space::recovery_keeps_the_memory_limit_although_no_flush_fits`.
 
-**Expected failure.** `disk_space::recovery_keeps_the_memory_limit_although_no_flush_fits`: an import of 80 MB leaves 139 MiB of memtables at a limit of 64 MiB.
+**Cost.** On a machine with memory to spare, such a node used to start without an operator.

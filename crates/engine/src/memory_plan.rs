@@ -56,6 +56,12 @@ impl MemoryPlan {
         self.limit_bytes - self.get_headroom_bytes()
     }
 
+    /// Returns the limit on the memtables of a recovery that cannot flush. It has no caches or
+    /// connections yet.
+    pub(crate) fn get_recovery_memtable_bytes(self) -> u64 {
+        self.limit_bytes - self.limit_bytes / 6
+    }
+
     fn get_headroom_bytes(self) -> u64 {
         (self.limit_bytes / 10).max(MIN_HEADROOM_BYTES.min(self.limit_bytes / 5))
     }

@@ -2,10 +2,10 @@
 
 use std::path::Path;
 use std::sync::{Arc, LazyLock, mpsc};
-use std::{iter, thread};
+use std::{io, iter, thread};
 
 use waybill_store::{Store, create_store, read_checkpoint};
-use waybill_vfs::{SharedFileSystem, StorageError};
+use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
 use waybill_wal::{
     CursorError, DatabaseId, FrameBatch, LogCursor, LogPosition, Lsn, OpenedLog, create_log,
     open_log,
@@ -132,7 +132,7 @@ pub(crate) fn recover(
         log,
         store,
     };
-    replay_log(&mut recovered, replay_after, options)?;
+    replay_log(&mut recovered, directory, replay_after, options)?;
     recovered.store.warm_up();
     Ok(recovered)
 }
@@ -140,6 +140,7 @@ pub(crate) fn recover(
 /// Replays the verified frames after `replay_after`, and removes the store's unreferenced files.
 fn replay_log(
     recovered: &mut Recovered,
+    directory: &Path,
     replay_after: LogPosition,
     options: &DatabaseOptions,
 ) -> Result<(), StorageError> {
@@ -176,6 +177,9 @@ fn replay_log(
             if store.get_pressure() >= 1.0 && !is_disk_full {
                 file_removal.clone()?;
                 is_disk_full = !relieve_pressure(store)?;
+            }
+            if is_disk_full {
+                check_memory(store, options).context("recover", directory)?;
             }
         }
         Ok(())
@@ -219,6 +223,18 @@ fn relieve_pressure(store: &Store<Catalog>) -> Result<bool, StorageError> {
         }
         result => result.map(|()| true),
     }
+}
+
+/// Fails before a replay without flushes exceeds the memory limit. That takes a disk that has lost
+/// space which the last process had, or a lower limit.
+fn check_memory(store: &Store<Catalog>, options: &DatabaseOptions) -> io::Result<()> {
+    let max_bytes = options.get_memory_plan().get_recovery_memtable_bytes();
+    if store.get_statistics().memtable_bytes <= max_bytes {
+        return Ok(());
+    }
+    let message = "the disk is full, and the rows since the last checkpoint do not fit in memory; \
+                   free disk space or raise --memory-limit";
+    Err(io::Error::new(io::ErrorKind::StorageFull, message))
 }
 
 /// Returns the frames through `last_lsn`.

@@ -286,16 +286,27 @@ fn crash_with_open_import(part_count: usize) -> (Primary, FaultFileSystem) {
 }
 
 #[test]
-#[should_panic(expected = "recovery exceeds the memory limit")]
 fn recovery_keeps_the_memory_limit_although_no_flush_fits() {
     let (primary, disk) = crash_with_open_import(160);
-    let memtable_bytes = primary
-        .open_follower(&disk)
-        .get_store_statistics()
-        .memtable_bytes;
+    let result = primary.try_open_follower(&disk);
+    let error = result.err().expect("recovery exceeds the memory limit");
+    assert!(
+        error
+            .to_string()
+            .contains("free disk space or raise --memory-limit"),
+        "{error}"
+    );
+
+    disk.set_capacity(None);
+    let database = primary.open_follower(&disk);
+    assert_eq!(
+        database.get_applied_lsn(),
+        primary.database.get_applied_lsn()
+    );
+    let memtable_bytes = database.get_store_statistics().memtable_bytes;
     assert!(
         memtable_bytes <= 64 << 20,
-        "recovery exceeds the memory limit: memtable_bytes={memtable_bytes}"
+        "memtable_bytes={memtable_bytes}"
     );
 }
 

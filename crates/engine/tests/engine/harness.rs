@@ -12,6 +12,7 @@ use waybill_engine::*;
 use waybill_faultfs::{FaultFileSystem, generate_filler};
 use waybill_protocol::{Command, RequestParser, encode_request};
 use waybill_store::{IoMode, ScanOptions};
+use waybill_vfs::StorageError;
 use waybill_wal::DatabaseId;
 
 const DATABASE_ID: DatabaseId = DatabaseId(7);
@@ -81,7 +82,7 @@ impl Primary {
     }
 
     fn open(disk: FaultFileSystem, clock: Arc<ManualClock>, options: DatabaseOptions) -> Self {
-        let database = open_database(&disk, &clock, &options);
+        let database = open_database(&disk, &clock, &options).unwrap();
         database.append_epoch(&waybill_engine::EpochStart {
             id: database.get_applied_lsn(),
             term: 1,
@@ -103,6 +104,10 @@ impl Primary {
     }
 
     pub fn open_follower(&self, disk: &FaultFileSystem) -> Arc<Database> {
+        self.try_open_follower(disk).unwrap()
+    }
+
+    pub fn try_open_follower(&self, disk: &FaultFileSystem) -> Result<Arc<Database>, StorageError> {
         open_database(disk, &self.clock, &self.options)
     }
 
@@ -281,7 +286,7 @@ fn open_database(
     disk: &FaultFileSystem,
     clock: &Arc<ManualClock>,
     options: &DatabaseOptions,
-) -> Arc<Database> {
+) -> Result<Arc<Database>, StorageError> {
     Database::open(
         &disk.to_shared(),
         Path::new(DIRECTORY),
@@ -289,5 +294,4 @@ fn open_database(
         options.clone(),
         clock.clone(),
     )
-    .unwrap()
 }
