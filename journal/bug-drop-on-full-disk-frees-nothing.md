@@ -13,9 +13,12 @@ Checkpoints from before the drop also kept waiting for the flush of the dropped 
 
 ## Fix
 
-A flush or compaction step that lacks space is repeated with half of the reserve file. The file takes the free space back directly afterwards,
+A step that lacks space is repeated with half of the reserve file, if it belongs to compaction or to a checkpoint with a deletion.
+The file takes the free space back directly afterwards,
 because a program that is still writing would otherwise get it. The other half stays for a start.
 A failed flush cancels the checkpoints that wait for a dropped table.
+
+The first attempt gave that half to every checkpoint. On ext4, a program that kept writing had taken it before the drop arrived.
 
 ## Tests
 

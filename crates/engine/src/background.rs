@@ -84,7 +84,10 @@ impl Background {
 impl Database {
     pub(crate) fn run_flush(&self) -> Result<bool, StorageError> {
         let has_worked = self
-            .run_with_reserve(|| self.store.run_flush())
+            .run_with_reserve(
+                || self.store.run_flush(),
+                || self.store.has_pending_deletion(),
+            )
             .inspect_err(|error| {
                 self.background
                     .checkpoint
@@ -119,7 +122,8 @@ impl Database {
         let is_disk_low = self.get_disk_level() > DiskLevel::Normal;
         self.store
             .set_write_load(if is_disk_low { WriteLoad::Idle } else { load });
-        self.run_with_reserve(|| self.store.run_compaction())
+        // On a full disk, compaction plans only the jobs that free space.
+        self.run_with_reserve(|| self.store.run_compaction(), || true)
     }
 
     pub(crate) fn run_id_maintenance(&self) -> Result<bool, StorageError> {

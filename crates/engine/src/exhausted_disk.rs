@@ -37,18 +37,24 @@ fn check_space(result: Result<(), StorageError>) -> Result<bool, StorageError> {
 }
 
 impl Database {
-    /// Runs `step` of the store. If it lacks space, repeats it with half of the reserve file, because
-    /// only a new manifest frees deleted rows. The other half stays for a start.
+    /// Runs `step` of the store. If it lacks space and `frees_space` holds, repeats it with half of the
+    /// reserve file, because only a new manifest frees deleted rows. The other half stays for a start.
     pub(crate) fn run_with_reserve(
         &self,
         step: impl Fn() -> Result<bool, StorageError>,
+        frees_space: impl FnOnce() -> bool,
     ) -> Result<bool, StorageError> {
         let step_error = match step() {
             Err(error) if is_out_of_space(&error) => error,
             result => return result,
         };
         self.record_quota_error(&step_error);
-        let Some(_lock) = self.exhaustion.reserve_lock.try_lock() else {
+        let Some(_lock) = self
+            .exhaustion
+            .reserve_lock
+            .try_lock()
+            .filter(|_| frees_space())
+        else {
             return Err(step_error);
         };
         let path = get_reserve_file_path(&self.directory);

@@ -41,12 +41,6 @@ struct RecentTable {
     slots: VecDeque<Arc<LayerSlot>>,
 }
 
-impl RecentTable {
-    fn is_flushed(&self) -> bool {
-        self.slots.iter().all(|slot| slot.get_run().is_some())
-    }
-}
-
 type RecentTables = BTreeMap<TableId, RecentTable>;
 
 /// A checkpoint that has begun and is not yet durable.
@@ -61,7 +55,8 @@ pub(crate) struct PendingCheckpoint {
 
 impl PendingCheckpoint {
     fn is_flushed(&self) -> bool {
-        self.tables.values().all(RecentTable::is_flushed)
+        let mut slots = self.tables.values().flat_map(|table| &table.slots);
+        slots.all(|slot| slot.get_run().is_some())
     }
 
     /// Returns the tables of this flushed checkpoint, given those of the durable one.
@@ -187,17 +182,31 @@ impl State {
         });
     }
 
-    /// Cancels the pending checkpoints that wait for the flush of a table which the newest one has
-    /// dropped. The memtables of that table then need no flush.
+    /// Cancels the pending checkpoints with a table that the newest one has dropped. The recent
+    /// layers of that table then need no disk space.
     pub fn cancel_checkpoints_of_dropped_tables(&mut self) {
         let Some(newest) = self.pending_checkpoints.pop_back() else {
             return;
         };
         self.pending_checkpoints.retain(|checkpoint| {
-            let mut tables = checkpoint.tables.iter();
-            tables.all(|(id, table)| newest.tables.contains_key(id) || table.is_flushed())
+            let mut ids = checkpoint.tables.keys();
+            ids.all(|id| newest.tables.contains_key(id))
         });
         self.pending_checkpoints.push_back(newest);
+    }
+
+    /// Returns whether a pending checkpoint has a drop, an expiry or a range delete.
+    pub fn has_pending_deletion(&self) -> bool {
+        let Some(newest) = self.pending_checkpoints.back() else {
+            return false;
+        };
+        self.durable.tables.iter().any(|(id, durable_table)| {
+            newest.tables.get(id).is_none_or(|table| {
+                let mut layers = table.slots.iter().map(|slot| slot.get_layer());
+                table.expiry_lsn > durable_table.expiry_lsn
+                    || layers.any(|layer| !layer.get_range_tombstones().is_empty())
+            })
+        })
     }
 
     /// Returns the newest pending checkpoint that lacks only its manifest.

@@ -137,8 +137,7 @@ fn follower_uses_its_reserve_to_reach_a_remedy() {
 fn background_error_is_cleared_once_its_stage_succeeds() {
     let primary = Primary::create();
     primary.commit("COMMIT - PUT t a 0");
-    // With this capacity, the reserve file provides no space either.
-    primary.disk.set_capacity(Some(0));
+    leave_free_bytes(&primary.disk, 0);
     drop(primary.database.request_checkpoint());
     primary.run_stages(&[Stage::Apply, Stage::Publish]);
     while primary.database.run_stage(Stage::Flush).is_ok() {}

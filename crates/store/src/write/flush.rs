@@ -174,11 +174,17 @@ impl<S> Store<S> {
     pub fn run_flush(&self) -> Result<bool> {
         self.run_with_cleanup(|| {
             let flush_result = self.flush_oldest_slots();
-            if flush_result.is_err() {
+            let checkpoint_result = self.complete_checkpoint();
+            if flush_result.is_err() || checkpoint_result.is_err() {
                 self.state.lock().cancel_checkpoints_of_dropped_tables();
             }
-            Ok(self.complete_checkpoint()? | flush_result?)
+            Ok(checkpoint_result? | flush_result?)
         })
+    }
+
+    /// Returns whether [`Self::run_flush`] works on a checkpoint that lets files be removed.
+    pub fn has_pending_deletion(&self) -> bool {
+        self.state.lock().has_pending_deletion()
     }
 
     fn flush_oldest_slots(&self) -> Result<bool> {
