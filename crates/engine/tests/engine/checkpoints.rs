@@ -104,3 +104,29 @@ fn view_at_the_published_lsn_is_available_while_later_commits_are_unwitnessed() 
     primary.run_until_idle();
     assert_eq!(unpublished.try_recv().unwrap().get_lsn(), lsn + 1);
 }
+
+/// Open bug: `journal/bug-many-tables-stall-commits.md`.
+#[test]
+#[should_panic(expected = "the I/O of a checkpoint grows with the table count")]
+fn checkpoint_of_the_same_rows_needs_similar_io_in_many_tables() {
+    const ROW_COUNT: usize = 500;
+    let [few_count, many_count] = [1, ROW_COUNT].map(|table_count| {
+        let primary = Primary::create();
+        for index in 0..table_count {
+            primary.commit(&format!("TABLE.CREATE t{index} n INT"));
+        }
+        for index in 0..ROW_COUNT {
+            primary.commit(&format!("COMMIT - PUT t{} {index} 0", index % table_count));
+        }
+        drop(primary.database.request_checkpoint());
+        primary.run_stages(&[Stage::Apply, Stage::Publish]);
+        let initial_count = primary.disk.get_step_count();
+        while primary.run_stages(&[Stage::Flush]) {}
+        primary.disk.get_step_count() - initial_count
+    });
+    assert!(few_count > 0);
+    assert!(
+        many_count <= 10 * few_count,
+        "the I/O of a checkpoint grows with the table count: {many_count} operations against {few_count}"
+    );
+}
