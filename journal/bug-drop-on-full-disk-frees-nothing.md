@@ -19,6 +19,8 @@ because a program that is still writing would otherwise get it. The other half s
 A failed flush cancels the checkpoints that wait for a dropped table.
 
 The first attempt gave that half to every checkpoint. On ext4, a program that kept writing had taken it before the drop arrived.
+On tmpfs, `TABLE.EXPIRE` was then still refused: the shrinking log had removed its spare segments as too long, and had no space for shorter ones. It now shortens the last one
+(`disk_space::expiry_is_accepted_after_a_full_disk_has_taken_the_retained_log`).
 
 ## Tests
 

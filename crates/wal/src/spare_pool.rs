@@ -105,11 +105,26 @@ impl SparePool {
         self.spares.lock().iter().map(|spare| spare.length).sum()
     }
 
-    /// Removes the spares that are longer than `max_length`.
+    /// Removes the spares that are longer than `max_length`. If no other remains, one of them is
+    /// shortened instead, because a full disk would have no space for its replacement.
     pub fn remove_longer_than(&self, max_length: u64) -> Result<()> {
         let is_too_long = |spare: &mut Spare| spare.length > max_length;
-        let removed: Vec<_> = self.spares.lock().extract_if(.., is_too_long).collect();
-        removed.iter().try_for_each(|spare| self.remove(spare))
+        let mut spares = self.spares.lock();
+        let mut removed: Vec<_> = spares.extract_if(.., is_too_long).collect();
+        let kept = removed.pop_if(|_| spares.is_empty());
+        drop(spares);
+        let result = kept.map_or(Ok(()), |spare| self.add_shortened(spare, max_length));
+        result.and(removed.iter().try_for_each(|spare| self.remove(spare)))
+    }
+
+    fn add_shortened(&self, spare: Spare, length: u64) -> Result<()> {
+        if self.exists(&spare.path)? {
+            let file = self.file_system.open(&spare.path, OpenMode::Write);
+            file.and_then(|file| file.shrink(length).and_then(|()| file.sync_data()))
+                .context("truncate", &spare.path)?;
+            self.add(Spare { length, ..spare });
+        }
+        Ok(())
     }
 
     /// Removes the spares beyond [`READY_COUNT`].

@@ -375,6 +375,26 @@ fn deletions_free_space_on_a_disk_without_any_free_byte() {
     }
 }
 
+#[test]
+fn expiry_is_accepted_after_a_full_disk_has_taken_the_retained_log() {
+    let primary = create_primary();
+    for index in 0..80 {
+        let puts = generate_puts(&format!("k{index}-"), 1000);
+        primary.commit(&format!("COMMIT - {puts}"));
+    }
+    primary.take_checkpoint();
+    keep_disk_full(&primary);
+    assert_frees_space(&primary, "TABLE.EXPIRE - t AGE 0s");
+}
+
+/// Runs all stages for a while, and takes the free space after each step.
+fn keep_disk_full(primary: &Primary) {
+    for stage in Stage::ALL.into_iter().cycle().take(20 * Stage::ALL.len()) {
+        drop(primary.database.run_stage(stage));
+        leave_free_bytes(&primary.disk, 0);
+    }
+}
+
 /// Returns a primary with 3 MB of unflushed rows in `table`, on a disk whose free space another
 /// program has kept taking.
 fn fill_disk_before_flush(table: &str) -> Primary {
@@ -384,10 +404,7 @@ fn fill_disk_before_flush(table: &str) -> Primary {
         let puts = generate_puts(prefix, 1000).replace("PUT t ", &format!("PUT {table} "));
         primary.commit(&format!("COMMIT - {puts}"));
     }
-    for stage in Stage::ALL.into_iter().cycle().take(20 * Stage::ALL.len()) {
-        drop(primary.database.run_stage(stage));
-        leave_free_bytes(&primary.disk, 0);
-    }
+    keep_disk_full(&primary);
     assert_eq!(get_reserve_file_length(&primary.disk), RESERVE_BYTES / 8);
     primary
 }

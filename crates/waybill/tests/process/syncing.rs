@@ -122,6 +122,31 @@ fn first_commit_in_new_segment_survives_power_loss() {
 }
 
 #[test]
+fn quota_refuses_commits_until_it_is_raised() {
+    let Some(primary) = Node::create_faulty_primary("--disk-reserve 16MiB") else {
+        return;
+    };
+    let (mut client, file_system) = (primary.connect(), primary.disk.get_file_system());
+    file_system.set_quota(Some(file_system.get_used_bytes() + (16 << 20)));
+    let mut row_count = 0;
+    let reply = loop {
+        let puts = generate_puts(&format!("quota/{row_count}-"), 40);
+        let reply = client.execute(&format!("COMMIT - {puts}"));
+        if reply.parse::<u64>().is_err() {
+            break reply;
+        }
+        row_count += 40;
+    };
+    assert!(reply.starts_with("TRYAGAIN"), "{reply}");
+    assert_eq!(client.count_rows(&format!("quota/{}-", row_count - 40)), 40);
+    file_system.set_quota(None);
+    wait_until("the node accepts commits", || {
+        let reply = client.execute(&format!("COMMIT - {}", generate_puts("after/", 1)));
+        reply.parse::<u64>().is_ok()
+    });
+}
+
+#[test]
 fn full_disk_in_frame_rotation_or_checkpoint_needs_no_repair() {
     let Some(mut primary) = Node::create_faulty_primary("--disk-reserve 0") else {
         return;
