@@ -13,4 +13,14 @@
 | 4 GiB | 5 | 0.02 | 0.01 |
 
 The pauses appeared only at saturation, where they are the back-pressure that keeps memory bounded. Raising that rate needs files that several tables share, which is a new format
-for checkpoints, seeds and backups. It was not built. No test shows it, because a test would have to assert a speed.
+for checkpoints, seeds and backups. It was not built.
+
+**Expected failure.** `checkpoints::checkpoint_of_the_same_rows_needs_similar_io_in_many_tables` in the engine: 500 rows take 13 file operations in one table, and 3,506 in 500.
+
+**A suspected regression.** One run had a slowest commit of 2.6 s on `22bc090`, against 0.9 s on `154fe1c`. Four alternating pairs of 400 MB, on an overloaded machine, show the same work
+and overlapping pauses. A longer pair before them had pauses of 2.4 s on `154fe1c` and 3.0 s on `22bc090`. No idle machine was available.
+
+| Build | CPU time, s | Slowest commit, s |
+|---|---|---|
+| `154fe1c` | 93, 97, 106, 97 | 1.4, 1.6, 2.3, 1.7 |
+| `22bc090` | 93, 99, 100, 94 | 1.8, 3.2, 1.6, 0.7 |

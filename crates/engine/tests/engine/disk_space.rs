@@ -369,7 +369,7 @@ fn deletions_free_space_on_a_disk_without_any_free_byte() {
         "COMMIT - DELETERANGE t a z",
     ] {
         let primary = create_primary_with_flushed_rows();
-        leave_free_bytes(&primary.disk, 0);
+        keep_disk_full(&primary);
         assert_frees_space(&primary, command);
         assert_eq!(get_reserve_file_length(&primary.disk), RESERVE_BYTES / 8);
     }
@@ -383,6 +383,8 @@ fn expiry_is_accepted_after_a_full_disk_has_taken_the_retained_log() {
         primary.commit(&format!("COMMIT - {puts}"));
     }
     primary.take_checkpoint();
+    // A start replaces all spare segments with ones whose length suits the retained log.
+    let primary = primary.restart_after_power_loss();
     keep_disk_full(&primary);
     assert_frees_space(&primary, "TABLE.EXPIRE - t AGE 0s");
 }
