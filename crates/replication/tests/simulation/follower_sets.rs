@@ -535,6 +535,20 @@ fn declared_loss_elects_no_old_disk_after_a_node_with_later_commits_has_stopped(
     assert!(change.may_lose_commits);
 }
 
+/// An expected failure: see `journal/bug-old-disk-elected-after-late-answer.md`.
+#[test]
+#[should_panic(expected = "an old disk has been elected")]
+fn declared_loss_elects_no_old_disk_while_all_later_voters_are_down() {
+    let (mut cluster, [successor, _], _) = roll_back_to_before_later_voters();
+    cluster.crash_node(successor);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(ABSENCE_TIME);
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.run_for(ABSENCE_TIME);
+    let term = cluster.get_status(PRIMARY).log_term;
+    assert_eq!(term, 1, "an old disk has been elected");
+}
+
 #[test]
 fn declared_loss_elects_no_old_disk_beside_a_running_node_with_later_commits() {
     let (mut cluster, [_, stopped_voter], lsn) = roll_back_to_before_later_voters();
