@@ -19,3 +19,5 @@ number of retries misjudges some burst. Unlimited retries would hide a bad secto
 `faults::burst_of_read_errors_loses_no_row_and_needs_no_repair` in the store fails every read of a merge, and then lets the device recover. All rows are readable at once,
 and after a restart the merge completes. The burst thus costs a restart, but no data and no repair. Until then the node reports the damage, and does not merge those runs.
 A follower whose upstream has reported such damage in its log needs a restart too.
+
+The expected failure `faults::merge_resumes_without_a_restart_after_a_burst_of_read_errors` shows the need for the restart. Withdrawing a report after a clean scrub pass was not built.

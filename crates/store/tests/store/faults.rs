@@ -256,6 +256,23 @@ fn scrub_pass_ends_although_files_keep_arriving() {
     assert!((0..=file_count).any(ends_pass));
 }
 
+/// Open bug: `journal/slow-seeds-and-read-errors.md`.
+#[test]
+#[should_panic(expected = "the merge has not resumed")]
+fn merge_resumes_without_a_restart_after_a_burst_of_read_errors() {
+    let fixture = create_mergeable_fixture();
+    let fault = Fault::new(Operation::Read, ".sst").with_failure_count(u64::MAX);
+    fixture.file_system.inject_fault(fault);
+    (0..20).for_each(|_| drop(fixture.store.run_compaction()));
+
+    fixture.file_system.clear_faults();
+    while fixture.store.run_scrub().unwrap().is_some() {}
+    fixture.run_compactions();
+
+    let run_count = fixture.get_table_statistics().run_count;
+    assert_eq!(run_count, 1, "the merge has not resumed");
+}
+
 #[test]
 fn burst_of_read_errors_loses_no_row_and_needs_no_repair() {
     let fixture = create_mergeable_fixture();
