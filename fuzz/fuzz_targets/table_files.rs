@@ -1,9 +1,12 @@
 //! Every read of a damaged table file returns what was written or a corruption error, and
 //! verification fails exactly if the file has changed.
 //!
-//! Checksums are not recomputed: by design, the reader trusts the layout of a verified extent.
+//! With recomputed checksums, a read may return other rows, but causes no panic.
 
 #![no_main]
+
+#[path = "../../crates/sstable/tests/forgery/mod.rs"]
+mod forgery;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -89,6 +92,10 @@ fuzz_target!(|input: (Vec<Damage>, &[u8], Option<&[u8]>, Input)| {
         .iter()
         .for_each(|damage| damage_file(&disk, path, damage));
     let is_damaged = disk.read_file(path).unwrap() != original_bytes;
+    let keys = [start, &info.last_key];
+    let is_accepted =
+        forgery::check_forged_file(disk.read_file(path).unwrap(), info.clone(), &keys);
+    assert!(is_accepted || is_damaged);
 
     let result =
         Sstable::open(&disk.to_shared(), path, info, &BlockCache::new(1 << 20)).and_then(|table| {

@@ -8,7 +8,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use fsst::{Compressor, Decompressor, Symbol};
+use fsst::{Compressor, CompressorBuilder, Decompressor, ESCAPE_CODE, Symbol};
 use waybill_entry::EntryValue;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -69,13 +69,20 @@ impl SymbolTable {
         }
     }
 
-    fn create_compressor(&self) -> Compressor {
+    /// Returns `None` unless the symbols have the order and the distinct hashes that training gives.
+    fn create_compressor(&self) -> Option<Compressor> {
         let count = self
             .lengths
             .iter()
             .take_while(|&&length| length > 0)
             .count();
-        Compressor::rebuild_from(&self.symbols[..count], &self.lengths[..count])
+        let (symbols, lengths) = (&self.symbols[..count], &self.lengths[..count]);
+        let mut builder = CompressorBuilder::new();
+        let is_valid = lengths.is_sorted_by_key(|&length| (length == 1, length))
+            && (symbols.iter().zip(lengths)).all(|(&symbol, &length)| {
+                symbol.len() == usize::from(length) && builder.insert(symbol, length.into())
+            });
+        is_valid.then(|| Compressor::rebuild_from(symbols, lengths))
     }
 
     /// Replaces the contents of `output` with the value that `codes` stand for.
@@ -94,6 +101,13 @@ impl fmt::Debug for SymbolTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         (formatter.debug_struct("SymbolTable")).finish_non_exhaustive()
     }
+}
+
+/// Returns whether `codes` are within the length limit, and a byte follows their last escape.
+#[inline]
+pub fn are_codes_valid(codes: &[u8]) -> bool {
+    let final_escapes = codes.iter().rev().take_while(|&&code| code == ESCAPE_CODE);
+    codes.len() <= MAX_COMPRESSED_VALUE_BYTES && final_escapes.count().is_multiple_of(2)
 }
 
 fn list_symbols(compressor: &Compressor) -> Vec<Vec<u8>> {
@@ -253,7 +267,7 @@ impl ValueCompressor {
             if code_bytes + self.batch_bytes.len() / MIN_SAVING_DIVISOR <= value_bytes {
                 let max_code_bytes = code_bytes + code_bytes / MIN_RETRAINING_GAIN_DIVISOR;
                 let compressor = (self.suggested_symbols.take())
-                    .map(|symbols| symbols.create_compressor())
+                    .and_then(|symbols| symbols.create_compressor())
                     .filter(|suggested| compress_values(suggested) <= max_code_bytes)
                     .unwrap_or(trained);
                 let id = compute_id(&list_symbols(&compressor));

@@ -5,7 +5,7 @@ use waybill_entry::EntryValue;
 use waybill_prefetch::interleave::yield_after_prefetch;
 use waybill_prefetch::{defer_prefetch, issue_deferred_prefetches};
 
-use crate::block::{Block, Group, Record, copy_key};
+use crate::block::{Block, Group, KeyBuffer, Record, copy_key};
 use crate::compression::Codes;
 use crate::extent::{self, Extent};
 use crate::index::Candidates;
@@ -44,6 +44,8 @@ struct DecodedParts {
     key: Vec<u8>,
     /// The current value, if that is compressed.
     value: Vec<u8>,
+    /// The key at which the cursor has left the previous block.
+    boundary_key: Vec<u8>,
 }
 
 impl<'a> Cursor<'a> {
@@ -103,7 +105,7 @@ impl<'a> Cursor<'a> {
         let later_index = self.record_index + usize::from(!self.reverse);
         self.record_index = later_index.wrapping_sub(self.reverse.into());
         if self.record_index >= group.len() {
-            return self.move_to_adjacent_group();
+            return self.advance_to_adjacent_group();
         }
         self.decode_entry(group[later_index].get_shared_length());
         Ok(())
@@ -172,7 +174,9 @@ impl<'a> Cursor<'a> {
     /// Decodes the current entry, whose key shares `valid_length` bytes with the previous one.
     #[inline]
     fn decode_entry(&mut self, valid_length: usize) {
-        let DecodedParts { group, key, value } = &mut *self.decoded;
+        let DecodedParts {
+            group, key, value, ..
+        } = &mut *self.decoded;
         let record = &group[self.record_index];
         key.resize(record.get_key_length(), 0);
         copy_key(&self.block, &group[..=self.record_index], key, valid_length);
@@ -205,6 +209,28 @@ impl<'a> Cursor<'a> {
     #[inline]
     fn get_adjacent_group_index(&self) -> usize {
         (self.group_index).wrapping_add_signed(if self.reverse { -1 } else { 1 })
+    }
+
+    /// As [`Self::move_to_adjacent_group`], from a decoded entry.
+    fn advance_to_adjacent_group(&mut self) -> Result<(), ReadError> {
+        if self.get_adjacent_group_index() < Block::new(&self.block).get_group_count() {
+            return self.move_to_adjacent_group();
+        }
+        self.decoded.boundary_key.clone_from(&self.decoded.key);
+        self.move_to_adjacent_group()?;
+        let DecodedParts {
+            group,
+            key,
+            boundary_key,
+            ..
+        } = &mut *self.decoded;
+        if !group.is_empty() {
+            let mut keys = [&boundary_key[..], key];
+            keys.rotate_left(self.reverse.into());
+            (self.reader.check_block_order(self.block_page, keys))
+                .inspect_err(|_| group.clear())?;
+        }
+        Ok(())
     }
 
     fn move_to_adjacent_group(&mut self) -> Result<(), ReadError> {
@@ -254,7 +280,8 @@ impl<'a> Cursor<'a> {
         self.block = match &mut self.window {
             Some(window) => {
                 let bytes = window.read_extent(self.reader, extent.first_page)?;
-                self.reader.convert_extent(bytes, extent.first_page)
+                self.reader
+                    .decode_extent(bytes, extent.first_page, &mut KeyBuffer::new())?
             }
             None => self.reader.read_cached_extent(extent, self.mode)?,
         };

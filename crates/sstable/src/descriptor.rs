@@ -17,6 +17,7 @@ use waybill_vfs::{
 use crate::cache::{BlockCache, FileId};
 use crate::extent::{Extent, PAGE_BYTES};
 use crate::footer::{Footer, compute_file_checksum, get_footer_range};
+use crate::validation::validate_layout;
 use crate::{IoMode, ReadError, SstableInfo};
 
 #[derive(Debug)]
@@ -194,5 +195,8 @@ fn read_footer(file: &dyn File, path: &Path, info: &SstableInfo) -> Result<Foote
         );
         return Err(StorageError::corrupt(path, offset, reason));
     }
+    validate_layout(&footer.layout, info).map_err(|problem| {
+        StorageError::corrupt(path, offset, format!("footer is invalid: {problem}"))
+    })?;
     Ok(footer)
 }

@@ -8,7 +8,8 @@
 //! cold lookup reads one page of the device for each extent that it visits.
 //!
 //! Invariants:
-//! - An extent is verified each time that it is read from the file, and trusted afterwards.
+//! - The checksum and the layout of an extent are verified each time that it is read from the file,
+//!   and trusted afterwards.
 //! - The manifest's [`SstableInfo`] identifies the footer, and the footer every extent.
 //! - The extents and the descriptors that open files retain are charged to their [`BlockCache`].
 //!
@@ -31,6 +32,7 @@ mod omission;
 mod reader;
 mod section;
 mod sstable;
+mod validation;
 mod window;
 mod writer;
 

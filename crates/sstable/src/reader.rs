@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use waybill_vfs::{StorageError, announce_large_read};
 
-use crate::block::version_1;
+use crate::block::{KeyBuffer, version_1};
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
+use crate::validation::{require, validate_extent};
 use crate::{IoMode, ReadError};
 
 /// Copying and verifying more would occupy a latency-critical thread, even from the page cache.
@@ -75,7 +76,7 @@ impl ExtentReader {
             read_pages(&mut bytes, stated)?;
         }
         self.verify_checksum(&bytes, stated)?;
-        Ok(self.convert_extent(bytes.into(), extent.first_page))
+        Ok(self.decode_extent(bytes.into(), extent.first_page, &mut KeyBuffer::new())?)
     }
 
     /// Attempts to read `pages` without waiting, only for the sake of recording or starting a miss.
@@ -89,13 +90,48 @@ impl ExtentReader {
         }
     }
 
-    /// Returns the verified extent `bytes` in the current format.
-    #[inline]
-    pub fn convert_extent(&self, bytes: Bytes, first_page: u32) -> Bytes {
-        match self.footer.version == 1 && first_page < self.footer.layout.root.get_end_page() {
-            true => version_1::convert_block(&bytes).into(),
-            false => bytes,
+    /// Validates the extent `bytes`, whose checksum is verified, and returns it in the current format.
+    /// If it is a block, its last key is left in `last_key`.
+    pub fn decode_extent(
+        &self,
+        mut bytes: Bytes,
+        first_page: u32,
+        last_key: &mut KeyBuffer,
+    ) -> Result<Bytes, StorageError> {
+        let create_error = |problem| self.create_layout_error(first_page, problem);
+        if self.footer.version == 1 && first_page < self.footer.layout.root.get_end_page() {
+            bytes = version_1::convert_block(&bytes)
+                .map_err(create_error)?
+                .into();
         }
+        validate_extent(
+            &bytes,
+            first_page,
+            (&self.footer, &self.descriptor.info),
+            last_key,
+        )
+        .map_err(create_error)?;
+        Ok(bytes)
+    }
+
+    /// Checks the last key of a data block against the first key of the next. One is at `first_page`.
+    pub fn check_block_order(
+        &self,
+        first_page: u32,
+        [last_key, next_key]: [&[u8]; 2],
+    ) -> Result<(), StorageError> {
+        require(
+            last_key < next_key,
+            "its keys overlap those of an adjacent block",
+        )
+        .map_err(|problem| self.create_layout_error(first_page, problem))
+    }
+
+    fn create_layout_error(&self, first_page: u32, problem: &str) -> StorageError {
+        self.create_corruption(
+            Extent::from_page(first_page),
+            format!("extent is invalid: {problem}"),
+        )
     }
 
     /// Returns the extent that an unverified `header` describes, if it is inside the file.

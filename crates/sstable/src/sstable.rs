@@ -9,7 +9,7 @@ use waybill_entry::EntryValue;
 use waybill_prefetch::defer_prefetch;
 use waybill_vfs::{Advice, OpenMode, SharedFileSystem, StorageError};
 
-use crate::block::{Block, Record, Search};
+use crate::block::{Block, KeyBuffer, Record, Search};
 use crate::compression::SymbolTable;
 use crate::cursor::Cursor;
 use crate::descriptor::Descriptor;
@@ -248,10 +248,17 @@ impl Sstable {
         self.reader.descriptor.reopen_file()?;
         let layout = &self.reader.footer.layout;
         let (mut page, mut digest) = (0, 0);
+        let (mut last_key, mut previous_key) = (KeyBuffer::new(), Vec::new());
         while page < layout.page_count {
             let bytes = window
                 .read_extent(&self.reader, page)
                 .map_err(ReadError::into_storage_error)?;
+            last_key[..].clone_into(&mut previous_key);
+            let bytes = self.reader.decode_extent(bytes, page, &mut last_key)?;
+            if (1..layout.data_page_count).contains(&page) {
+                let keys = [&previous_key, Block::new(&bytes).get_first_key()];
+                self.reader.check_block_order(page, keys)?;
+            }
             digest = extend_digest(digest, extent::get_checksum(&bytes));
             page += extent::get_page_count(&bytes);
         }

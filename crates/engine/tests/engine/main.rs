@@ -5,6 +5,7 @@ mod commit_ids;
 mod disk_space;
 mod expiry;
 mod followers;
+mod forged_rows;
 mod harness;
 mod imports;
 mod large_rows;

@@ -57,6 +57,11 @@ impl BlockBuilder {
         self.get_values_offset() + self.values.len()
     }
 
+    /// Returns whether the offsets of the block would stay within 16 bits with any further entry.
+    pub fn can_address_entry(&self) -> bool {
+        self.get_values_offset() + MAX_KEY_BYTES * 3 / 2 < u16::MAX.into()
+    }
+
     /// Returns the last key that was added, to this block or to the previous one.
     #[inline]
     pub fn get_last_key(&self) -> &[u8] {

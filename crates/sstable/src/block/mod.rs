@@ -15,6 +15,7 @@
 
 mod builder;
 mod record;
+mod validation;
 pub mod version_1;
 
 use std::cmp::Ordering;
@@ -26,6 +27,7 @@ use crate::extent::{self, read_array, read_u16};
 
 pub use builder::BlockBuilder;
 pub use record::{PackedValue, Record};
+pub use validation::KeyBuffer;
 
 const ENTRY_COUNT_OFFSET: usize = extent::HEADER_BYTES;
 const PREFIX_LENGTH_OFFSET: usize = ENTRY_COUNT_OFFSET + 2;

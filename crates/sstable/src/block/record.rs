@@ -17,6 +17,7 @@ use std::ops::Range;
 
 use waybill_entry::EntryValue;
 
+use crate::MAX_VALUE_BYTES;
 use crate::extent::{read_array, read_u16};
 
 const OPERAND_FLAG: u8 = 1;
@@ -70,6 +71,34 @@ impl Record {
             value_start: value_offset as u32,
             value_end: value_offset as u32,
         }
+    }
+
+    /// As [`Self::read_next`], for an unverified record that must end within `block`, which is
+    /// shorter than 64 KiB.
+    #[inline(always)]
+    pub fn try_read_next(&self, block: &[u8]) -> Option<Self> {
+        let bytes = block.get(self.suffix_end.into()..)?;
+        let &[first_byte, _, _, suffix_length] = bytes.first_chunk()?;
+        let length = if first_byte & LONG_FLAGS == LONG_FLAGS {
+            let header = bytes.get(..LONG_HEADER_BYTES)?;
+            if u32::from_le_bytes(read_array(header, 1)) as usize > MAX_VALUE_BYTES {
+                return None;
+            }
+            LONG_HEADER_BYTES + usize::from(read_u16(header, 7))
+        } else {
+            SHORT_HEADER_BYTES + usize::from(first_byte >> 3 & 7) + usize::from(suffix_length)
+        };
+        if length > bytes.len() {
+            return None;
+        }
+        let next = self.read_next(block);
+        (next.flags <= TOMBSTONE_FLAG).then_some(next)
+    }
+
+    /// Returns the offsets of the next record and of its value.
+    #[inline]
+    pub fn get_end_offsets(&self) -> (usize, usize) {
+        (self.suffix_end.into(), self.value_end as usize)
     }
 
     /// Decodes the record that follows this one in `block`.
