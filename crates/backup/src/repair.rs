@@ -147,7 +147,11 @@ pub async fn repair_node(
     };
     let has_new_checkpoint = own_checkpoint.is_none();
     let last_lsn = match repair.build_replacements(own_checkpoint).await {
-        Ok(last) => last.lsn,
+        Ok(last) if has_witness => last.lsn,
+        Ok(last) => {
+            node.record_repaired_end(last)?;
+            last.lsn
+        }
         Err(error) => {
             node.remove_replacements()?;
             let advice = match is_primary {

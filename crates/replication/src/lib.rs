@@ -25,6 +25,7 @@ mod node_state;
 mod options;
 pub mod protocol;
 mod receiver;
+mod repaired_end;
 mod revocable_file_system;
 mod seed;
 mod sender;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use waybill_engine::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME};
 use waybill_vfs::{IoContext, SharedFileSystem, StorageError};
-use waybill_wal::DatabaseId;
+use waybill_wal::{DatabaseId, LogPosition};
 
 use crate::directory::{
     DirectoryLock, SEED_DAMAGED_DIRECTORY, SEED_LOG_DIRECTORY, SEED_STORE_DIRECTORY,
@@ -13,6 +13,7 @@ use crate::directory::{
     restrict_access,
 };
 use crate::node_file::{Contents, NodeRecord, Resumption};
+use crate::repaired_end::write_repaired_end;
 use crate::{NodeError, NodeId, Role};
 
 /// The locked directory of a primary whose database is being written. No node starts in it before
@@ -134,6 +135,11 @@ impl StoppedNode {
     /// Removes unfinished replacements.
     pub fn remove_replacements(&self) -> Result<(), StorageError> {
         remove_seed_directories(&*self.file_system, &self.directory)
+    }
+
+    /// Records the `end` of a replacement log that was built without a witness.
+    pub fn record_repaired_end(&self, end: LogPosition) -> Result<(), StorageError> {
+        write_repaired_end(&*self.file_system, &self.directory, end)
     }
 
     /// Switches to the replacements that exist, and returns where the old files are kept. If the new

@@ -13,6 +13,7 @@ use waybill_wal::{CursorError, DatabaseId, LogPosition, Lsn};
 
 use crate::NodeState;
 use crate::directory::remove_subdirectory;
+use crate::repaired_end::read_repaired_end;
 
 const DIVERGED_DIRECTORY: &str = "diverged";
 const PARTIAL_COPY_DIRECTORY: &str = "partial";
@@ -116,7 +117,13 @@ impl NodeState {
         &self,
         database: &Database,
     ) -> Result<Option<LogPosition>, CursorError> {
-        let (fork_lsn, last) = (database.get_quorum_lsn(), database.get_appended_position());
+        let (mut fork_lsn, last) = (database.get_quorum_lsn(), database.get_appended_position());
+        if let Some(end) = read_repaired_end(&*self.file_system, &self.options.data_directory)?
+            && (fork_lsn + 1..=last.lsn).contains(&end.lsn)
+            && database.get_log().find_position(end.lsn)? == Some(end)
+        {
+            fork_lsn = end.lsn;
+        }
         let database_id = self.get_record().get_database_id();
         let Some(database_id) = database_id.filter(|_| fork_lsn < last.lsn) else {
             return Ok(None);

@@ -7,7 +7,8 @@ use waybill_vfs::{OsFileSystem, SharedFileSystem};
 use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 
 use crate::harness::{
-    Disk, Node, Output, assert_contains, flip_bit, overwrite_bytes, run_in_directory, wait_until,
+    Disk, Node, Output, assert_contains, build_command, flip_bit, overwrite_bytes, run_command,
+    run_in_directory, wait_until,
 };
 
 pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
@@ -459,4 +460,33 @@ fn oldest_segment_of_truncated_log_is_fetched_without_its_header() {
     assert_eq!(primary.dump_frames()[0].lsn, frames[0].lsn);
     primary.start();
     assert_eq!(primary.connect().get_digest(), digest);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness() {
+    for survivor_index in 0..2 {
+        let mut nodes = crate::failover::start_cluster::<3>(1, "");
+        nodes[0].connect().put_rows("a/", 1);
+        nodes[1].assert_same_data(&nodes[0]);
+        nodes.iter_mut().for_each(Node::kill);
+        let survivor = &mut nodes[survivor_index];
+        fs::remove_file(&survivor.disk.list_files("wal", "witness")[0]).unwrap();
+        run_repair(survivor, survivor, "--accept-data-loss").expect_status(0);
+        survivor.spawn();
+        survivor.wait_for_info("role", "follower");
+        wait_until("the survivor is promoted", || {
+            let mut connection = survivor.connect();
+            connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+            connection.get_info("role") == "primary"
+        });
+        let arguments = format!("member sync-followers 0 --address {}", survivor.address);
+        wait_until("the survivor needs no follower", || {
+            run_command(&mut build_command(&arguments)).status == Some(0)
+        });
+        survivor.wait_for_info("state", "serving");
+        assert_contains(
+            &survivor.connect().execute("READ SCAN t LIMIT 1"),
+            "[a/00000 ",
+        );
+    }
 }
