@@ -12,7 +12,7 @@ use waybill_wal::Lsn;
 
 use crate::failover::{
     AdminReply, Campaign, CampaignProgress, Event, FailureDetector, Leader, LeaderStep,
-    StartedCall, Survey, Takeover, get_log_rank,
+    StartedCall, Survey, Takeover, announce_followers, get_log_rank,
 };
 use crate::follower::Follower;
 use crate::protocol::{Action, Channel, FollowerSet, MemberState, Message, ReportedRole};
@@ -269,6 +269,12 @@ impl Supervisor {
     fn handle_answer(&mut self, now: Duration, call: &StartedCall, state: &MemberState) {
         self.node.record_addresses(state);
         if state.is_empty() && !call.confirms_position {
+            // A member can record new ones before its first seed, which may have to come from them.
+            if self.node.shared.lock().tracker.is_some()
+                && state.followers == self.node.get_record().followers
+            {
+                announce_followers(&self.node, &state.peer, state.followers.version);
+            }
             return;
         }
         // The ballot of a switchover is on its way, and a node that has entered its term cannot vote.

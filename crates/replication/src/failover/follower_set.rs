@@ -74,7 +74,7 @@ impl AbsentFollowers {
 }
 
 /// Announces the new members, if the set of `version` that `follower` has stored is the current one.
-pub(super) fn announce_followers(node: &NodeState, follower: &Peer, version: u64) {
+pub(crate) fn announce_followers(node: &NodeState, follower: &Peer, version: u64) {
     if node.get_record().followers.unannounced_ids.is_empty() {
         return;
     }

@@ -39,6 +39,7 @@ pub use command::{AdminCommand, AdminError, AdminResult, LoggedChange, PromoteOp
 pub(crate) use command::{AdminReply, Event};
 pub(crate) use detector::{FailureDetector, Takeover};
 pub(crate) use enrollment::has_free_voter_slot;
+pub(crate) use follower_set::announce_followers;
 pub(crate) use leader::{Leader, LeaderStep};
 pub(crate) use lease::LEASE_DURATION;
 pub(crate) use lost_members::format_loss_advice;

@@ -260,7 +260,10 @@ impl Sender {
                 let record = self.node.get_record();
                 // A follower is a member from before its first seed.
                 if record.get_database_id().is_none()
-                    && matches!(action, Action::Describe | Action::ConfirmPosition(_))
+                    && matches!(
+                        action,
+                        Action::Describe | Action::ConfirmPosition(_) | Action::StoreFollowers(_)
+                    )
                     && self.channel.output.supports_version(3)
                 {
                     self.start_answer(now, action);

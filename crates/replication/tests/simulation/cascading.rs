@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use waybill_replication::{State, Unavailable};
 
+use waybill_faultfs::FaultFileSystem;
+
 use crate::cluster::{Cluster, PRIMARY};
 
 /// Returns a cluster in which node 3 follows 2, which follows 1, which follows the primary.
@@ -154,4 +156,23 @@ fn restarted_leaf_serves_while_too_few_voters_bound_the_lag_of_its_primary() {
     cluster.wait_for_state(leaf, State::Serving);
     assert!(cluster.has_converged(leaf));
     assert!(cluster.get_status(leaf).lag > Duration::from_secs(2));
+}
+
+#[test]
+fn member_without_a_database_records_its_emptied_relay() {
+    let mut cluster = Cluster::new();
+    let relay = cluster.add_follower(PRIMARY);
+    let leaf = cluster.start_follower(relay);
+    cluster.machines[leaf].link.bytes_per_tick = Some(0);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_node(leaf).get_database().is_none());
+    let state = cluster.get_node(PRIMARY).describe_member(Duration::ZERO);
+    assert!(
+        state
+            .followers
+            .is_announced(cluster.get_status(leaf).node_id)
+    );
+    cluster.restart_node(relay, Some(FaultFileSystem::with_seed(7)));
+    cluster.machines[leaf].link.bytes_per_tick = None;
+    cluster.wait_for_convergence(leaf);
 }
