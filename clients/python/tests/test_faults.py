@@ -178,6 +178,31 @@ def test_import_commits_again_under_the_id_of_its_unknown_outcome(proxy, client,
         assert manifest.commit() == client.resolve_commit(raised.value.commit_id)
 
 
+@pytest.mark.parametrize("passes_id", [False, True])
+def test_import_commits_again_with_the_operations_of_its_unknown_outcome(
+    proxy, client, shipments, passes_id
+):
+    commit_id = client.create_commit_id()
+    with Client(proxy.address, retry_timeout=0) as sender, sender.begin_import() as manifest:
+        manifest.put(shipments, "a", Shipment())
+        lose_replies(proxy, b":", {0})
+        with pytest.raises(OutcomeUnknownError) as raised:
+            manifest.commit(Transaction().increment(shipments, "b", "scan_count"), commit_id)
+        lsn = manifest.commit(commit_id=raised.value.commit_id if passes_id else None)
+        assert lsn == client.resolve_commit(commit_id)
+    assert client.get(shipments, "b").value.scan_count == 1
+
+
+def test_slow_import_resends_a_lost_part_before_its_window_is_full(proxy, shipments):
+    part_counts = []
+    with Client(proxy.address) as client, client.begin_import() as manifest:
+        time.sleep(1)
+        proxy.intercept_request = lambda chunk: part_counts.append(chunk.count(b"IMPORT.PART"))
+        lose_replies(proxy, b"+OK", {0})
+        manifest.put(shipments, "a", Shipment(label=bytes(300_000)))
+        assert sum(part_counts) == 2
+
+
 def test_rejections_of_a_pipeline_are_resolved_in_one_attempt(proxy, shipments):
     updates = [Transaction().update(shipments, "a", status="sorted")] * 20
     resolve_counts = []

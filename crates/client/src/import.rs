@@ -1,14 +1,19 @@
 //! Streaming imports: one transaction of any size, sent in pipelined parts.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::router::{NodeConnection, NodeIndex};
 use crate::{Client, Columns, Command, Error, Lsn, PendingReply, Result, Transaction};
 
 const PART_SIZE_BYTES: usize = 256 * 1024;
 const MAX_UNACKNOWLEDGED_PARTS: usize = 32;
+/// After this time, the next part waits for all acknowledgements. Otherwise a slow import would
+/// detect a lost part only with a full window, when the primary may have aborted it as idle.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An open import. Its rows are invisible until [`Import::commit`], and then appear together.
 ///
@@ -30,8 +35,10 @@ pub struct Import {
     unacknowledged: VecDeque<(Command, Result<PendingReply>)>,
     /// Set while parts are being exchanged, so that it remains set if that does not complete.
     is_poisoned: bool,
-    /// The id of a commit of this import that has not been rejected.
-    commit_id: Option<Vec<u8>>,
+    /// When all parts were last known to be acknowledged.
+    flush_time: Instant,
+    /// The id and the operations of a commit of this import that has not been rejected.
+    sent_commit: Option<(Vec<u8>, Transaction)>,
 }
 
 impl Client {
@@ -52,7 +59,8 @@ impl Client {
             part_count: 0,
             unacknowledged: VecDeque::new(),
             is_poisoned: false,
-            commit_id: None,
+            flush_time: Instant::now(),
+            sent_commit: None,
         })
     }
 }
@@ -121,10 +129,10 @@ impl Import {
     }
 
     /// Publishes all rows, and returns the LSN of the commit when it is durable. After an unknown
-    /// outcome of [`Self::commit_with`], it uses the id of that call.
+    /// outcome of [`Self::commit_with`], it repeats that call, with its id and its operations.
     pub async fn commit(mut self) -> Result<Lsn> {
         self.flush().await?;
-        self.send_commit(&Transaction::new()).await
+        self.send_commit().await
     }
 
     /// As [`Self::commit`], under the caller's id and in one transaction with `operations`, which
@@ -135,22 +143,23 @@ impl Import {
         operations: &Transaction,
     ) -> Result<Lsn> {
         self.flush().await?;
-        self.commit_id = Some(commit_id.as_ref().to_vec());
-        let result = self.send_commit(operations).await;
+        self.sent_commit = Some((commit_id.as_ref().to_vec(), operations.clone()));
+        let result = self.send_commit().await;
         if result.as_ref().is_err_and(|error| !error.is_ambiguous()) {
-            self.commit_id = None;
+            self.sent_commit = None;
         }
         result
     }
 
-    async fn send_commit(&self, operations: &Transaction) -> Result<Lsn> {
+    async fn send_commit(&self) -> Result<Lsn> {
         let mut command = Command::new("IMPORT");
         command.add(&self.id).add_integer(self.part_count);
-        command.append(&operations.operations);
-        (self
-            .client
-            .execute_commit("COMMIT", self.commit_id.as_deref(), &command))
-        .await
+        let mut commit_id = None;
+        if let Some((sent_id, operations)) = &self.sent_commit {
+            commit_id = Some(sent_id.as_slice());
+            command.append(&operations.operations);
+        }
+        (self.client.execute_commit("COMMIT", commit_id, &command)).await
     }
 
     /// Discards all rows.
@@ -163,6 +172,9 @@ impl Import {
     async fn send_full_part(&mut self) -> Result<()> {
         if self.part.get_length() < PART_SIZE_BYTES && !self.is_poisoned {
             return Ok(());
+        }
+        if self.flush_time.elapsed() >= FLUSH_INTERVAL {
+            return self.flush().await;
         }
         self.exchange_parts(MAX_UNACKNOWLEDGED_PARTS).await
     }
@@ -185,6 +197,9 @@ impl Import {
         }
         while self.unacknowledged.len() > max_unacknowledged {
             self.wait_for_oldest_part().await?;
+        }
+        if self.unacknowledged.is_empty() {
+            self.flush_time = Instant::now();
         }
         self.is_poisoned = false;
         Ok(())

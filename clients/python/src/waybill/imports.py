@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -11,11 +12,14 @@ from waybill.connection import encode_command
 from waybill.errors import ServerError, WaybillError
 from waybill.exchange import Exchange
 from waybill.session import Session
-from waybill.table import Key, T, Table, Value, encode_integer
+from waybill.table import Key, T, Table, Value, encode_integer, encode_key
 from waybill.transaction import Transaction
 
 PART_SIZE_BYTES = 256 * 1024
 MAX_UNACKNOWLEDGED_PARTS = 8
+# After this time, the next part waits for all acknowledgements. Otherwise a slow import would
+# detect a lost part only with a full window, when the primary may have aborted it as idle.
+FLUSH_INTERVAL_S = 1.0
 
 
 class Import:
@@ -39,8 +43,11 @@ class Import:
         self._exchange: Exchange | None = session.router.open_primary_exchange()
         self._is_poisoned = False
         self._is_finished = False
-        # The id of a call of `commit` whose outcome is unknown.
-        self._unsettled_id: Key | None = None
+        # When all parts were last known to be acknowledged.
+        self._flush_time = time.monotonic()
+        # The id and the encoded operations of a call of `commit` whose outcome is unknown.
+        self._unsettled_id: bytes | None = None
+        self._unsettled_operations: list[bytes] = []
 
     def __enter__(self) -> Import:
         return self
@@ -84,14 +91,17 @@ class Import:
 
         `operations` are part of the same transaction and see the imported rows. After a
         `ConflictError` the import remains open. After an unknown outcome, `commit_id` defaults to
-        the id of that call.
+        the id of that call, and under that id `operations` defaults to those of that call.
         """
         self.flush()
-        arguments = [b"IMPORT", self._id, encode_integer(self._part_count)]
-        arguments += operations.arguments if operations else []
         if commit_id is None:
             commit_id = self._unsettled_id or self._session.committer.create_commit_id()
+        commit_id = encode_key(commit_id)
+        if operations is not None or commit_id != self._unsettled_id:
+            self._unsettled_operations = list(operations.arguments) if operations else []
         self._unsettled_id = commit_id
+        arguments = [b"IMPORT", self._id, encode_integer(self._part_count)]
+        arguments += self._unsettled_operations
         try:
             lsn = self._session.execute_commit(b"COMMIT", commit_id, arguments)
         except ServerError:
@@ -112,7 +122,8 @@ class Import:
     def _send_full_part(self, first_new_index: int) -> None:
         self._part_size_bytes += sum(map(len, self._part.arguments[first_new_index:]))
         if self._part_size_bytes >= PART_SIZE_BYTES or self._is_poisoned:
-            self._exchange_parts(MAX_UNACKNOWLEDGED_PARTS)
+            is_flush_due = time.monotonic() - self._flush_time >= FLUSH_INTERVAL_S
+            self._exchange_parts(0 if is_flush_due else MAX_UNACKNOWLEDGED_PARTS)
 
     def _exchange_parts(self, max_unacknowledged: int) -> None:
         if self._is_poisoned:
@@ -131,6 +142,8 @@ class Import:
                     self._exchange.start_sending()
         while len(self._unacknowledged) > max_unacknowledged:
             self._wait_for_oldest_part()
+        if not self._unacknowledged:
+            self._flush_time = time.monotonic()
         self._is_poisoned = False
 
     def _wait_for_oldest_part(self) -> None:

@@ -283,3 +283,31 @@ async fn import_commits_again_under_the_id_of_its_unknown_outcome() {
         ["COMMIT a AFTER 3 IMPORT 5 0"; 2]
     );
 }
+
+#[tokio::test]
+async fn import_commits_again_with_the_operations_of_its_unknown_outcome() {
+    let primary = MockNode::start("primary", &[":5", DISCONNECT, ":7"]).await;
+    let client = connect_without_retries(&primary).await;
+    let mut import = client.begin_import().await.unwrap();
+    let operations = build_transaction();
+    import.commit_with("a", &operations).await.unwrap_err();
+    assert_eq!(import.commit().await.unwrap(), 7);
+    assert_eq!(
+        primary.get_requests()[1..],
+        ["COMMIT a AFTER 3 IMPORT 5 0 INCR t k n 1"; 2]
+    );
+}
+
+#[tokio::test]
+async fn slow_import_resends_a_lost_part_before_its_window_is_full() {
+    let primary = MockNode::start("primary", &[":5", DISCONNECT, "+OK"]).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    let mut import = client.begin_import().await.unwrap();
+    let value = "x".repeat(300_000);
+    let columns = [("c", (&value).into())];
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    import.put("t", "a", &columns).await.unwrap();
+    let requests = primary.get_requests();
+    let is_first_part = |request: &&String| request.starts_with("IMPORT.PART 5 0 ");
+    assert_eq!(requests.iter().filter(is_first_part).count(), 2);
+}
