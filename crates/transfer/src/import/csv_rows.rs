@@ -13,7 +13,7 @@ use super::blocks::{BLOCK_BYTES, Block, encode_blocks};
 use super::csv_records::{Record, RecordReader};
 use super::decode_text;
 use super::encoder::{EncodedRows, RowEncoder, RowVec, describe_location};
-use super::fields::{Field, FieldMatcher};
+use super::fields::Field;
 use super::options::{ImportOptions, Quoting};
 use crate::Format;
 use crate::ambiguity::{is_header, may_enclose_rows};
@@ -41,10 +41,10 @@ pub fn read_rows(
 ) -> Result<()> {
     let options = encoder.options;
     let is_quoting_enabled = options.quoting != Some(Quoting::None);
-    let delimiter = choose_delimiter(sample, &encoder.matcher, format, is_quoting_enabled);
+    let delimiter = choose_delimiter(sample, encoder, format, is_quoting_enabled);
     let mut reader = RecordReader::new(input, delimiter, is_quoting_enabled);
     let header = read_header(&mut reader)?;
-    let names = get_names(&header)?;
+    let names = get_names(&header, options)?;
     let names: Vec<&str> = names.iter().map(Cow::as_ref).collect();
     let fields = encoder.matcher.match_fields(&names);
     let fields = fields.with_context(|| format!("line {}", header.line))?;
@@ -284,7 +284,7 @@ fn has_literal_quotes(cell: &str, first_cell: &str, delimiter: u8, index: usize)
 /// The `format` decides for a header with one cell.
 fn choose_delimiter(
     sample: &[u8],
-    matcher: &FieldMatcher,
+    encoder: &RowEncoder,
     format: Option<Format>,
     is_quoting_enabled: bool,
 ) -> u8 {
@@ -295,7 +295,8 @@ fn choose_delimiter(
             is_quoting_enabled,
         ))
         .ok()?;
-        let names = get_names(&header).ok()?;
+        let names = get_names(&header, encoder.options).ok()?;
+        let matcher = &encoder.matcher;
         let known_count = names.iter().filter(|name| matcher.is_known(name)).count();
         Some((
             known_count,
@@ -323,7 +324,7 @@ fn read_header(reader: &mut RecordReader<impl Read>) -> Result<Record> {
     bail!("the file is empty; expected a header")
 }
 
-fn get_names(header: &Record) -> Result<Vec<Cow<'_, str>>> {
+fn get_names<'a>(header: &'a Record, options: &ImportOptions) -> Result<Vec<Cow<'a, str>>> {
     check_quotes(header, &[])?;
     let get_name = |(index, cell)| {
         let name = decode_text(cell).with_context(|| describe_location(header.line, &[], index))?;
@@ -332,6 +333,9 @@ fn get_names(header: &Record) -> Result<Vec<Cow<'_, str>>> {
             "the header has NUL bytes; for UTF-16 without a byte order mark, pass --encoding \
              utf-16le or utf-16be"
         );
+        if options.verbatim {
+            return Ok(name.into());
+        }
         Ok(unescape_cell(name))
     };
     header.cells.iter().enumerate().map(get_name).collect()

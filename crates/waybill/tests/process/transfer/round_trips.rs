@@ -77,3 +77,25 @@ async fn row_versions_are_exported_and_ignored_by_an_import() {
         .expect_status(0);
     assert_eq!(fixture.read_table("u").await, fixture.read_table("t").await);
 }
+
+#[tokio::test]
+async fn verbatim_header_with_apostrophes_imports_back() {
+    let fixture = Fixture::start().await;
+    let names = ["'", "''", "'=n", "=n"];
+    let columns = names.map(|name| (name, Text));
+    let client = &fixture.client;
+    for table in ["source", "copy"] {
+        client.create_table(table, &columns, None).await.unwrap();
+    }
+    let mut transaction = Transaction::new();
+    transaction.put("source", "a", &names.map(|name| (name, name.into())));
+    client.commit(&transaction).await.unwrap();
+    for command in ["export source", "import copy"] {
+        let output = fixture.run(&format!("{command} rows.csv --verbatim"));
+        output.expect_status(0);
+    }
+    assert_eq!(
+        fixture.read_table("copy").await,
+        fixture.read_table("source").await
+    );
+}
