@@ -147,6 +147,7 @@ def test_connection_keeps_its_term_after_its_address_moves(cluster, shipments, i
 
 
 def test_reads_use_the_primary_only_just_after_a_commit(nodes, shipments, monkeypatch):
+    monkeypatch.setattr("waybill.monitor.SURVEY_GRACE_PERIOD_S", 3600)
     monkeypatch.setattr(session, "FOLLOWER_DELAY_S", 3600)
     monkeypatch.setattr("waybill.topology.LATENESS_MARGIN_S", 3600)
     with Client(list_addresses(nodes)) as client:
