@@ -105,9 +105,10 @@ impl Cluster {
                 !serves_follower
             }
         };
+        // A primary can record a follower before its first membership is durable.
         (self.machines.iter().filter_map(Machine::get_database)).any(|database| {
             (database.get_memberships().iter()).any(|logged| is_blocked(&logged.membership))
-        })
+        }) || statuses.iter().all(|status| status.membership.is_none())
     }
 
     /// Returns `None` while a node is stopped.
