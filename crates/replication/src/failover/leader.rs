@@ -46,6 +46,8 @@ pub(crate) struct Leader {
     absent_followers: AbsentFollowers,
     /// The frame that an operator is waiting for.
     pending: Option<PendingChange>,
+    /// A change of voters that waits for the previous one to settle, and its deadline.
+    deferred_command: Option<(AdminCommand, AdminReply, Duration)>,
     handover: Handover,
 }
 
@@ -137,6 +139,7 @@ impl Leader {
             followers: Vec::new(),
             absent_followers: AbsentFollowers::default(),
             pending: None,
+            deferred_command: None,
         }
     }
 
@@ -220,6 +223,9 @@ impl Leader {
         }
         let is_serving = self.start_serving();
         self.finish_change(now, is_serving);
+        if let Some((command, reply, deadline)) = self.deferred_command.take() {
+            self.execute_command(now, &command, reply, deadline);
+        }
         if let Some(cause) = self.handover.poll(now, is_serving, survey) {
             return LeaderStep::Resign(cause);
         }
@@ -227,6 +233,7 @@ impl Leader {
         let is_starting = !is_serving && now < self.started_at + timings.election_timeout;
         let is_busy = is_starting
             || self.pending.is_some()
+            || self.deferred_command.is_some()
             || self.handover.is_paused()
             || sync_monitor.is_measuring();
         LeaderStep::Wait(match is_busy {
@@ -358,6 +365,11 @@ impl Leader {
         !lease.is_settled()
     }
 
+    /// Returns whether a change is unsettled, and the voters that it needs have recently answered.
+    fn is_change_settling(&self, now: Duration) -> bool {
+        self.has_unsettled_change() && self.describe_blocked_change(now).is_none()
+    }
+
     /// Stores the voters that the lease covers, because the log keeps only the last asynchronous
     /// membership. Must precede each change of voters.
     fn store_voter_sets(&self) {
@@ -424,7 +436,28 @@ impl Leader {
         {
             return drop(reply.send(self.node.declare_member_lost(name, &node_ids)));
         }
+        self.execute_command(now, command, reply, now + COMMIT_TIMEOUT);
+    }
+
+    /// Logs or refuses `command`. Before `deadline`, it is deferred while a change is settling.
+    fn execute_command(
+        &mut self,
+        now: Duration,
+        command: &AdminCommand,
+        reply: AdminReply,
+        deadline: Duration,
+    ) {
         self.refresh_follower_states(now);
+        if matches!(
+            command,
+            AdminCommand::AddVoter(_) | AdminCommand::RemoveVoter(_)
+        ) && now < deadline
+            && self.deferred_command.is_none()
+            && self.is_change_settling(now)
+        {
+            self.deferred_command = Some((command.clone(), reply, deadline));
+            return;
+        }
         match self.log_change(now, command) {
             Ok(change) => self.await_change(now, change, reply),
             Err(reason) => drop(reply.send(Err(AdminError::Refused(reason)))),
@@ -468,9 +501,12 @@ impl Leader {
                 result.map_err(|error| error.to_string())?;
                 tracker.record_lost_voters(removed_id.as_slice());
             }
-            _ if membership.voters != current.voters
-                && let Some(reason) = self.describe_blocked_change(now) =>
-            {
+            _ if membership.voters != current.voters && self.has_unsettled_change() => {
+                let reason = self.describe_blocked_change(now).unwrap_or_else(|| {
+                    "fewer than half of the earlier voting followers hold it; try again, or run \
+                     `waybill member remove --lost` for those whose disks never run again"
+                        .to_owned()
+                });
                 return Err(format!(
                     "the previous change of voters is pending: {reason}"
                 ));
@@ -587,9 +623,7 @@ impl Leader {
     }
 
     fn finish_change(&mut self, now: Duration, is_serving: bool) {
-        let is_settling = self.pending.is_some()
-            && self.has_unsettled_change()
-            && self.describe_blocked_change(now).is_none();
+        let is_settling = self.pending.is_some() && self.is_change_settling(now);
         let is_applied = |pending: &PendingChange| {
             // The operator may stop the earlier voters next, so their membership must be retired.
             is_serving

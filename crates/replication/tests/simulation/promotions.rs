@@ -644,3 +644,25 @@ fn pause_for_a_dead_candidate_ends_despite_a_long_election_timeout() {
     assert_eq!(commit_row(&mut cluster, PRIMARY, "a"), lsn);
     cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_view().get_lsn() > lsn);
 }
+
+#[test]
+fn second_change_of_voters_is_refused_before_the_election_timeout() {
+    let mut cluster = create_cluster(3, 0);
+    cluster.machines[PRIMARY].options.timings.election_timeout = Duration::from_secs(60);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(SETTLING_TIME);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    let [first, second] = ["2", "3"]
+        .map(|name| cluster.run_admin_command(PRIMARY, AdminCommand::RemoveVoter(name.into())));
+    first.unwrap();
+    assert!(matches!(second, Err(AdminError::Refused(_))), "{second:?}");
+}
+
+#[test]
+fn removal_just_after_an_enrollment_succeeds() {
+    let mut cluster = create_cluster(1, 0);
+    cluster.start_follower(PRIMARY);
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).membership.unwrap().voters.len() == 3);
+    let command = AdminCommand::RemoveVoter("1".into());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+}
