@@ -283,3 +283,33 @@ fn leaf_of_a_lost_relay_follows_the_successor_of_the_primary() {
     cluster.crash_node(PRIMARY);
     cluster.wait_until(|cluster| cluster.get_status(leaf).upstream_address.as_deref() == Some("1"));
 }
+
+/// An expected failure: see `journal/bug-old-disk-knows-no-current-address.md`.
+#[test]
+#[should_panic(expected = "without --follow: Some(\"waiting for the positions of followers 1,")]
+fn former_primary_without_a_vote_rejoins_on_a_disk_from_before_an_address_change() {
+    let mut cluster = create_cluster(1, 0);
+    let backup = cluster.machines[PRIMARY].disk.clone_disk();
+    change_addresses(&mut cluster, format_new_address);
+    (0..2).for_each(|index| cluster.start_node(index).unwrap());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+    let command = AdminCommand::RemoveVoter(format_new_address(PRIMARY));
+    cluster.run_admin_command(PROMOTED, command).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.run_for(Duration::from_secs(10));
+    let status = cluster.get_status(PRIMARY);
+
+    cluster.machines[PRIMARY].options.follow = Some(format_new_address(PROMOTED));
+    cluster.restart_node(PRIMARY, None);
+    cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, PROMOTED));
+    assert_eq!(
+        status.state,
+        State::Serving,
+        "without --follow: {:?}",
+        status.progress
+    );
+}
