@@ -15,7 +15,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 /// The state at LSN 24, at which the history of version 1 ends and that of version 2 continues.
 const COMMON_DIGEST: &str = "35a16c89d4d8234def6308e3b7681a43";
 const FORMAT_2_DIGEST: &str = "1a6ce79819a7de1dc5a9c6031365a66a";
-/// The peers that the directories of version 2 remember.
+/// The peers that the directories of versions 2 and 3 remember. Both have the same history.
 const FORMAT_2_ADDRESSES: [&str; 2] = ["127.0.2.2:7790", "127.0.2.2:7791"];
 
 /// Returns a directory that holds `data` and `backup`, and from version 2 on `follower`.
@@ -159,10 +159,15 @@ fn assert_final_state_of_format_2(node: &Node) {
 }
 
 #[test]
-fn data_directories_of_format_2_keep_their_term_and_resume_replication() {
+fn data_directories_of_formats_2_and_3_keep_their_term_and_resume_replication() {
     // The nodes find silent peers there. If a bind fails, a concurrent run of this test provides one.
     let _listeners = FORMAT_2_ADDRESSES.map(TcpListener::bind);
-    let primary = start_primary(extract_data_directory(2, "data"));
+    assert_directories_resume_replication(2);
+    assert_directories_resume_replication(3);
+}
+
+fn assert_directories_resume_replication(version: u32) {
+    let primary = start_primary(extract_data_directory(version, "data"));
     assert_final_state_of_format_2(&primary);
     let mut connection = primary.connect();
     assert!(connection.get_info_number("term") >= 3);
@@ -173,16 +178,18 @@ fn data_directories_of_format_2_keep_their_term_and_resume_replication() {
 
     connection.execute_for_number("COMMIT - INCR tracking T100 scan_count 1");
     let arguments = format!("--follow {}", primary.address);
-    let mut follower = Node::new(extract_data_directory(2, "follower"), &arguments);
+    let mut follower = Node::new(extract_data_directory(version, "follower"), &arguments);
     follower.start();
     follower.assert_same_data(&primary);
     assert_eq!(follower.connect().get_info_number("reseed_count"), 0);
 }
 
 #[test]
-fn backup_of_format_2_restores_to_its_end_and_to_an_earlier_term() {
-    assert_final_state_of_format_2(&restore_backup(2, ""));
-    assert_common_state(&restore_backup(2, "--lsn 24"));
+fn backups_of_formats_2_and_3_restore_to_their_end_and_to_an_earlier_term() {
+    for version in [2, 3] {
+        assert_final_state_of_format_2(&restore_backup(version, ""));
+        assert_common_state(&restore_backup(version, "--lsn 24"));
+    }
 }
 
 /// An earlier release ignores the payload of a barrier, and reads the version from the head.
