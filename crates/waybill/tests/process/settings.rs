@@ -176,3 +176,23 @@ fn largest_counts_and_sizes_overflow_nothing() {
     node.start();
     assert_eq!(node.fetch_metric("disk_reserve_bytes"), 2_f64.powi(60));
 }
+
+/// The upgrade steps depend on the version, and package managers skip one that is installed.
+#[test]
+fn binary_and_python_client_have_the_newest_version_of_the_changelog() {
+    let read_project_file = |path: &str| {
+        std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+    };
+    let changelog = read_project_file("CHANGELOG.md");
+    let mut headings = changelog
+        .lines()
+        .filter_map(|line| line.strip_prefix("## "));
+    let version = headings.next().unwrap();
+
+    let output = run_command(&mut build_command("--version")).expect_status(0);
+    assert_eq!(output.stdout.trim(), format!("waybill {version}"));
+    assert_contains(
+        &read_project_file("clients/python/pyproject.toml"),
+        &format!("\nversion = \"{version}\""),
+    );
+}
