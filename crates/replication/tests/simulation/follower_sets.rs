@@ -571,3 +571,30 @@ fn takeover_of_a_vote_extends_no_lease_while_the_earlier_voters_can_promote() {
     cluster.machines[3].is_frozen = false;
     cluster.wait_until(|cluster| cluster.get_status(PRIMARY).lag.is_zero());
 }
+
+#[test]
+fn voter_that_is_emptied_during_a_change_of_voters_enrolls_once_it_is_declared_lost() {
+    let mut cluster = create_cluster(2, 0);
+    let command = AdminCommand::RemoveVoter(OTHER_FOLLOWER.to_string());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    cluster.run_for(ABSENCE_TIME);
+    cluster.crash_node(FOLLOWER);
+    let command = AdminCommand::AddVoter(OTHER_FOLLOWER.to_string());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+
+    // If the previous disk has only moved, it can promote itself as one of two voters.
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    let node_id = cluster.get_status(FOLLOWER).node_id;
+    let is_voter = |cluster: &mut Cluster| {
+        let membership = cluster.get_status(PRIMARY).membership.unwrap();
+        membership.find_voter(node_id).is_some()
+    };
+    cluster.run_for(ABSENCE_TIME);
+    assert!(!is_voter(&mut cluster));
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    assert!(progress.contains("the last change of voters"), "{progress}");
+    assert!(progress.contains("member remove --lost"), "{progress}");
+
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.wait_until(|cluster| is_voter(cluster) && cluster.get_status(PRIMARY).lag.is_zero());
+}
