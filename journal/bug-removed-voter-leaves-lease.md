@@ -8,4 +8,6 @@
 - **Tests:** `removed_voter_that_is_cut_off_stays_in_the_lease`, `removals_during_a_partition_give_the_two_sides_no_separate_majorities`.
 - **A mistake in that fix,** found by another tester (a model): it refused a further change only once the earlier voters had been silent for an election timeout.
   The change now waits up to 5 s for the previous one, and is otherwise refused (`second_change_of_voters_is_refused_before_the_election_timeout`).
+- **Same mistake,** found by that tester: the reversal of an uncommitted rise of k counted as a synchronous commit, which renewed the lease and dropped the earlier voters.
+  The rise now stays pending until replication is asynchronous again (`reverted_rise_of_k_renews_no_lease`).
 - **Cost:** after the removal of a dead only follower, `MAXLAG` stays refused until `member remove --lost`. `progress` says so.

@@ -178,7 +178,7 @@ impl QuorumTracker {
         let needs_lease = (progress.as_ref()).is_some_and(|progress| self.needs_lease(progress));
         let lsn = self.database.append_membership(membership);
         if let Some(progress) = &mut *progress {
-            if !(was_synchronous && membership.is_synchronous()) {
+            if !was_synchronous {
                 progress.first_synchronous_lsn = membership.is_synchronous().then_some(lsn);
             }
             progress.lease.change_voters(membership, lsn);
@@ -202,6 +202,7 @@ impl QuorumTracker {
         if self.database.is_synchronous() {
             let memberships = self.database.get_memberships();
             (memberships.last()).is_some_and(|last| last.lsn <= self.database.get_quorum_lsn())
+                && !self.has_unsettled_rise()
         } else {
             (self.progress.lock().as_ref()).is_some_and(|progress| progress.lease.is_settled())
         }
@@ -212,6 +213,11 @@ impl QuorumTracker {
         if !self.database.is_synchronous() {
             return !self.is_membership_committed();
         }
+        self.has_unsettled_rise()
+    }
+
+    /// Returns whether a rise of k from 0 and a change of voters are both pending.
+    fn has_unsettled_rise(&self) -> bool {
         (self.progress.lock().as_ref()).is_some_and(|progress| {
             progress.first_synchronous_lsn.is_some() && !progress.lease.is_settled()
         })
@@ -335,13 +341,22 @@ impl QuorumTracker {
     }
 
     fn advance_quorum(&self, now: Duration, progress: &mut Progress) {
-        (progress.first_synchronous_lsn).take_if(|lsn| progress.lease.has_reached(*lsn));
-        if !self.database.is_synchronous() || progress.first_synchronous_lsn.is_some() {
+        let is_synchronous = self.database.is_synchronous();
+        (progress.first_synchronous_lsn)
+            .take_if(|lsn| !is_synchronous || progress.lease.has_reached(*lsn));
+        if !is_synchronous {
             return;
         }
         // Read before the memberships, which then include all that are logged up to this LSN.
         let durable_lsn = self.database.get_log().get_durable_position().lsn;
         let memberships = self.database.get_memberships();
+        // A pending rise of k lets only its reversal commit, and that bounds no lag.
+        let has_pending_rise = progress.first_synchronous_lsn.is_some();
+        if has_pending_rise
+            && (memberships.last()).is_some_and(|last| last.membership.is_synchronous())
+        {
+            return;
+        }
         let lsn = self.find_reported_value(&memberships, progress, durable_lsn, |report| {
             Some(report.durable_lsn.min(durable_lsn))
         });
@@ -354,6 +369,9 @@ impl QuorumTracker {
         let replayed_lsns = reports.map(|report| report.applied_lsn.min(report.durable_lsn));
         if let Some(lsn) = lsn.max(replayed_lsns.max()) {
             self.database.advance_quorum_lsn(lsn);
+        }
+        if has_pending_rise {
+            return;
         }
         let time = self.find_reported_value(&memberships, progress, now.into(), |report| {
             report.heartbeat_time

@@ -666,3 +666,15 @@ fn removal_just_after_an_enrollment_succeeds() {
     let command = AdminCommand::RemoveVoter("1".into());
     cluster.run_admin_command(PRIMARY, command).unwrap();
 }
+
+#[test]
+fn reverted_rise_of_k_renews_no_lease() {
+    let mut cluster = create_cluster(3, 0);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    let [fall, rise] = [0, 1].map(AdminCommand::SetSyncFollowerCount);
+    cluster.run_admin_command(PRIMARY, rise).unwrap_err();
+    cluster.run_admin_command(PRIMARY, fall).unwrap();
+    assert!(!has_lease(&cluster, PRIMARY));
+    cluster.set_reachable(2, true);
+    cluster.wait_until(|cluster| has_lease(cluster, PRIMARY));
+}
