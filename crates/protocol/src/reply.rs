@@ -4,6 +4,12 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use crate::Error;
+use crate::limits::{MAX_REPLY_BYTES, MAX_ROW_BYTES};
+
+/// See [`ReplyWriter::reserve_long_reply`].
+const MAX_DOUBLING_BYTES: usize = 8 << 20;
+/// The row that exceeds the limit may be written before the reply is refused.
+const LONG_REPLY_CAPACITY: usize = MAX_REPLY_BYTES + MAX_ROW_BYTES;
 
 /// The digits of a smaller number fit in one word.
 const DIGIT_GROUP_LIMIT: u64 = 100_000_000;
@@ -45,6 +51,16 @@ impl<'a> ReplyWriter<'a> {
     /// Returns the length of the buffer.
     pub fn get_offset(&self) -> usize {
         self.output.len()
+    }
+
+    /// Allocates the longest reply if `length` further bytes make this one long. Its pages become
+    /// resident only as they are written, whereas each doubling leaves a resident copy behind.
+    #[inline]
+    pub fn reserve_long_reply(&mut self, length: usize) {
+        let offset = self.output.len();
+        if offset + length > MAX_DOUBLING_BYTES {
+            (self.output).reserve_exact(LONG_REPLY_CAPACITY.saturating_sub(offset));
+        }
     }
 
     /// Discards everything written after `offset`.

@@ -18,6 +18,8 @@ const MAX_NARROW_READ_BYTES: usize = MAX_ROW_BYTES + (64 << 10);
 /// The most that one read needs. A scan holds a block of every sorted run, and each can have a row
 /// of the maximum size.
 const MAX_WIDE_PERMIT_COUNT: usize = 32;
+/// The most permits of each kind, if `MAX_WIDE_PERMIT_COUNT` rows exceed the connections' budget.
+const SMALL_BUDGET_PERMIT_COUNT: usize = 8;
 /// A read that has run for this long ends as soon as others need its permits.
 const CONTENDED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,6 +28,8 @@ pub struct BlockingReads {
     permits: Arc<Semaphore>,
     /// Each stands for `MAX_ROW_BYTES` of large blocks beyond `MAX_NARROW_READ_BYTES`.
     wide_permits: Arc<Semaphore>,
+    /// A read that holds this many wide permits may load any number of blocks.
+    max_wide_count: usize,
     wide_waiters: Arc<WaiterCount>,
 }
 
@@ -41,14 +45,18 @@ pub struct ReadLimit {
 
 impl BlockingReads {
     pub fn new(budget_bytes: usize, blocking_thread_count: usize) -> Self {
+        let mut row_count = budget_bytes.div_ceil(MAX_ROW_BYTES);
+        let mut wide_count = row_count.next_multiple_of(MAX_WIDE_PERMIT_COUNT);
+        if row_count < MAX_WIDE_PERMIT_COUNT {
+            row_count = row_count.min(SMALL_BUDGET_PERMIT_COUNT);
+            wide_count = SMALL_BUDGET_PERMIT_COUNT;
+        }
         // The other threads remain for commits, feeds and digests.
-        let read_count = (budget_bytes.div_ceil(MAX_ROW_BYTES)).min(blocking_thread_count * 3 / 4);
-        let wide_count = budget_bytes
-            .div_ceil(MAX_ROW_BYTES)
-            .next_multiple_of(MAX_WIDE_PERMIT_COUNT);
+        let read_count = row_count.min(blocking_thread_count * 3 / 4);
         Self {
             permits: Arc::new(Semaphore::new(read_count)),
             wide_permits: Arc::new(Semaphore::new(wide_count)),
+            max_wide_count: wide_count.min(MAX_WIDE_PERMIT_COUNT),
             wide_waiters: Arc::default(),
         }
     }
@@ -60,7 +68,7 @@ impl BlockingReads {
         mut state: S,
         read: fn(&mut S, &ReadLimit) -> Option<T>,
     ) -> (S, T) {
-        let mut wide_count = 0;
+        let (mut wide_count, max_wide_count) = (0, self.max_wide_count);
         loop {
             let acquisition = self
                 .wide_permits
@@ -85,7 +93,8 @@ impl BlockingReads {
                 };
                 let admit_large_read = move |length| {
                     requested_bytes.set(requested_bytes.get() + length);
-                    try_grow_permit(&mut wide_permit, count_wide_permits(requested_bytes.get()))
+                    let permit_count = count_wide_permits(requested_bytes.get());
+                    try_grow_permit(&mut wide_permit, permit_count.min(max_wide_count))
                 };
                 let output = observe_large_reads(admit_large_read, || read(&mut state, &limit));
                 (state, output, limit.requested_bytes.get())
@@ -100,16 +109,14 @@ impl BlockingReads {
                 "a blocking read has stopped without a refusal"
             );
             // Doubling bounds the number of restarts.
-            wide_count = (2 * count_wide_permits(requested_bytes)).min(MAX_WIDE_PERMIT_COUNT);
+            wide_count = (2 * count_wide_permits(requested_bytes)).min(max_wide_count);
         }
     }
 }
 
 fn count_wide_permits(requested_bytes: usize) -> usize {
     let wide_bytes = requested_bytes.saturating_sub(MAX_NARROW_READ_BYTES);
-    wide_bytes
-        .div_ceil(MAX_ROW_BYTES)
-        .min(MAX_WIDE_PERMIT_COUNT)
+    wide_bytes.div_ceil(MAX_ROW_BYTES)
 }
 
 /// Returns whether `permit` holds at least `permit_count` permits afterwards.
@@ -196,9 +203,14 @@ mod tests {
         for task in [spawn_waiter(), holder] {
             threads.get_first_runtime().block_on(task).unwrap();
         }
-        assert_eq!(
-            reads.wide_permits.available_permits(),
-            MAX_WIDE_PERMIT_COUNT
-        );
+        assert_eq!(reads.wide_permits.available_permits(), reads.max_wide_count);
+    }
+
+    #[test]
+    fn wide_permits_fit_the_budget() {
+        for budget_bytes in [64 << 20, 96 << 20, 128 << 20, 512 << 20] {
+            let reads = BlockingReads::new(budget_bytes, 64);
+            assert!(reads.wide_permits.available_permits() * MAX_ROW_BYTES <= budget_bytes);
+        }
     }
 }

@@ -134,7 +134,7 @@ fn write_read_reply(
     if !read.write_reply(&mut group, &mut writer, check_length) {
         return None;
     }
-    if output.len() < output.capacity() / 2 {
+    if output.len() < output.capacity() / 2 || output.capacity() > MAX_REPLY_BYTES {
         output.shrink_to_fit();
     }
     reservation.resize(output.capacity());

@@ -11,6 +11,7 @@ pub fn write_row(
     version: u64,
     row: &[u8],
 ) {
+    writer.reserve_long_reply(row.len());
     writer.begin_array(3);
     writer.write_bytes(key);
     writer.write_integer(version);

@@ -210,6 +210,21 @@ fn scans_of_large_rows_stay_within_the_memory_limit() {
 }
 
 #[test]
+fn long_reply_leaves_no_copies_in_memory() {
+    let primary = Node::create_primary("--memory-limit 512MiB");
+    let mut client = primary.connect();
+    let value = generate_filler("value", 3 << 20);
+    client.execute_for_number(&format!("COMMIT - PUT t a 1 s {value}"));
+    let initial_bytes = primary.get_peak_memory_bytes();
+
+    let reply = client.execute(&format!("READ{}", " GET t a".repeat(20)));
+
+    assert_eq!(reply.matches(&value).count(), 20);
+    let growth_bytes = primary.get_peak_memory_bytes() - initial_bytes;
+    assert!(growth_bytes < reply.len() as u64 * 3 / 2, "{growth_bytes}");
+}
+
+#[test]
 fn idle_import_is_aborted_on_all_nodes() {
     let primary = Node::create_primary("--import-timeout 200ms");
     let follower = Node::create_follower(&primary.address);
