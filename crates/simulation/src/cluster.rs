@@ -73,20 +73,27 @@ impl Cluster {
         mut condition: impl FnMut(&Self) -> bool,
     ) -> Result {
         let mut deadline = self.world.get_time() + PROGRESS_TIMEOUT;
-        let mut has_forced_promotion = false;
+        let mut forced_promotion = None;
         let mut next_declaration_at = self.world.get_time() + DECLARATION_INTERVAL;
         while !condition(self) {
             if self.world.get_time() >= next_declaration_at {
                 next_declaration_at += DECLARATION_INTERVAL;
                 self.declare_lost_nodes();
             }
-            if self.world.get_time() >= deadline && !has_forced_promotion && self.awaits_lost_node()
+            if self.world.get_time() >= deadline
+                && forced_promotion.is_none()
+                && self.awaits_lost_node()
             {
                 let description = self.describe_nodes();
                 (self.world).record_event(WAITS_FOR_LOST_NODES, format_args!("{description}"));
-                self.force_promotion();
-                has_forced_promotion = true;
+                forced_promotion = Some(self.force_promotion());
                 deadline += PROGRESS_TIMEOUT;
+            }
+            if forced_promotion
+                .as_mut()
+                .is_some_and(|is_refused| is_refused())
+            {
+                forced_promotion = Some(self.force_promotion());
             }
             ensure!(
                 self.world.get_time() < deadline,

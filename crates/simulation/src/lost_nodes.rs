@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use waybill_engine::{Membership, Peer};
 use waybill_replication::protocol::MemberState;
-use waybill_replication::{AdminCommand, NodeStatus, PromoteOptions, Role, State};
+use waybill_replication::{AdminCommand, AdminError, NodeStatus, PromoteOptions, Role, State};
 
 use crate::Cluster;
 use crate::node::Machine;
@@ -118,15 +118,25 @@ impl Cluster {
     }
 
     /// Promotes the most advanced node with all overrides. No fault destroys the only copy of a
-    /// commit, so the history must still only grow.
-    pub(crate) fn force_promotion(&mut self) {
+    /// commit, so the history must still only grow. The result tells whether the node has refused the
+    /// command because an earlier promotion was still running.
+    pub(crate) fn force_promotion(&mut self) -> impl FnMut() -> bool + use<> {
         let options = PromoteOptions {
             accepts_data_loss: true,
             ignores_majority: true,
         };
         let get_log_rank = |machine: &&Machine| machine.describe_member()?.log;
-        if let Some(machine) = self.machines.iter().max_by_key(get_log_rank) {
-            self.submit_command(machine.index, AdminCommand::Promote(options));
+        let mut reply = (self.machines.iter().max_by_key(get_log_rank)).and_then(|machine| {
+            let (index, command) = (machine.index, AdminCommand::Promote(options));
+            (self.world).record_event(
+                "operator commands",
+                format_args!("node {index}, {command:?}"),
+            );
+            Some(machine.get_node()?.submit_command(command))
+        });
+        move || {
+            let result = reply.as_mut().and_then(|reply| reply.try_recv().ok());
+            matches!(result, Some(Err(AdminError::Refused(reason))) if reason.contains("already a candidate"))
         }
     }
 
