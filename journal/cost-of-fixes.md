@@ -30,4 +30,4 @@ Peak rates were not measured again.
 - More restarts wait for `member remove --lost`, because [an address does not stand for a member](bug-address-answers-for-member.md).
 - A backup [reads all that a restore needs](bug-backup-audit-skips-objects.md) before it succeeds.
 - Rows expire late by the downtime of the primaries.
-- Recovery [halts after the loss of a witness block](bug-damaged-witness-block-hides-damage.md) if the last segment is a recycled one.
+- Recovery [halts after the loss of a witness block](bug-damaged-witness-block-hides-damage.md), so a device that destroys a whole block at a power loss needs an operator.

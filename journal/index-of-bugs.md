@@ -13,6 +13,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [After an outage, a backup accepted a gap from the first node that answered](bug-backup-needless-gap.md)
 - [Silent followers paused a continuous backup](bug-backup-pauses-for-silent-nodes.md)
 - [`backup --checkpoint-interval` bounded no log](bug-backup-takes-no-checkpoint.md)
+- [An earlier release restored a newer backup, and then expired rows early](bug-backup-version-not-raised.md)
 - [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
 - [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
@@ -27,10 +28,11 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`DB.DIGEST AT` revealed an unsynced commit](bug-digest-reveals-unsynced-commit.md)
 - [Ditto marks swallowed rows](bug-ditto-marks-swallow-rows.md)
 - [A piped password prevented the renewal of the certificate](bug-drained-pipe-blocks-reload.md)
-- [On a disk without any free byte, a drop frees no space (open)](bug-drop-on-full-disk-frees-nothing.md)
+- [On a disk without any free byte, a drop freed no space](bug-drop-on-full-disk-frees-nothing.md)
 - [Two wrong results with `--allow-duplicate-keys`](bug-duplicate-keys-in-imports.md)
 - [One request without a password aborted any node](bug-duration-overflow.md)
 - [A follower with an earlier node id blocked the primary's restart](bug-earlier-node-id-blocks-restart.md)
+- [An emptied relay and its unseeded follower waited for each other](bug-empty-member-blocks-its-relay.md)
 - [A primary that restarted on a full disk waited forever for its epoch frame](bug-epoch-frame-waits-for-flush.md)
 - [Without free inodes, a node reported `ok`, exited, and could not start](bug-exhausted-inodes.md)
 - [After a restore, an expiry freed no space](bug-expiry-after-lsn-jump.md)
@@ -51,15 +53,18 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A synchronous primary accepted its first voter without a record](bug-first-voter-is-not-recorded.md)
 - [A follower never connected to a primary that had changed its address](bug-follower-ignores-moved-primary.md)
 - [The survivor of two voters waited for the primary that it had deposed](bug-forced-promotion-keeps-lost-primary.md)
+- [A node with later commits blocked a forced promotion](bug-forced-promotion-refused-beside-later-commits.md)
 - [A forced promotion gave the LSNs of discarded commits another meaning](bug-forced-promotion-reuses-lsns.md)
-- [A forged table file aborts the node that reads it (open)](bug-forged-table-files.md)
+- [A forged table file aborted the node that read it](bug-forged-table-files.md)
 - [A formula after `;` or a line break was not escaped](bug-formulas-inside-cells.md)
 - [A primary with a full disk rejected a restarted follower](bug-full-disk-blocks-node-file.md)
+- [A synchronous primary kept committing after half of the voters had replaced it](bug-half-of-voters-depose-synchronous-primary.md)
 - [A halted follower ended read-your-writes](bug-halted-follower-resets-session.md)
 - [Health and readiness did not follow whether a primary commits](bug-health-ignores-blocked-commits.md)
 - [Wrong passwords on the HTTP port were not counted](bug-http-guesses-not-counted.md)
 - [Connections without a password kept out operators, followers and probes](bug-idle-connections-keep-out-operators.md)
 - [A CSV file that was cut at the start of a row imported as complete](bug-import-accepts-cut-at-row-start.md)
+- [A repeated commit of an import dropped its operations](bug-import-commit-drops-operations.md)
 - [The key filters of open imports exceeded the memory limit](bug-import-filters-exceed-memory.md)
 - [An import stored garbled text for some encodings](bug-import-garbles-encodings.md)
 - [A merging import made a row too large to update](bug-import-merge-exceeds-row-limit.md)
@@ -69,20 +74,25 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
 - [The pipe of a killed export imported as complete](bug-killed-export-imports-as-complete.md)
 - [The leaf of a lost relay did not follow the new primary](bug-leaf-ignores-new-primary.md)
+- [The lease waited for voters that had been replaced in synchronous mode](bug-lease-waits-for-replaced-voters.md)
 - [A long `--election-timeout` did not delay the election](bug-long-election-timeout-is-ignored.md)
 - [With long keys, no seed could carry the manifest](bug-long-keys-enlarge-manifest.md)
 - [With keys of 4 KiB, deleting most of a small table freed no space](bug-long-keys-free-no-space.md)
 - [Small waiting requests exceeded the connections' budget](bug-long-polls-exceed-budget.md)
 - [One long read blocked all reads of large rows](bug-long-read-blocks-large-reads.md)
+- [A waiting node advised `--lost` for a running voter](bug-loss-advised-for-running-voter.md)
 - [After `repair --accept-data-loss`, new commits reused acknowledged LSNs](bug-lossy-repair-reuses-lsns.md)
 - [Beside an open import, a low disk kept log that it did not need](bug-low-disk-keeps-log.md)
 - [A merge used up the disk reserve, and a range delete then freed nothing](bug-low-disk-merge.md)
 - [Writes across 4,000 tables pause commits at the smallest memory limit](bug-many-tables-stall-commits.md)
 - [Concurrent merges of large rows exceeded the memory limit](bug-merges-of-large-rows-exceed-memory.md)
+- [A mixed load on large rows exceeded the memory limit](bug-mixed-load-exceeds-memory-limit.md)
 - [A promoted primary became a follower when its directory was moved or repaired](bug-moved-promoted-primary-follows.md)
 - [Export and import deadlocked over named pipes](bug-named-pipes-deadlock.md)
 - [A pause of the node disconnected a steady upload](bug-node-pause-disconnects-upload.md)
-- [An old copy of the primary halts, and can block an election (open)](bug-old-copy-of-primary-halts.md)
+- [An old copy of the primary halted, and could block an election](bug-old-copy-of-primary-halts.md)
+- [An old disk elected itself when one answer was late](bug-old-disk-elected-after-late-answer.md)
+- [A former primary waits on a disk that knows no current address (open)](bug-old-disk-knows-no-current-address.md)
 - [A disk that had proved to be old accepted an emptied follower](bug-old-primary-accepts-emptied-follower.md)
 - [One node's `CORRUPT` or `TRUNCATED` failed reads, feeds and `tail`](bug-one-node-fails-reads.md)
 - [Each open import kept a buffer of its largest row](bug-open-imports-keep-buffers.md)
@@ -96,6 +106,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
 - [A burst of HTTPS probes evicted itself](bug-probe-burst-evicts-itself.md)
 - [A continuous backup could leave a healthy node](bug-probe-replaces-healthy-node.md)
+- [A forced promotion after a witness repair discarded the log since the checkpoint](bug-promotion-after-witness-repair.md)
 - [`promote` on a restarted primary changed k](bug-promotion-changes-sync-followers.md)
 - [A switchover made a `--no-vote` node a voter for good](bug-promotion-makes-no-vote-node-a-voter.md)
 - [With a long `--election-timeout`, `promote` hung for minutes](bug-promotion-retry-waits-for-minutes.md)
@@ -111,8 +122,10 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A read lacked what the same client's feed had delivered](bug-read-misses-own-feed.md)
 - [Reads never reached the primary](bug-reads-never-reach-primary.md)
 - [Reads and waits kept using a database that a re-seed had replaced](bug-reads-use-replaced-database.md)
+- [Three releases reported version 0.1.0](bug-releases-share-a-version.md)
 - [SIGHUP replaced a valid certificate with an expired one](bug-reload-installs-expired-certificate.md)
 - [A restart did not wait for a follower that had once been removed](bug-removed-follower-is-not-awaited.md)
+- [The removal of a cut-off voter let a deposed primary pass `MAXLAG`](bug-removed-voter-leaves-lease.md)
 - [`repair` found no damage in a directory that recovery rejects](bug-repair-accepts-foreign-files.md)
 - [`repair` discarded the log before the checkpoint](bug-repair-discards-retained-log.md)
 - [`repair` refused a former primary with uncommitted frames](bug-repair-replaces-uncommitted-frames.md)
@@ -149,6 +162,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A follower with a low disk stopped serving for a seed that could not fit](bug-seed-that-cannot-fit.md)
 - [A follower with a low disk finished a seed, and never served it](bug-seed-that-never-drains.md)
 - [Thirteen simulated clusters never recovered](bug-simulated-clusters-never-recover.md)
+- [A slow import did not survive a lost connection](bug-slow-import-loses-connection.md)
 - [`SLOWLOG` named the wrong read of a pipeline](bug-slow-log-names-wrong-read.md)
 - [A slow but steady reader was disconnected](bug-slow-reader-disconnected.md)
 - [Slow readers made the node refuse every reply above 16 KiB](bug-slow-readers-refuse-other-replies.md)
@@ -174,6 +188,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Updates of an unapplied large row took unbounded memory](bug-unapplied-updates-exceed-memory.md)
 - [After the upgrade from 0.1.0, an emptied voter prevented the election](bug-upgrade-keeps-replaced-voter.md)
 - [After the upgrade from 0.1.0, the primary waited for a follower that was removed long ago](bug-upgrade-waits-for-removed-follower.md)
+- [A verbatim header did not import back](bug-verbatim-header.md)
 - [`verify` compared the nodes of two databases](bug-verify-compares-two-databases.md)
 - [Two waiting reads stopped all larger requests](bug-waiting-read-keeps-memory.md)
 - [`wal verify` and `wal dump` did not reach the verdict of recovery](bug-wal-verify-differs-from-recovery.md)
