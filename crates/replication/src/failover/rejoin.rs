@@ -13,7 +13,6 @@ use waybill_wal::{CursorError, DatabaseId, LogPosition, Lsn};
 
 use crate::NodeState;
 use crate::directory::remove_subdirectory;
-use crate::repaired_end::read_repaired_end;
 
 const DIVERGED_DIRECTORY: &str = "diverged";
 const PARTIAL_COPY_DIRECTORY: &str = "partial";
@@ -112,17 +111,20 @@ impl NodeState {
     }
 
     /// Saves the frames that are not known to be committed, if there are any, and returns the
-    /// position before them. All appended frames must be durable.
+    /// position before them. Those through one of `repaired_ends` count as committed. All appended
+    /// frames must be durable.
     pub(super) fn save_uncommitted_frames(
         &self,
         database: &Database,
+        repaired_ends: &[LogPosition],
     ) -> Result<Option<LogPosition>, CursorError> {
         let (mut fork_lsn, last) = (database.get_quorum_lsn(), database.get_appended_position());
-        if let Some(end) = read_repaired_end(&*self.file_system, &self.options.data_directory)?
-            && (fork_lsn + 1..=last.lsn).contains(&end.lsn)
-            && database.get_log().find_position(end.lsn)? == Some(end)
-        {
-            fork_lsn = end.lsn;
+        for &end in repaired_ends {
+            if (fork_lsn + 1..=last.lsn).contains(&end.lsn)
+                && database.get_log().find_position(end.lsn)? == Some(end)
+            {
+                fork_lsn = end.lsn;
+            }
         }
         let database_id = self.get_record().get_database_id();
         let Some(database_id) = database_id.filter(|_| fork_lsn < last.lsn) else {

@@ -12,6 +12,7 @@ use super::LEASE_DURATION;
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Ballot, FollowerSet, LogRank, MemberState, ReportedRole, Vote};
+use crate::repaired_end::read_repaired_end;
 use crate::{NodeState, ProcessId, Role};
 
 /// The minimum jump of a promotion that may discard commits. A lost primary would need a month at
@@ -134,6 +135,7 @@ impl NodeState {
             log: database.map(get_log_rank),
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
+            repaired_end: shared.repaired_end,
             is_serving: shared.is_serving(),
             is_synchronous: shared.is_synchronous(),
             declines_role: shared.is_stopping
@@ -175,6 +177,10 @@ impl NodeState {
         let own_rank = self.get_database().as_deref().map(get_log_rank);
         let candidate_id = ballot.candidate.node_id;
         let is_own = ballot.process_id == self.process.id;
+        if ballot.jump_lsn.is_some() {
+            let end = read_repaired_end(&*self.file_system, &self.options.data_directory)?;
+            self.shared.lock().repaired_end = end;
+        }
         let mut is_granted = false;
         self.update_record(|record| {
             assert!(ballot.term > record.term, "{ballot:?} is stale");

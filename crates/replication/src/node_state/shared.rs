@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use waybill_engine::{Database, Membership};
-use waybill_wal::Lsn;
+use waybill_wal::{LogPosition, Lsn};
 
 use crate::failover::{Candidates, MovedPeers, QuorumTracker};
 use crate::lag::LagTracker;
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub election_count: u32,
     /// The processes that have answered surveys since then, but sent no frames or no vote.
     pub stalled_process_ids: BTreeSet<ProcessId>,
+    /// See [`crate::protocol::MemberState::repaired_end`].
+    pub repaired_end: Option<LogPosition>,
     /// When a follower last heard from a primary that can commit.
     pub primary_contact_at: Option<Duration>,
     /// When this node last gave a primary an answer that extends its lease, or else its start.
@@ -134,6 +136,7 @@ impl Shared {
             voted_at: None,
             election_count: 0,
             stalled_process_ids: BTreeSet::new(),
+            repaired_end: None,
             primary_contact_at: None,
             lease_granted_at: now,
             is_resuming: record.resumption.is_some(),

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use waybill_engine::{Peer, ProcessId};
-use waybill_wal::Lsn;
+use waybill_wal::{LogPosition, Lsn};
 
 use super::FollowerSet;
 
@@ -127,6 +127,19 @@ pub struct MemberState {
     pub followers: FollowerSet,
     /// How much longer an asynchronous primary may rely on the last answer of this node.
     pub remaining_lease: Duration,
+    /// The end of its log after a repair without a witness, once it has voted for an LSN jump.
+    /// Earlier releases neither send nor read it, so it must end the message.
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "decode_trailing_position"
+    )]
+    pub repaired_end: Option<LogPosition>,
+}
+
+fn decode_trailing_position<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<LogPosition>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 impl MemberState {

@@ -20,7 +20,7 @@ pub fn run_repair(node: &Node, source: &Node, arguments: &str) -> Output {
 }
 
 /// Returns a primary with a checkpoint and several segments after it, and its follower.
-fn create_pair() -> (Node, Node) {
+pub fn create_pair() -> (Node, Node) {
     let primary = Node::create_primary("");
     let follower = Node::create_follower(&primary.address);
     let mut connection = primary.connect();
@@ -462,6 +462,30 @@ fn oldest_segment_of_truncated_log_is_fetched_without_its_header() {
     assert_eq!(primary.connect().get_digest(), digest);
 }
 
+fn restart_without_witness(survivor: &mut Node) {
+    fs::remove_file(&survivor.disk.list_files("wal", "witness")[0]).unwrap();
+    run_repair(survivor, survivor, "--accept-data-loss").expect_status(0);
+    survivor.spawn();
+    survivor.wait_for_info("role", "follower");
+}
+
+fn assert_forced_promotion_keeps_row(survivor: &Node) {
+    wait_until("the survivor is promoted", || {
+        let mut connection = survivor.connect();
+        connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+        connection.get_info("role") == "primary"
+    });
+    let arguments = format!("member sync-followers 0 --address {}", survivor.address);
+    wait_until("the survivor needs no follower", || {
+        run_command(&mut build_command(&arguments)).status == Some(0)
+    });
+    survivor.wait_for_info("state", "serving");
+    assert_contains(
+        &survivor.connect().execute("READ SCAN t LIMIT 1"),
+        "[a/00000 ",
+    );
+}
+
 #[test]
 fn forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness() {
     for survivor_index in 0..2 {
@@ -470,23 +494,29 @@ fn forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness(
         nodes[1].assert_same_data(&nodes[0]);
         nodes.iter_mut().for_each(Node::kill);
         let survivor = &mut nodes[survivor_index];
-        fs::remove_file(&survivor.disk.list_files("wal", "witness")[0]).unwrap();
-        run_repair(survivor, survivor, "--accept-data-loss").expect_status(0);
-        survivor.spawn();
-        survivor.wait_for_info("role", "follower");
-        wait_until("the survivor is promoted", || {
-            let mut connection = survivor.connect();
-            connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
-            connection.get_info("role") == "primary"
+        restart_without_witness(survivor);
+        assert_forced_promotion_keeps_row(survivor);
+    }
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_witness() {
+    for repaired_index in 0..2 {
+        let mut nodes = crate::failover::start_cluster::<5>(1, "");
+        nodes[2].assert_same_data(&nodes[0]);
+        nodes[2].kill();
+        let lsn = nodes[0].connect().put_rows("a/", 1);
+        nodes[1].assert_same_data(&nodes[0]);
+        for index in [0, 1, 3, 4] {
+            nodes[index].kill();
+        }
+        restart_without_witness(&mut nodes[repaired_index]);
+        nodes[2].spawn();
+        nodes[2].wait_for_info("state", "catching_up");
+        wait_until("the repaired log is open", || {
+            let durable_lsn = nodes[repaired_index].connect().get_info("durable_lsn");
+            durable_lsn.parse().ok() >= Some(lsn)
         });
-        let arguments = format!("member sync-followers 0 --address {}", survivor.address);
-        wait_until("the survivor needs no follower", || {
-            run_command(&mut build_command(&arguments)).status == Some(0)
-        });
-        survivor.wait_for_info("state", "serving");
-        assert_contains(
-            &survivor.connect().execute("READ SCAN t LIMIT 1"),
-            "[a/00000 ",
-        );
+        assert_forced_promotion_keeps_row(&nodes[2]);
     }
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use waybill_engine::{EpochStart, NodeId, Peer, ProcessId};
+use waybill_wal::LogPosition;
 
 use super::survey::Survey;
 use super::voter::get_log_rank;
@@ -75,6 +76,8 @@ enum Stage {
         start_time: Duration,
         /// Whether an unknown primary may have acknowledged other commits with their LSNs.
         discards_uncommitted_frames: bool,
+        /// The `repaired_end` of each supporter that has one.
+        repaired_ends: Vec<LogPosition>,
     },
 }
 
@@ -332,10 +335,11 @@ impl Campaign {
                 supporter_ids,
                 start_time,
                 discards_uncommitted_frames,
+                repaired_ends,
             } if now >= *start_time => {
                 let (epoch, supporter_ids, mut fork) = (epoch.clone(), supporter_ids.clone(), None);
                 if *discards_uncommitted_frames {
-                    fork = (self.node.save_uncommitted_frames(&database))
+                    fork = (self.node.save_uncommitted_frames(&database, repaired_ends))
                         .map_err(|error| AttemptError::Final(error.to_string()))?;
                 }
                 self.store_primary_role(&epoch, &supporter_ids)?;

@@ -160,6 +160,7 @@ impl Campaign {
             supporter_ids: (supporters.iter().map(|state| state.peer.node_id)).collect(),
             start_time: now + deposed_id.and(leases.max()).unwrap_or_default(),
             discards_uncommitted_frames,
+            repaired_ends: (supporters.iter().filter_map(|state| state.repaired_end)).collect(),
         }
     }
 }

@@ -61,6 +61,7 @@ fn create_state(index: u64) -> MemberState {
         log: None,
         epoch_id: None,
         applied_lsn: 0,
+        repaired_end: None,
         is_serving: true,
         has_live_primary: false,
         declines_role: false,
