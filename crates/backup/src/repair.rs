@@ -42,6 +42,8 @@ pub enum RepairReport {
         last_lsn: Lsn,
         /// The new start of the log, if earlier frames were given up.
         first_lsn: Option<Lsn>,
+        /// An LSN above `last_lsn` that the old log is known to have reached.
+        lost_lsn: Option<Lsn>,
         /// The number of frames that came from other nodes.
         fetched_frame_count: usize,
         /// Whether the checkpoint came from another node.
@@ -60,6 +62,7 @@ impl fmt::Display for RepairReport {
             Self::Repaired {
                 last_lsn,
                 first_lsn,
+                lost_lsn,
                 fetched_frame_count,
                 has_new_checkpoint,
                 damaged_directory,
@@ -75,6 +78,12 @@ impl fmt::Display for RepairReport {
                 )?;
                 if let Some(lsn) = first_lsn {
                     write!(formatter, ", and gave up the log before LSN {lsn}")?;
+                }
+                if let Some(lsn) = lost_lsn {
+                    write!(
+                        formatter,
+                        ", and gave up the later frames through at least LSN {lsn}"
+                    )?;
                 }
                 damaged_directory
             }
@@ -135,7 +144,10 @@ pub async fn repair_node(
         "the witness is lost, so nothing proves where the primary's log ended; --accept-data-loss \
          keeps all frames that this node and the others have"
     );
+    let has_new_checkpoint = own_checkpoint.is_none();
+    let min_durable = salvager.get_min_durable_position();
     let mut repair = Repair {
+        required_position: min_durable.filter(|_| has_witness || has_new_checkpoint),
         file_system,
         sources,
         node: &node,
@@ -145,7 +157,6 @@ pub async fn repair_node(
         first_lsn: None,
         has_growing_source: false,
     };
-    let has_new_checkpoint = own_checkpoint.is_none();
     let last_lsn = match repair.build_replacements(own_checkpoint).await {
         Ok(last) if has_witness => last.lsn,
         Ok(last) => {
@@ -166,6 +177,7 @@ pub async fn repair_node(
     Ok(RepairReport::Repaired {
         last_lsn,
         first_lsn: repair.first_lsn,
+        lost_lsn: (min_durable.map(|position| position.lsn)).filter(|&lsn| lsn > last_lsn),
         fetched_frame_count: repair.fetched_frame_count,
         has_new_checkpoint,
         damaged_directory: node.switch_to_replacements(!has_witness)?,
@@ -245,6 +257,8 @@ struct Repair<'a> {
     sources: &'a Sources,
     node: &'a StoppedNode,
     salvager: LogSalvager,
+    /// The position that proves that the new log and checkpoint have this node's history.
+    required_position: Option<LogPosition>,
     accepts_data_loss: bool,
     first_lsn: Option<Lsn>,
     fetched_frame_count: usize,
@@ -352,7 +366,7 @@ impl Repair<'_> {
             start,
             [pin.replay_after, pin.position]
                 .into_iter()
-                .chain(witnessed)
+                .chain(self.required_position)
                 .collect(),
             self.salvager.get_quorum_lsn(),
         )?;
@@ -500,7 +514,7 @@ impl Repair<'_> {
             bail!("it offers no checkpoint");
         };
         let lsn = offered.offer.checkpoint_position.lsn;
-        let witnessed = self.salvager.get_witnessed_position();
+        let witnessed = self.salvager.get_min_durable_position();
         ensure!(
             witnessed.is_some_and(|witnessed| lsn <= witnessed.lsn),
             "this node's witness does not reach its checkpoint at LSN {lsn}, and so cannot verify it"

@@ -27,6 +27,7 @@ pub struct LogSalvager {
     /// The LSN before each segment according to its name, and its path.
     segments: Vec<(Lsn, PathBuf)>,
     witness: Option<Witness>,
+    min_durable_position: Option<LogPosition>,
     /// The index of a segment, and its contents.
     loaded: Option<(usize, Vec<u8>)>,
     /// The last frame that was returned from the loaded segment, and its end offset.
@@ -50,6 +51,7 @@ impl LogSalvager {
             segments: segments.collect(),
             witness: witness
                 .and_then(|(witness, damage)| (!damage.has_lost_slot).then_some(witness)),
+            min_durable_position: witness.map(|(witness, _)| witness.position),
             loaded: None,
             last_read: None,
         })
@@ -83,6 +85,11 @@ impl LogSalvager {
     /// Returns the position through which the log was durable, unless the witness is lost.
     pub fn get_witnessed_position(&self) -> Option<LogPosition> {
         self.witness.map(|witness| witness.position)
+    }
+
+    /// Returns the highest position in the valid blocks of the witness. A lost one may have been higher.
+    pub fn get_min_durable_position(&self) -> Option<LogPosition> {
+        self.min_durable_position
     }
 
     /// Returns an LSN through which the frames are known to be committed.

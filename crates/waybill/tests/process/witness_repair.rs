@@ -4,7 +4,7 @@ use crate::failover::start_cluster;
 use crate::harness::{
     Load, Node, assert_contains, build_command, overwrite_bytes, run_command, wait_until,
 };
-use crate::repair::{assert_halts, run_repair};
+use crate::repair::{assert_halts, create_pair, run_repair};
 
 /// Kills `node`, zeroes a block of its witness, and asserts that its start halts and changes no file.
 #[track_caller]
@@ -100,4 +100,32 @@ fn repair_of_follower_ends_while_its_primary_commits() {
     assert_contains(&output.stdout, "repaired through LSN");
     follower.start();
     load.assert_matches_model(&follower);
+}
+
+#[test]
+fn table_file_is_replaced_beside_a_lost_witness_block() {
+    let (mut primary, follower) = create_pair();
+    let row_count = primary.connect().count_rows("checkpointed/");
+    destroy_witness_block(&mut primary, 7);
+    std::fs::remove_file(&primary.disk.list_files("store", ".sst")[0]).unwrap();
+    run_repair(&primary, &follower, "--accept-data-loss").expect_status(0);
+    primary.start();
+    assert_eq!(primary.connect().count_rows("checkpointed/"), row_count);
+    assert_eq!(primary.connect().count_rows("29/"), 30);
+}
+
+#[test]
+fn repair_reports_the_loss_that_valid_witness_blocks_prove() {
+    let mut node = Node::create_primary("");
+    let lsns = ["a/", "b/", "c/"].map(|prefix| node.connect().put_rows(prefix, 1));
+    node.kill();
+    let frames = node.dump_frames();
+    destroy_witness_block(&mut node, 7);
+    let frame = frames.iter().find(|frame| frame.lsn == lsns[0]).unwrap();
+    frame.flip_bit();
+    let output = run_repair(&node, &node, "--accept-data-loss").expect_status(0);
+    assert_contains(
+        &output.stdout,
+        "gave up the later frames through at least LSN",
+    );
 }
