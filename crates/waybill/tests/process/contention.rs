@@ -10,8 +10,8 @@ use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
 
 use crate::harness::{
-    Connection, Node, assert_contains, build_command, encode_commands, report_skip, run_command,
-    wait_until,
+    Connection, Node, Proxy, assert_contains, build_command, encode_commands, report_skip,
+    run_command, send_signal, wait_until,
 };
 
 /// Gives the connections a budget of 8 MiB.
@@ -142,6 +142,48 @@ fn piped_import_compares_fewer_rows_beside_a_slow_reader() {
 
     assert!(output.status.success(), "{output:?}");
     assert_contains(&client.execute("READ GET t x199"), "replaced");
+}
+
+#[test]
+#[should_panic(expected = "the import was aborted as idle")]
+fn piped_import_stays_open_while_its_comparison_waits_for_memory() {
+    let primary = Node::create_primary(&format!("{MEMORY_OPTION} --import-timeout 3s"));
+    let mut client = primary.connect();
+    client.execute_for_number(&format!("COMMIT - PUT t x 1 s {}", "x".repeat(300_000)));
+    let reader = start_slow_reader(&primary);
+    let (input, mut writer) = std::io::pipe().unwrap();
+    writeln!(writer, "key,n,s\nx,1,replaced").unwrap();
+    drop(writer);
+
+    let mut command = build_command(&format!("import t - --address {}", primary.address));
+    let mut import = command.stdin(input).spawn().unwrap();
+    primary.wait_for_info("open_import_count", "1");
+    std::thread::sleep(Duration::from_secs(10));
+    let open_count = client.get_info_number("open_import_count");
+    drop(reader);
+    let status = import.wait().unwrap();
+
+    assert_eq!(open_count, 1, "the import was aborted as idle");
+    assert!(status.success());
+}
+
+#[test]
+fn signal_stops_tail_while_it_waits_for_its_first_page() {
+    let primary = Node::create_primary("");
+    let lsn = primary.connect().put_rows("a/", 1);
+    primary.connect().put_rows("first-page/", 1000);
+    let proxy = Proxy::start(&primary.address);
+    proxy.start_recording();
+    proxy.pause();
+    proxy.allow_bytes(200_000);
+    let arguments = format!(
+        "tail --after {lsn} --no-discovery --address {}",
+        proxy.address
+    );
+    let mut tail = build_command(&arguments).spawn().unwrap();
+    wait_until("the page has begun", || proxy.has_received("first-page/"));
+    send_signal(tail.id() as i32, Signal::TERM);
+    assert!(tail.wait().unwrap().success());
 }
 
 #[test]

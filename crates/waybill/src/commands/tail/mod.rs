@@ -84,7 +84,15 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
 
     // The feed would start before a cursor's transaction, and miss that a promotion discarded it.
     let mut probe = client.open_feed(start.lsn);
-    while ignore_memory_refusal(probe.read_page(Duration::ZERO).await)?.is_none() {}
+    loop {
+        let result = tokio::select! {
+            result = probe.read_page(Duration::ZERO) => result,
+            _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
+        };
+        if ignore_memory_refusal(result)?.is_some() {
+            break;
+        }
+    }
     let feed = client.open_feed(start.get_feed_lsn());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
     let last_lsn = options.once.then_some(newest_lsn);
