@@ -16,3 +16,9 @@ head. The cost is that `154fe1c` refuses a repository which this release has con
 ## Test
 
 `format_fixtures::backup_of_format_2_gets_the_current_version_before_new_frames`.
+
+## What remains
+
+An independent tester (a model) got the same early expiry with both `backup` and `restore` of `154fe1c` against upgraded nodes. That repository
+keeps version 2, and holds every frame unchanged. The wait is lost only when `154fe1c` replays those frames, which is a downgrade. Refusing its
+`backup` would stop a running backup during a rolling upgrade, so nothing was changed: restore with the release of the nodes.

@@ -193,6 +193,13 @@ async fn plan_restore(
     }
     let contents = planner.describe_contents().await?;
     if let Some(lsn) = lsn.filter(|&lsn| lsn != head_lsn) {
+        if let RestoreTarget::Time(time) = target {
+            let time = format_unix_us(convert_to_unix_us(time));
+            bail!(
+                "cannot restore {time}: no complete checkpoint leads to LSN {lsn}, the state at \
+                 that time; {contents}"
+            );
+        }
         bail!("cannot restore LSN {lsn}: {contents}");
     }
     let reason = format!(

@@ -152,6 +152,21 @@ fn restore_to_time_stops_before_first_later_commit() {
 }
 
 #[test]
+fn refusal_of_a_time_without_a_checkpoint_names_that_time() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    repository.back_up(&primary, "");
+    let first_checkpoint = repository.list_objects("checkpoints").remove(0);
+    primary.connect().put_rows("a/", 1);
+    let time = humantime::format_rfc3339_micros(SystemTime::now());
+    primary.connect().put_rows("b/", 1);
+    primary.connect().execute_for_number("DB.CHECKPOINT");
+    repository.back_up(&primary, "");
+    fs::remove_file(first_checkpoint).unwrap();
+    let message = format!("cannot restore {time}: no complete checkpoint");
+    repository.assert_refuses(&format!("--time {time}"), 1, &message);
+}
+
+#[test]
 fn restore_names_missing_repository() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = build_command("restore --list --repository absent");

@@ -135,3 +135,29 @@ fn restore_passes_lsns_of_earlier_restore_with_lossy_promotion() {
     let later_lsn = repository.restore("").connect().put_rows("b/", 1);
     assert!(later_lsn > used_lsn, "the later restore has lower LSNs");
 }
+
+#[test]
+#[should_panic(expected = "the fork is reported as a short log")]
+fn former_primary_is_a_fork_of_its_archived_lossy_successor() {
+    let (repository, mut former) = (Repository::create(), Node::create_primary(""));
+    let mut successor = Node::create_follower(&former.address);
+    successor.assert_same_data(&former);
+    former.kill();
+    wait_until("the follower is promoted", || {
+        let mut connection = successor.connect();
+        connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+        connection.get_info("role") == "primary"
+    });
+    successor.wait_for_info("state", "serving");
+    repository.back_up(&successor, "");
+    successor.kill();
+    former.arguments = "--trust-copied-directory".to_owned();
+    former.start();
+    former.connect().put_rows("a/", 1);
+    let stderr = repository.run_backup(&former, "").expect_status(1).stderr;
+    assert!(
+        !stderr.contains("log ends at"),
+        "the fork is reported as a short log"
+    );
+    assert_contains(&stderr, "forked history");
+}
