@@ -14,7 +14,8 @@ the log holds that position. Marking them as committed in the new witness was re
 that a successor has replaced.
 
 The first fix covered only the promotion of the repaired node. With five voters, a lagging node that was promoted beside it fetched its frames
-and then kept 50 of 200 rows. A node now reports that position with its vote, in a trailing field that earlier releases ignore.
+and then kept 50 of 200 rows. A node now reports that position with its vote, in a trailing field that earlier releases ignore. A tester also
+found that damage to the file stops that vote while `repair` reports none. `repair` now checks it, and the error names the remedy.
 
 The cost is that of any supporter on an old disk: if the last frames were uncommitted, a lost successor may have used their LSNs too. The log
 is the same whether they were acknowledged or not, so no choice is right for both histories.
@@ -22,4 +23,5 @@ is the same whether they were acknowledged or not, so no choice is right for bot
 ## Test
 
 `repair::forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness`,
-`repair::forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_witness`.
+`repair::forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_witness`,
+`witness_repair::repair_reports_a_damaged_repaired_end_with_its_remedy`.

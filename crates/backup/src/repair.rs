@@ -133,6 +133,7 @@ pub async fn repair_node(
         )
         .and_then(|mut scanner| scanner.verify_through(pin.position))
         .context("the log and the checkpoint are intact, but one of them is not this node's")?;
+        node.verify_repaired_end()?;
         return Ok(RepairReport::Intact);
     }
     if let Some(pin) = &own_checkpoint {

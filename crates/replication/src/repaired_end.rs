@@ -28,7 +28,15 @@ pub(crate) fn read_repaired_end(
     directory: &Path,
 ) -> Result<Option<LogPosition>, StorageError> {
     let path = directory.join(FILE_NAME);
-    let contents = FORMAT.read_file(file_system, &path)?;
+    let contents = FORMAT.read_file(file_system, &path).map_err(|mut error| {
+        if let StorageError::Corrupt { reason, .. } = &mut error {
+            reason.push_str(
+                "; delete this file, after which a forced promotion may discard the frames that \
+                 are not known to be committed",
+            );
+        }
+        error
+    })?;
     let end = contents
         .map(|bytes| postcard::from_bytes(&bytes))
         .transpose();

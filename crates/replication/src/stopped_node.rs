@@ -13,7 +13,7 @@ use crate::directory::{
     restrict_access,
 };
 use crate::node_file::{Contents, NodeRecord, Resumption};
-use crate::repaired_end::write_repaired_end;
+use crate::repaired_end::{read_repaired_end, write_repaired_end};
 use crate::{NodeError, NodeId, Role};
 
 /// The locked directory of a primary whose database is being written. No node starts in it before
@@ -140,6 +140,11 @@ impl StoppedNode {
     /// Records the `end` of a replacement log that was built without a witness.
     pub fn record_repaired_end(&self, end: LogPosition) -> Result<(), StorageError> {
         write_repaired_end(&*self.file_system, &self.directory, end)
+    }
+
+    /// Fails if the file that [`Self::record_repaired_end`] has written is damaged.
+    pub fn verify_repaired_end(&self) -> Result<(), StorageError> {
+        read_repaired_end(&*self.file_system, &self.directory).map(drop)
     }
 
     /// Switches to the replacements that exist, and returns where the old files are kept. If the new
