@@ -14,7 +14,7 @@ use waybill_engine::{
 use waybill_vfs::{FileSystem, IoContext, SharedFileSystem, StorageError};
 use waybill_wal::DatabaseId;
 
-use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord};
+use crate::node_file::{Contents, NODE_FILE_NAME, NodeRecord, Resumption};
 use crate::{NewPrimary, NodeError, NodeId, NodeOptions, Peer, Role};
 
 pub(crate) const SEED_STORE_DIRECTORY: &str = "store.seed";
@@ -106,6 +106,12 @@ pub(crate) fn open_directory(
     restrict_access(file_system, directory);
     let is_outdated = is_copy || record.may_be_outdated;
     record.may_be_outdated = is_outdated && !options.trust_copied_directory;
+    let starts_as_primary =
+        record.role == Role::Primary && (!is_follower || record.upstream_address.is_some());
+    if is_outdated && options.trust_copied_directory && starts_as_primary {
+        // Clients may know LSNs that the original has used since the copy was taken.
+        record.resumption = Some(Resumption::LostFrames);
+    }
     let new_upstream = (options.follow.as_ref())
         .filter(|&address| Some(address) != record.upstream_address.as_ref());
     match record.role {

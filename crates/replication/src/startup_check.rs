@@ -47,6 +47,9 @@ pub(crate) struct StartupCheck {
     pending_refusal: Option<(Peer, CloseReason)>,
     /// Only with a trusted directory.
     deadline: Option<Duration>,
+    /// The membership of which k voters must report even after `deadline`. An LSN jump that cannot
+    /// commit would make this log outrank those of the voters that are ahead of it.
+    required_membership: Option<Membership>,
 }
 
 impl StartupCheck {
@@ -125,9 +128,16 @@ impl StartupCheck {
             && self.list_awaited_members().is_empty()
             && ((has_member_report && self.retired_ids.is_empty())
                 || now >= self.earliest_end_time);
+        let has_required_reports = self.required_membership.as_ref().is_none_or(|membership| {
+            let voters = membership.voters.iter();
+            let reported = voters.filter(|voter| self.reports.contains_key(&voter.node_id));
+            reported.count() >= membership.sync_follower_count
+        });
+        let is_overridden =
+            has_required_reports && self.deadline.is_some_and(|deadline| now >= deadline);
         self.new_upstream.is_none()
             && self.pending_refusal.is_none()
-            && (is_confirmed || self.deadline.is_some_and(|deadline| now >= deadline))
+            && (is_confirmed || is_overridden)
     }
 
     pub fn describe_wait(&self) -> String {
@@ -250,6 +260,9 @@ impl NodeState {
             new_upstream: self.get_new_upstream(&record).map(str::to_owned),
             pending_refusal: None,
             deadline: self.process.is_trusted.then_some(deadline),
+            required_membership: membership
+                .filter(|_| self.needs_jump_without_election())
+                .cloned(),
         }
     }
 

@@ -49,6 +49,8 @@ pub(crate) struct Leader {
     /// A change of voters that waits for the previous one to settle, and its deadline.
     deferred_command: Option<(AdminCommand, AdminReply, Duration)>,
     handover: Handover,
+    /// Whether a second epoch frame, which jumps, must follow the commit of the first one.
+    has_deferred_jump: bool,
 }
 
 pub(crate) enum LeaderStep {
@@ -140,6 +142,7 @@ impl Leader {
             absent_followers: AbsentFollowers::default(),
             pending: None,
             deferred_command: None,
+            has_deferred_jump: false,
         }
     }
 
@@ -191,6 +194,7 @@ impl Leader {
         {
             self.resume_term(now, reports);
         }
+        self.log_deferred_jump(now);
         // This precedes each write of the node file, which a stalled disk would block.
         self.handover.sync_monitor.record_positions(
             now,
@@ -266,7 +270,14 @@ impl Leader {
         let has_lost_frames = record.resumption == Some(Resumption::LostFrames)
             || record.has_refused_service
             || record.may_be_outdated;
-        let jump_lsn = has_lost_frames.then(|| {
+        let membership = (self.node).create_epoch_membership(&self.database, reports, true);
+        // A jump retires the earlier memberships. If they differ, their quorums must first commit an
+        // epoch frame, as they may have elected a successor.
+        self.has_deferred_jump = self.tracker.is_none()
+            && self.node.needs_jump_without_election()
+            && (self.database.get_memberships().iter())
+                .any(|logged| !has_same_quorums(&logged.membership, &membership));
+        let jump_lsn = (has_lost_frames && !self.has_deferred_jump).then(|| {
             let last_lsn = self.database.get_appended_position().lsn;
             self.node
                 .choose_unique_jump_lsn(last_lsn.max(record.jump_lsn))
@@ -276,12 +287,22 @@ impl Leader {
             id,
             term: record.term,
             jump_lsn,
-            membership: Some(
-                self.node
-                    .create_epoch_membership(&self.database, reports, true),
-            ),
+            membership: Some(membership),
         };
         self.start_epoch(now, &epoch, None);
+    }
+
+    /// Starts the epoch with the deferred jump, once the earlier memberships are retired.
+    fn log_deferred_jump(&mut self, now: Duration) {
+        if self.has_deferred_jump
+            && let Some(tracker) = &self.tracker
+            && self.database.get_memberships()[0].lsn >= tracker.first_lsn
+            && tracker.is_membership_committed()
+            && self.can_log_membership()
+        {
+            tracker.close();
+            self.resume_term(now, Vec::new());
+        }
     }
 
     /// Takes the answer to `call`.
@@ -473,6 +494,9 @@ impl Leader {
     }
 
     fn log_change(&self, now: Duration, command: &AdminCommand) -> Result<LoggedChange, String> {
+        if let Some(advice) = self.node.shared.lock().get_halt_advice() {
+            return Err(advice.to_owned());
+        }
         let tracker = self
             .tracker
             .as_ref()
@@ -533,12 +557,8 @@ impl Leader {
     fn can_log_membership(&self) -> bool {
         // Each start and each repeated command logs a membership that adds no condition.
         let memberships = self.database.get_memberships();
-        let distinct_memberships = memberships.chunk_by(|earlier, later| {
-            let [earlier_ids, later_ids] = [earlier, later]
-                .map(|logged| logged.membership.voters.iter().map(|peer| peer.node_id));
-            earlier_ids.eq(later_ids)
-                && earlier.membership.sync_follower_count == later.membership.sync_follower_count
-        });
+        let distinct_memberships = memberships
+            .chunk_by(|earlier, later| has_same_quorums(&earlier.membership, &later.membership));
         !self.handover.is_paused()
             && self.node.shared.lock().halt.is_none()
             && distinct_memberships.count() <= MAX_UNCOMMITTED_MEMBERSHIPS
@@ -596,7 +616,10 @@ impl Leader {
         if matches!(self.node.shared.lock().phase, Phase::Serving) {
             return true;
         }
-        if self.database.get_applied_lsn() < tracker.first_lsn || self.handover.is_paused() {
+        if self.database.get_applied_lsn() < tracker.first_lsn
+            || self.handover.is_paused()
+            || self.has_deferred_jump
+        {
             return false;
         }
         self.node.set_resumption(None);
@@ -645,6 +668,12 @@ impl Leader {
             let _ = pending.reply.send(result);
         }
     }
+}
+
+fn has_same_quorums(earlier: &Membership, later: &Membership) -> bool {
+    let [earlier_ids, later_ids] =
+        [earlier, later].map(|membership| membership.voters.iter().map(|peer| peer.node_id));
+    earlier_ids.eq(later_ids) && earlier.sync_follower_count == later.sync_follower_count
 }
 
 fn log_membership(tracker: &QuorumTracker, membership: &Membership) -> Lsn {

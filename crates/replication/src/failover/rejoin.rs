@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Frames are removed only after a complete copy of them is durable in `DIR/diverged/`.
-//! - Frames that this node has applied are removed only if the new history jumps past their LSNs.
+//! - Frames that this node has applied are removed only if a promotion has jumped past their LSNs.
 //! - Removing frames that were never committed changes no state, so reads continue meanwhile.
 
 use std::path::PathBuf;
@@ -56,9 +56,10 @@ impl NodeState {
         let Some(next_epoch) = new_epochs.first().filter(|_| fork_lsn < last.lsn) else {
             return Ok(Rejoin::Rewound);
         };
-        let has_jump = new_epochs
-            .iter()
-            .any(|epoch| epoch.first_lsn > epoch.previous_lsn + 1);
+        // The jump of a primary that restarts within its term accepts no loss of a follower's frames.
+        let has_jump = (epochs.chunk_by(|earlier, later| earlier.term == later.term))
+            .map(|term_epochs| &term_epochs[0])
+            .any(|epoch| new_epochs.contains(epoch) && epoch.first_lsn > epoch.previous_lsn + 1);
         let has_committed_suffix = database.get_quorum_lsn() > fork_lsn;
         if has_committed_suffix && !has_jump {
             // A later primary can commit frames that it has inherited, and that this log lacks.

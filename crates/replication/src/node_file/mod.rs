@@ -59,7 +59,7 @@ pub(crate) enum Contents {
 pub(crate) enum Resumption {
     /// It needs votes, which show that no voter holds commits that its disk lacks.
     AwaitsVotes,
-    /// Its disk lacked frames that it had sent, so it may also lack frames that only it held.
+    /// Its disk is a copy, or lacked frames that it had sent, so it may lack frames that only it held.
     LostFrames,
 }
 

@@ -151,6 +151,15 @@ impl NodeState {
         self.get_role() == Role::Primary && self.needs_votes() && !self.process.is_trusted
     }
 
+    /// Returns whether this synchronous primary skips its election, although it may have lost frames.
+    pub(crate) fn needs_jump_without_election(&self) -> bool {
+        let record = self.get_record();
+        self.process.is_trusted
+            && record.resumption == Some(Resumption::LostFrames)
+            && !record.has_refused_service
+            && self.needs_votes()
+    }
+
     /// Returns whether the log is synchronous and names a voter besides its primary.
     pub(crate) fn needs_votes(&self) -> bool {
         let has_other_voters =

@@ -273,7 +273,20 @@ impl Shared {
             .clone()
     }
 
+    /// Returns the steps that end the halt, if a follower has halted this primary.
+    pub fn get_halt_advice(&self) -> Option<&'static str> {
+        (self.role == Role::Primary && matches!(self.halt, Some(Unavailable::Refused(_)))).then_some(
+            "this primary is halted, because a follower holds frames that it lacks; restart it on \
+             a disk that has them, or to give up those frames, stop the followers that hold them, move \
+             their data directories away, restart this primary, and then run `waybill member \
+             remove --lost` for each of them",
+        )
+    }
+
     pub fn describe_progress(&self, options: &NodeOptions) -> Option<String> {
+        if let Some(advice) = self.get_halt_advice() {
+            return Some(advice.to_owned());
+        }
         Some(match &self.phase {
             Phase::Serving => return self.wait_reason.clone(),
             Phase::WaitingForQuorum { .. } | Phase::CatchingUp { .. }

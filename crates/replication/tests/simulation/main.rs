@@ -20,4 +20,5 @@ mod stalled_disks;
 mod streaming;
 #[path = "../support/mod.rs"]
 mod support;
+mod trusted_copies;
 mod upgrade;

@@ -300,6 +300,28 @@ fn refusal_survives_restart_until_follower_is_declared_lost() {
 }
 
 #[test]
+fn halted_primary_names_the_restart_that_a_declaration_of_loss_needs() {
+    let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
+    cluster.restart_node(PRIMARY, Some(backup));
+    cluster.wait_for_state(PRIMARY, State::Halted);
+    cluster.crash_node(FOLLOWER);
+    let command = AdminCommand::RemoveLostNode(FOLLOWER.to_string());
+    let error = cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    for message in [error.to_string(), progress] {
+        let expected = "restart this primary, and then run `waybill member remove --lost`";
+        assert!(message.contains(expected), "{message}");
+    }
+
+    cluster.restart_node(FOLLOWER, Some(FaultFileSystem::with_seed(7)));
+    cluster.restart_node(PRIMARY, None);
+    cluster.assert_node_waits(PRIMARY, "followers 1,");
+    cluster.declare_lost(PRIMARY, FOLLOWER);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    cluster.wait_for_convergence(FOLLOWER);
+}
+
+#[test]
 fn copied_primary_waits_without_timeout_across_restarts_unless_trusted() {
     let (mut cluster, backup) = create_cluster_with_backup(FaultFileSystem::copy_disk);
     cluster.crash_node(FOLLOWER);

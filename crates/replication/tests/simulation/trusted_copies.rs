@@ -1,0 +1,137 @@
+//! A copy that starts as the primary with `trust_copied_directory` reuses no LSN, and its jump
+//! overrides neither a follower that is ahead nor a quorum.
+
+use std::time::Duration;
+
+use waybill_replication::State;
+use waybill_wal::Lsn;
+
+use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{PROMOTE, create_cluster};
+use crate::support::format_put;
+
+fn count_jumps(cluster: &Cluster) -> usize {
+    let epochs = cluster.get_database(PRIMARY).get_epochs();
+    (epochs.iter())
+        .filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1)
+        .count()
+}
+
+/// Commits a row that an earlier copy lacks, and returns the last LSN.
+fn commit_later_row(cluster: &mut Cluster) -> Lsn {
+    cluster.log_command(&format!("COMMIT - {}", format_put("later", 10)));
+    cluster.run_for(Duration::from_millis(500));
+    let lsn = cluster.get_database(PRIMARY).get_appended_position().lsn;
+    cluster.wait_until(|cluster| cluster.get_database(PRIMARY).get_applied_lsn() >= lsn);
+    lsn
+}
+
+#[test]
+fn cluster_that_is_restored_from_copies_jumps_once_although_the_flag_stays() {
+    for (follower_count, sync_follower_count) in [(0, 0), (2, 0), (1, 1), (2, 1), (4, 2)] {
+        let mut cluster = create_cluster(follower_count, sync_follower_count);
+        let copies: Vec<_> = (cluster.machines.iter())
+            .map(|machine| machine.disk.copy_disk())
+            .collect();
+        let lost_lsn = commit_later_row(&mut cluster);
+        (0..=follower_count).for_each(|index| cluster.crash_node(index));
+        for (index, copy) in copies.into_iter().enumerate() {
+            cluster.machines[index].options.trust_copied_directory = true;
+            cluster.restart_node(index, Some(copy));
+        }
+        // The first restart precedes the epoch frame, but follows a write of the node file.
+        assert_eq!(count_jumps(&cluster), 0);
+        for _ in 0..2 {
+            cluster.restart_node(PRIMARY, None);
+            cluster.wait_for_state(PRIMARY, State::Serving);
+            assert_eq!(count_jumps(&cluster), 1);
+            let result = (cluster.get_database(PRIMARY)).check_lsn_is_in_history(lost_lsn);
+            assert!(result.is_err());
+            commit_later_row(&mut cluster);
+            for index in 1..=follower_count {
+                cluster.wait_for_convergence(index);
+            }
+        }
+    }
+}
+
+#[test]
+fn follower_that_is_ahead_of_a_trusted_copy_halts_also_after_a_switchover() {
+    for (sync_follower_count, has_switchover) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = create_cluster(2, sync_follower_count);
+        cluster.crash_node(1);
+        let copy = cluster.machines[PRIMARY].disk.copy_disk();
+        commit_later_row(&mut cluster);
+        // The witness of this frame records that the previous one is committed.
+        commit_later_row(&mut cluster);
+        let position = cluster.get_database(2).get_appended_position();
+        cluster.crash_node(2);
+        cluster.machines[PRIMARY].options.trust_copied_directory = true;
+        cluster.restart_node(PRIMARY, Some(copy));
+        cluster.start_node(1).unwrap();
+        cluster.wait_for_state(PRIMARY, State::Serving);
+        cluster.wait_for_convergence(1);
+        assert_eq!(count_jumps(&cluster), 1);
+        if has_switchover {
+            cluster.run_for(Duration::from_secs(1));
+            cluster.run_admin_command(1, PROMOTE).unwrap();
+        }
+
+        cluster.start_node(2).unwrap();
+        cluster.wait_for_state(2, State::Halted);
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.get_database(2).get_appended_position(), position);
+    }
+}
+
+#[test]
+fn trusted_copy_of_a_synchronous_primary_lowers_k_only_with_its_quorum() {
+    let mut cluster = create_cluster(2, 1);
+    (1..=2).for_each(|index| cluster.crash_node(index));
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let options = &mut cluster.machines[PRIMARY].options;
+    (options.trust_copied_directory, options.sync_follower_count) = (true, Some(0));
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_node(PRIMARY).get_writable().is_err());
+
+    cluster.start_node(1).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    assert_eq!(count_jumps(&cluster), 1);
+}
+
+#[test]
+fn trusted_copy_that_has_reached_no_voter_outranks_none_in_a_later_election() {
+    let mut cluster = create_cluster(2, 1);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let [.., lsn] = [(); 3].map(|()| commit_later_row(&mut cluster));
+    (1..=2).for_each(|index| cluster.crash_node(index));
+    cluster.machines[PRIMARY].options.trust_copied_directory = true;
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.run_for(Duration::from_secs(5));
+
+    cluster.machines[PRIMARY].options.trust_copied_directory = false;
+    (0..=2).for_each(|index| cluster.restart_node(index, None));
+    let primary = cluster.wait_for_primary();
+    let database = cluster.get_database(primary);
+    database.check_lsn_is_in_history(lsn).unwrap();
+    assert!(database.get_applied_lsn() > lsn);
+}
+
+/// See `journal/bug-trusted-copy-reuses-lsns.md`.
+#[test]
+#[should_panic(expected = "the epoch frame has reused the LSN")]
+fn trusted_copy_that_changes_k_reuses_no_lsn() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.crash_node(1);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    let lost_lsn = commit_later_row(&mut cluster);
+    cluster.crash_node(2);
+    let options = &mut cluster.machines[PRIMARY].options;
+    (options.trust_copied_directory, options.sync_follower_count) = (true, Some(0));
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.start_node(1).unwrap();
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    let result = (cluster.get_database(PRIMARY)).check_lsn_is_in_history(lost_lsn);
+    assert!(result.is_err(), "the epoch frame has reused the LSN");
+}
