@@ -11,6 +11,7 @@ use waybill_replication::State;
 use crate::node::Machine;
 use crate::reads::check_whole_view;
 use crate::violation::{ensure, violation};
+use crate::voter_history::VoterHistory;
 use crate::workload::{Client, Importer};
 use crate::world::World;
 use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings, WAITS_FOR_LOST_NODES};
@@ -28,6 +29,7 @@ const POLL_INTERVAL_STEPS: u64 = 50;
 pub struct Cluster {
     pub(crate) world: World,
     pub(crate) machines: Vec<Machine>,
+    pub(crate) voter_history: VoterHistory,
     clients: Vec<Client>,
     importers: Vec<Importer>,
     /// Whether clients create new requests. They always complete their earlier ones.
@@ -47,6 +49,7 @@ impl Cluster {
                 .map(|_| Importer::default())
                 .collect(),
             is_under_load: true,
+            voter_history: VoterHistory::default(),
             world,
         }
     }
@@ -179,6 +182,8 @@ impl Cluster {
         self.machines.iter_mut().for_each(Machine::clear_faults);
         self.wait_for_new_commit()?;
         self.wait_for_convergence()?;
+        let last_lsn = self.world.model.get_last_entry().position.lsn;
+        (self.voter_history).record_convergence(&self.machines, last_lsn);
         let mut digests = Vec::new();
         for database in self.machines.iter().filter_map(Machine::get_database) {
             let view = database.get_view();
@@ -209,7 +214,9 @@ impl Cluster {
             .random
             .random_range(0..=self.machines.len() * MACHINE_WEIGHT);
         if let Some(machine) = self.machines.get_mut(choice / MACHINE_WEIGHT) {
-            return machine.run_step(world);
+            machine.run_step(world)?;
+            self.voter_history.record_memberships(machine);
+            return Ok(());
         }
         // A deposed primary accepts writes until it learns of its successor.
         let primary = (self.machines.iter())

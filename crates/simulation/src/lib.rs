@@ -33,6 +33,7 @@ mod runner;
 mod settings;
 mod sweep;
 mod violation;
+mod voter_history;
 mod workload;
 mod world;
 

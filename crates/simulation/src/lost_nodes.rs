@@ -70,15 +70,20 @@ impl Cluster {
         let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else {
             return;
         };
-        if !self.needs_declaration(&statuses) {
-            return;
-        }
         let messages = (statuses.iter()).flat_map(|status| [&status.progress, &status.last_error]);
         let mut node_ids: BTreeSet<&str> = (messages.flatten())
             .flat_map(|message| parse_awaited_ids(message))
             .collect();
         for status in &statuses {
             node_ids.remove(&*status.node_id.to_string());
+        }
+        if !self.needs_declaration(&statuses) {
+            let blocking_ids = self.voter_history.list_blocking_ids(&statuses);
+            node_ids.retain(|name| blocking_ids.iter().any(|id| id.to_string() == *name));
+            for node_id in &node_ids {
+                let name = "changes of voters that wait for a lost one";
+                self.world.record_event(name, format_args!("{node_id}"));
+            }
         }
         for node_id in node_ids {
             (self.world).record_event("nodes declared lost", format_args!("{node_id}"));
