@@ -216,20 +216,29 @@ impl Supervisor {
                     }
                 }
             },
-            RoleState::Campaign(campaign) => match campaign.poll(now, follower, survey) {
-                CampaignProgress::Wait(deadline) => return deadline,
-                CampaignProgress::Ended => self.resume_following(now),
-                CampaignProgress::Won(epoch, reply) => {
-                    tracing::info!(
-                        term = epoch.term,
-                        jump_lsn = epoch.jump_lsn,
-                        "won the election"
-                    );
-                    let mut leader = Leader::new(self.node.clone(), now);
-                    leader.start_epoch(now, &epoch, reply);
-                    self.role_state = RoleState::Lead(Box::new(leader));
+            RoleState::Campaign(campaign) => {
+                let seed_source = follower.get_temporary_seed_source();
+                match campaign.poll(now, follower, survey) {
+                    CampaignProgress::Wait(deadline) => return deadline,
+                    CampaignProgress::Ended => {
+                        self.resume_following(now);
+                        // A seed ends the campaign, and the preferred upstream may be lost.
+                        if let Some(address) = seed_source {
+                            self.follower.complete_seed_from(now, address);
+                        }
+                    }
+                    CampaignProgress::Won(epoch, reply) => {
+                        tracing::info!(
+                            term = epoch.term,
+                            jump_lsn = epoch.jump_lsn,
+                            "won the election"
+                        );
+                        let mut leader = Leader::new(self.node.clone(), now);
+                        leader.start_epoch(now, &epoch, reply);
+                        self.role_state = RoleState::Lead(Box::new(leader));
+                    }
                 }
-            },
+            }
         }
         now
     }

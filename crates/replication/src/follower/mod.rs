@@ -34,6 +34,8 @@ pub(crate) struct Follower {
     selector: UpstreamSelector,
     link: Link,
     seed: Option<Seed>,
+    /// Whether the target is the source of a failed promotion, which the follower leaves after `seed`.
+    is_completing_seed: bool,
     /// The pause after the next copy that fails on the follower's disk or link.
     seed_retry_delay: Duration,
     /// `None` while a probe is running.
@@ -63,6 +65,7 @@ impl Follower {
             node,
             link: Link::Disconnected,
             seed: None,
+            is_completing_seed: false,
             seed_retry_delay: DISK_ERROR_RETRY_DELAY,
             next_probe_at: Some(Duration::ZERO),
             diverged_from: None,
@@ -77,6 +80,7 @@ impl Follower {
     pub fn suspend(&mut self) {
         self.selector.set_target(Duration::ZERO, None);
         self.diverged_from = None;
+        self.is_completing_seed = false;
         self.close_link(None);
     }
 
@@ -98,7 +102,22 @@ impl Follower {
         }
     }
 
+    /// Returns the address from which a fetch is receiving a seed.
+    pub fn get_temporary_seed_source(&self) -> Option<String> {
+        match self.selector.get_target() {
+            Some(Target::Temporary(address)) if self.is_seeding() => Some(address.clone()),
+            _ => None,
+        }
+    }
+
+    /// Streams from `address` until the seed ends, and then from the preferred upstream.
+    pub fn complete_seed_from(&mut self, now: Duration, address: String) {
+        self.set_target(now, Some(Target::Temporary(address)));
+        self.is_completing_seed = true;
+    }
+
     fn set_target(&mut self, now: Duration, target: Option<Target>) {
+        self.is_completing_seed = false;
         if self.selector.get_target() != target.as_ref() {
             self.selector.set_target(now, target);
             self.close_link(None);
@@ -166,6 +185,9 @@ impl Follower {
         if self.diverged_from.is_some() && self.seed.is_none() && self.are_received_frames_durable()
         {
             self.rejoin_history(now);
+        }
+        if self.is_completing_seed && self.seed.is_none() {
+            self.follow_preferred_upstream(now);
         }
         if let Some(failure) = &self.failure {
             return Err(failure.clone());

@@ -678,3 +678,32 @@ fn reverted_rise_of_k_renews_no_lease() {
     cluster.set_reachable(2, true);
     cluster.wait_until(|cluster| has_lease(cluster, PRIMARY));
 }
+
+#[test]
+fn candidate_behind_the_retained_log_completes_its_seed_without_a_primary() {
+    let (candidate, source) = (1, 2);
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(candidate);
+    cluster.commit_rows("missed", 200, 1000);
+    cluster.wait_for_convergence(source);
+    cluster.take_checkpoint(source);
+    let expected_digest = get_digest(&cluster.get_database(source));
+    cluster.crash_node(PRIMARY);
+    // A source that does not serve leaves the fetch to the promotion.
+    cluster.restart_node(source, None);
+    cluster.start_node(candidate).unwrap();
+    cluster.run_for(SETTLING_TIME);
+
+    let result = cluster.run_admin_command(candidate, FORCE_PROMOTE);
+    assert!(
+        matches!(&result, Err(AdminError::Refused(reason)) if reason.contains("copying a checkpoint")),
+        "{result:?}"
+    );
+    cluster.wait_until(|cluster| cluster.get_status(candidate).reseed_count == 1);
+    cluster.wait_until(|cluster| cluster.get_status(candidate).upstream_address.is_none());
+    cluster.run_admin_command(candidate, FORCE_PROMOTE).unwrap();
+    assert_eq!(
+        get_digest(&cluster.get_database(candidate)),
+        expected_digest
+    );
+}
