@@ -83,6 +83,9 @@ impl Cluster {
                 next_declaration_at += DECLARATION_INTERVAL;
                 self.declare_lost_nodes();
             }
+            if self.world.get_time() >= deadline && self.reconnect_isolated_node()? {
+                deadline += PROGRESS_TIMEOUT;
+            }
             if self.world.get_time() >= deadline
                 && forced_promotion.is_none()
                 && self.awaits_lost_node()

@@ -102,6 +102,23 @@ impl NodeState {
             .or_else(|| shared.connection_error.clone())
             .or(background_error)
             .or_else(|| shared.transit_error.clone());
+        let mut progress = shared.describe_progress(&self.options);
+        let has_moved = (record.original_address.as_ref())
+            .is_some_and(|address| *address != self.options.advertise_address);
+        if let Some(progress) = &mut progress
+            && has_moved
+            && self.options.follow.is_none()
+            && shared.upstream_address.is_none()
+            && matches!(
+                shared.phase,
+                Phase::WaitingForFollowers(_) | Phase::CatchingUp { .. }
+            )
+        {
+            progress.push_str(
+                "; if another node is the primary at a new address, restart this one with --follow \
+                 and that address",
+            );
+        }
         NodeStatus {
             role: shared.role,
             state: match shared.phase {
@@ -128,7 +145,7 @@ impl NodeState {
             reseed_count: shared.reseed_count,
             transit_error_count: shared.transit_error_count,
             last_error,
-            progress: shared.describe_progress(&self.options),
+            progress,
             seed: match shared.phase {
                 Phase::Reseeding(progress) => Some(progress),
                 _ => None,
