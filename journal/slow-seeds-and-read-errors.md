@@ -17,7 +17,12 @@ A block that fails four times is reported as `CORRUPT`. Until the next attempt, 
 number of retries misjudges some burst. Unlimited retries would hide a bad sector, which must halt.
 
 `faults::burst_of_read_errors_loses_no_row_and_needs_no_repair` in the store fails every read of a merge, and then lets the device recover. All rows are readable at once,
-and after a restart the merge completes. The burst thus costs a restart, but no data and no repair. Until then the node reports the damage, and does not merge those runs.
+and after a restart the merge completes. The burst thus costs a restart, but no data and no repair. Until then the node reports the damage.
 A follower whose upstream has reported such damage in its log needs a restart too.
 
-The expected failure `faults::merge_resumes_without_a_restart_after_a_burst_of_read_errors` shows the need for the restart. Withdrawing a report after a clean scrub pass was not built.
+**Partial fix.** The merge that met the errors also stayed off until the restart, because nothing cleared the scheduler's set of damaged runs. A scrub pass in which every file
+verifies now clears it. A damaged file fails each pass, and so keeps all stopped merges off. The tests are `faults::merge_resumes_without_a_restart_after_a_burst_of_read_errors`
+and `faults::stopped_merge_resumes_only_after_a_scrub_pass_without_errors`.
+
+**Still open.** The report stays until a restart; `faults::corruption_report_is_cleared_after_a_burst_of_read_errors` is the expected failure. A node keeps only its first report, which can
+also come from the log, the feed or a missing file, so clearing it after a pass could hide a later one that is true. That needs a report per source, which was not built. The follower's restart stays too.

@@ -11,6 +11,8 @@ use crate::run::directory::TableFile;
 #[derive(Default)]
 pub(crate) struct ScrubPass {
     remaining_files: Option<vec::IntoIter<Weak<TableFile>>>,
+    /// Whether the verification of a file has failed in this pass.
+    pub has_failure: bool,
 }
 
 impl ScrubPass {

@@ -285,14 +285,22 @@ impl<S> Store<S> {
 
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at
     /// the end of a pass; the next call begins another. After an error, it continues with the next
-    /// file.
+    /// file. A pass without an error resumes the merges that corruption has stopped.
     pub fn run_scrub(&self) -> Result<Option<u64>> {
         let file = self
             .scrub_pass
             .lock()
             .take_next_file(&self.get_checkpoint());
-        file.map(|file| file.sstable.scrub().map(|()| file.get_length()))
-            .transpose()
+        let Some(file) = file else {
+            let has_failure = std::mem::take(&mut self.scrub_pass.lock().has_failure);
+            if !has_failure {
+                self.resume_stopped_merges();
+            }
+            return Ok(None);
+        };
+        let result = file.sstable.scrub();
+        self.scrub_pass.lock().has_failure |= result.is_err();
+        result.map(|()| Some(file.get_length()))
     }
 
     /// Verifies the manifest on the device, and writes it again if it is damaged. Returns whether it

@@ -53,7 +53,7 @@ impl<S> Store<S> {
     /// Returns whether there was any work. Call it periodically: dropping a view can create work.
     ///
     /// Several threads may call this at once. After an I/O error, a later call repeats the work.
-    /// After corruption, the affected runs stay as they are, and their merge is not tried again.
+    /// After corruption, the affected runs stay as they are until a scrub pass has no error.
     pub fn run_compaction(&self) -> Result<bool> {
         self.run_with_cleanup(|| {
             if self.is_interrupted() {
@@ -123,6 +123,14 @@ impl<S> Store<S> {
     pub fn set_expiry_lsn(&self, lsn: u64) {
         if self.compactor.expiry_lsn.fetch_max(lsn, Ordering::Relaxed) < lsn {
             self.compactor.may_have_job.store(true, Ordering::Release);
+        }
+    }
+
+    /// Allows merges of the runs in which a step found corruption.
+    pub(crate) fn resume_stopped_merges(&self) {
+        let had_damaged_runs = self.compactor.scheduler.lock().clear_damaged_runs();
+        if had_damaged_runs {
+            self.reschedule_compaction();
         }
     }
 

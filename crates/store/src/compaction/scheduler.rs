@@ -127,6 +127,11 @@ impl Scheduler {
         }
     }
 
+    /// Returns whether any run was marked as damaged.
+    pub fn clear_damaged_runs(&mut self) -> bool {
+        !std::mem::take(&mut self.damaged_runs).is_empty()
+    }
+
     /// Returns whether a merge waits for disk space.
     pub fn lacks_space(&self) -> bool {
         !self.blocked_tables.is_empty()

@@ -258,7 +258,25 @@ fn scrub_pass_ends_although_files_keep_arriving() {
 
 /// Open bug: `journal/slow-seeds-and-read-errors.md`.
 #[test]
-#[should_panic(expected = "the merge has not resumed")]
+#[should_panic(expected = "corruption is still reported")]
+fn corruption_report_is_cleared_after_a_burst_of_read_errors() {
+    let fixture = create_mergeable_fixture();
+    let fixture = fixture.reopen(fixture.file_system.simulate_kill()).unwrap();
+    let fault = Fault::new(Operation::Read, ".sst").with_failure_count(u64::MAX);
+    fixture.file_system.inject_fault(fault);
+    assert!(scan_table(&fixture.store.get_view(), TABLE).is_err());
+
+    fixture.file_system.clear_faults();
+    while fixture.store.run_scrub().unwrap().is_some() {}
+
+    let view = fixture.store.get_view();
+    assert!(
+        view.get_corruption().is_none(),
+        "corruption is still reported"
+    );
+}
+
+#[test]
 fn merge_resumes_without_a_restart_after_a_burst_of_read_errors() {
     let fixture = create_mergeable_fixture();
     let fault = Fault::new(Operation::Read, ".sst").with_failure_count(u64::MAX);
@@ -271,6 +289,43 @@ fn merge_resumes_without_a_restart_after_a_burst_of_read_errors() {
 
     let run_count = fixture.get_table_statistics().run_count;
     assert_eq!(run_count, 1, "the merge has not resumed");
+}
+
+#[test]
+fn stopped_merge_resumes_only_after_a_scrub_pass_without_errors() {
+    for step_count in 0..3 {
+        let mut fixture = create_mergeable_fixture();
+        for _ in 0..step_count {
+            fixture.store.run_compaction().unwrap();
+        }
+        let fault = Fault::new(Operation::Read, ".sst").with_failure_count(u64::MAX);
+        fixture.file_system.inject_fault(fault);
+        (0..20).for_each(|_| drop(fixture.store.run_compaction()));
+        assert!(fixture.store.run_scrub().is_err());
+        fixture.file_system.clear_faults();
+        let files = fixture.list_sorted_files();
+        while fixture.store.run_scrub().unwrap().is_some() {}
+        for index in 0..10 {
+            fixture.put_rows(0..100);
+            fixture.delete_index_range(20 * index..20 * index + 10);
+            fixture.complete_checkpoint();
+            fixture.run_compactions();
+        }
+        assert!(
+            fixture.list_sorted_files().is_superset(&files),
+            "step_count={step_count}"
+        );
+
+        while fixture.store.run_scrub().unwrap().is_some() {}
+        fixture.run_compactions();
+
+        assert!(
+            !fixture.list_sorted_files().is_superset(&files),
+            "step_count={step_count}"
+        );
+        assert_matches_model(&fixture.store.get_view());
+        fixture.recover(fixture.file_system.simulate_power_loss());
+    }
 }
 
 #[test]
