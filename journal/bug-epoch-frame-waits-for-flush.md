@@ -18,3 +18,6 @@ Rows that fit neither on the disk nor within the limit leave only the choice bet
 take 5/6 of the limit, and names both remedies: free space, or a higher limit. The test is `disk_space::recovery_keeps_the_memory_limit_although_no_flush_fits`.
 
 **Cost.** On a machine with memory to spare, such a node used to start without an operator.
+
+**Still open.** The refusal breaks the promise that a node restarts on a full disk. At first the manual was weakened to match, and no expected failure remained.
+An independent reader (a model) objected. The promise is restored, and `disk_space::node_starts_within_the_memory_limit_although_no_flush_fits` is the expected failure.

@@ -297,7 +297,12 @@ fn recovery_keeps_the_memory_limit_although_no_flush_fits() {
     );
 
     disk.set_capacity(None);
-    let database = primary.open_follower(&disk);
+    assert_starts_within_memory_limit(&primary, &disk);
+}
+
+#[track_caller]
+fn assert_starts_within_memory_limit(primary: &Primary, disk: &FaultFileSystem) {
+    let database = primary.open_follower(disk);
     assert_eq!(
         database.get_applied_lsn(),
         primary.database.get_applied_lsn()
@@ -307,6 +312,14 @@ fn recovery_keeps_the_memory_limit_although_no_flush_fits() {
         memtable_bytes <= 64 << 20,
         "memtable_bytes={memtable_bytes}"
     );
+}
+
+/// Open bug: `journal/bug-epoch-frame-waits-for-flush.md`.
+#[test]
+#[should_panic(expected = "free disk space or raise --memory-limit")]
+fn node_starts_within_the_memory_limit_although_no_flush_fits() {
+    let (primary, disk) = crash_with_open_import(160);
+    assert_starts_within_memory_limit(&primary, &disk);
 }
 
 #[test]
