@@ -105,6 +105,23 @@ fn bit_flip_in_witness_does_not_unprotect_last_acknowledged_frame() {
 }
 
 #[test]
+fn damaged_witness_copy_is_reported_and_rewritten_by_recovery() {
+    let (original, log) = create_three_segments();
+    for copy_offset in [0, 2048, 4096, 6144] {
+        let file_system = original.clone_disk();
+        file_system.flip_bit(WITNESS_PATH, (copy_offset + 30) * 8);
+        for expected_count in [1, 0] {
+            let report = log.recover(&file_system).opened.report;
+            assert_eq!(
+                (report.last.lsn, report.invalid_witness_copy_count),
+                (16, expected_count),
+                "copy_offset={copy_offset}"
+            );
+        }
+    }
+}
+
+#[test]
 fn loss_of_either_witness_slot_halts_and_loses_no_frame() {
     let (original, log) = create_three_segments();
     for slot_offset in [0, 4096] {

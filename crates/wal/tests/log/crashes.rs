@@ -200,6 +200,10 @@ fn witness_write_that_destroys_its_whole_block_keeps_the_previous_value() -> Res
         let message = log.expect_lost_witness_slot(&crashed);
         let expected = format!("durable beyond LSN {},", acknowledged.lsn);
         assert!(message.contains(&expected), "{message}");
+        assert_eq!(
+            open_salvager(&crashed).get_min_durable_position(),
+            Some(acknowledged)
+        );
     }
     Ok(())
 }
@@ -209,12 +213,20 @@ fn witness_write_that_is_torn_at_any_byte_needs_no_repair() -> Result {
     let (file_system, mut log) = TestLog::create(0);
     log.commit_groups(2)?;
     let before = file_system.read_file(WITNESS_PATH).unwrap();
+    let old_position = log.opened.log.get_durable_position();
     log.commit_groups(1)?;
+    let new_position = log.opened.log.get_durable_position();
+    let after = file_system.read_file(WITNESS_PATH).unwrap();
+    assert!(before[..4096] != after[..4096], "block 0 is unchanged");
     for tear_offset in 0..4096 {
         for lost_range in [0..tear_offset, tear_offset..4096] {
             let (crashed, offset) = (file_system.clone_disk(), lost_range.start as u64);
             overwrite_file(&crashed, WITNESS_PATH.as_ref(), offset, &before[lost_range]);
-            assert!(log.recover(&crashed).opened.report.witnessed.lsn >= 4);
+            let witnessed = log.recover(&crashed).opened.report.witnessed;
+            assert!(
+                [old_position, new_position].contains(&witnessed),
+                "tear_offset={tear_offset} witnessed={witnessed:?}"
+            );
         }
     }
     Ok(())

@@ -153,7 +153,7 @@ impl TestLog {
             message.contains("a whole block of /wal/witness is damaged"),
             "{message}"
         );
-        let mut salvager = LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref()).unwrap();
+        let mut salvager = open_salvager(file_system);
         assert_eq!(salvager.get_witnessed_position(), None);
         let mut salvaged = History::default();
         while let batch = salvager.read_after(salvaged.get_last()).unwrap()
@@ -185,6 +185,10 @@ impl TestLog {
     pub fn commit_groups(&mut self, group_count: usize) -> Result {
         (0..group_count).try_for_each(|_| self.commit_frames(&[1000, 2000]).map(drop))
     }
+}
+
+pub fn open_salvager(file_system: &FaultFileSystem) -> LogSalvager {
+    LogSalvager::open(&file_system.to_shared(), DIRECTORY.as_ref()).unwrap()
 }
 
 pub fn open_tiny_log(file_system: &FaultFileSystem, after: LogPosition) -> Result<OpenedLog> {

@@ -126,6 +126,10 @@ fn destroyed_blocks_of_all_witnesses_in_flight_keep_the_acknowledged_value() -> 
         let message = log.expect_lost_witness_slot(&crashed);
         let expected = format!("durable beyond LSN {},", acknowledged.lsn);
         assert!(message.contains(&expected), "{message}");
+        assert_eq!(
+            open_salvager(&crashed).get_min_durable_position(),
+            Some(acknowledged)
+        );
         for write in writes {
             log.opened.witness.finish_record(write)?;
         }
