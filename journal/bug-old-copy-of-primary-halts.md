@@ -24,6 +24,7 @@ A starting copy postpones a follower that is ahead, and calls it. It steps down 
 
 `voters_elect_a_primary_beside_an_old_copy_and_a_restarted_voter`, `halted_copy_that_knows_no_voter_steps_down_once_a_follower_answers` and
 `old_copy_of_a_promoted_primary_rejoins_without_a_halt`.
+Both seeds also pass at 62c4feb. That proves less than the directed tests, because a seed takes another course whenever the code changes.
 
 ## Cost
 
