@@ -95,32 +95,40 @@ fn tools_wait_for_a_slow_reader_beyond_the_retry_timeout() {
     };
     let lsn = client.put_rows("b", 1);
     run_command(&mut build_tool("import t t.csv")).expect_status(0);
-    let reader = start_slow_reader(&primary);
 
     let tools = [
         ("export", "t --prefix x", &*value),
         ("tail", &format!("--once --after {lsn}"), &value),
         ("import", "t t.csv", "already imported"),
     ];
-    std::thread::scope(|scope| {
-        for (name, arguments, expected) in tools {
-            let mut command = build_tool(&format!("{name} {arguments}"));
-            command.stderr(fs::File::create(get_path(name)).unwrap());
-            scope.spawn(move || {
-                let output = command.output().unwrap();
-                assert!(output.status.success(), "{name} has failed");
-                assert!(String::from_utf8_lossy(&output.stdout).contains(expected));
-            });
-        }
-        for (name, ..) in tools {
-            wait_until("the retry timeout has expired, or memory is free", || {
-                fs::read_to_string(get_path(name))
-                    .unwrap()
-                    .contains("no memory")
-                    || client.get_info_number("connection_buffer_bytes") <= BUDGET_BYTES
-            });
-        }
-        drop(reader);
+    let has_timed_out = |name: &str| {
+        fs::read_to_string(get_path(name))
+            .unwrap()
+            .contains("no memory")
+    };
+    // The node disconnects a reader that a busy machine has stalled. The tools then end before their
+    // retry timeout, so they run again beside a new reader.
+    wait_until("all tools have outlasted their retry timeout", || {
+        let reader = start_slow_reader(&primary);
+        std::thread::scope(|scope| {
+            for (name, arguments, expected) in tools {
+                let mut command = build_tool(&format!("{name} {arguments}"));
+                command.stderr(fs::File::create(get_path(name)).unwrap());
+                scope.spawn(move || {
+                    let output = command.output().unwrap();
+                    assert!(output.status.success(), "{name} has failed");
+                    assert!(String::from_utf8_lossy(&output.stdout).contains(expected));
+                });
+            }
+            for (name, ..) in tools {
+                wait_until("the retry timeout has expired, or memory is free", || {
+                    has_timed_out(name)
+                        || client.get_info_number("connection_buffer_bytes") <= BUDGET_BYTES
+                });
+            }
+            drop(reader);
+        });
+        tools.iter().all(|(name, ..)| has_timed_out(name))
     });
 }
 
