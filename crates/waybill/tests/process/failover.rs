@@ -10,7 +10,7 @@ use crate::harness::{
 };
 
 /// Keeps a slow machine from causing an election in a test that expects none.
-const NO_ELECTION: &str = "--election-timeout 1h";
+pub const NO_ELECTION: &str = "--election-timeout 1h";
 
 /// Returns a primary with the table `t`, and its followers, once all of them are voters.
 pub fn start_cluster<const N: usize>(sync_follower_count: usize, arguments: &str) -> [Node; N] {

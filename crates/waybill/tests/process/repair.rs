@@ -6,6 +6,7 @@ use waybill_faultfs::{Fault, Operation};
 use waybill_vfs::{OsFileSystem, SharedFileSystem};
 use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 
+use crate::failover::{NO_ELECTION, start_cluster};
 use crate::harness::{
     Disk, Node, Output, assert_contains, build_command, flip_bit, overwrite_bytes, run_command,
     run_in_directory, wait_until,
@@ -304,7 +305,7 @@ fn lost_witness_is_repaired_beside_follower_that_is_behind() {
 /// Returns a stopped primary whose last frames lack their quorum, and its successor and the
 /// other followers, which have other frames at those LSNs.
 pub fn depose_with_uncommitted_frames() -> (Node, [Node; 4]) {
-    let [mut primary, mut followers @ ..] = crate::failover::start_cluster::<5>(2, "");
+    let [mut primary, mut followers @ ..] = start_cluster::<5>(2, "");
     let mut connection = primary.connect();
     let lsn = connection.put_rows("acknowledged/", 1);
     followers
@@ -489,7 +490,7 @@ fn assert_forced_promotion_keeps_row(survivor: &Node) {
 #[test]
 fn forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness() {
     for survivor_index in 0..2 {
-        let mut nodes = crate::failover::start_cluster::<3>(1, "");
+        let mut nodes = start_cluster::<3>(1, NO_ELECTION);
         nodes[0].connect().put_rows("a/", 1);
         nodes[1].assert_same_data(&nodes[0]);
         nodes.iter_mut().for_each(Node::kill);
@@ -502,7 +503,7 @@ fn forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness(
 #[test]
 fn forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_witness() {
     for repaired_index in 0..2 {
-        let mut nodes = crate::failover::start_cluster::<5>(1, "");
+        let mut nodes = start_cluster::<5>(1, NO_ELECTION);
         nodes[2].assert_same_data(&nodes[0]);
         nodes[2].kill();
         let lsn = nodes[0].connect().put_rows("a/", 1);

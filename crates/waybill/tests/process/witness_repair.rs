@@ -2,7 +2,8 @@
 
 use crate::failover::start_cluster;
 use crate::harness::{
-    Load, Node, assert_contains, build_command, flip_bit, overwrite_bytes, run_command, wait_until,
+    Load, Node, assert_contains, build_command, flip_bit, generate_puts, overwrite_bytes,
+    run_command, wait_until,
 };
 use crate::repair::{assert_halts, create_pair, run_repair};
 
@@ -18,20 +19,27 @@ fn destroy_witness_block(node: &mut Node, block_index: u64) {
     assert!(node.disk.read_files() == files);
 }
 
+/// Commits `operations` on whichever node is the primary, and returns the index of that node.
+#[track_caller]
+fn commit_on_primary(nodes: &[Node], operations: &str) -> usize {
+    let mut primary_index = None;
+    wait_until("a primary commits", || {
+        primary_index = nodes.iter().position(|node| {
+            let reply = node.connect().execute(&format!("COMMIT - {operations}"));
+            reply.parse::<u64>().is_ok()
+        });
+        primary_index.is_some()
+    });
+    primary_index.unwrap()
+}
+
 /// Increments a counter on whichever node is the primary, and asserts that all nodes then hold the
 /// same data, with `row_count` rows under `kept/`.
 #[track_caller]
 fn assert_commits_resume(nodes: &[Node], row_count: usize) {
-    let mut primary = None;
-    wait_until("a primary commits", || {
-        primary = nodes.iter().find(|node| {
-            let reply = node.connect().execute("COMMIT - INCR t counter n 1");
-            reply.parse::<u64>().is_ok()
-        });
-        primary.is_some()
-    });
+    let primary_index = commit_on_primary(nodes, "INCR t counter n 1");
     for node in nodes {
-        node.assert_same_data(primary.unwrap());
+        node.assert_same_data(&nodes[primary_index]);
         assert_eq!(node.connect().count_rows("kept/"), row_count);
     }
 }
@@ -39,15 +47,20 @@ fn assert_commits_resume(nodes: &[Node], row_count: usize) {
 fn check_repair<const N: usize>(sync_follower_count: usize) {
     // The primary is last, because its absence can cause an election.
     let mut nodes = start_cluster::<N>(sync_follower_count, "");
-    for (index, arguments, row_count) in [(1, "", 10), (0, "--accept-data-loss", 20)] {
-        nodes[0].connect().put_rows("kept/", row_count);
+    for (is_follower, arguments, row_count) in [(true, "", 10), (false, "--accept-data-loss", 20)] {
+        let primary_index = commit_on_primary(&nodes, &generate_puts("kept/", row_count));
+        let follower_index = (primary_index + 1) % N;
+        let (index, source_index) = match is_follower {
+            true => (follower_index, primary_index),
+            false => (primary_index, follower_index),
+        };
         let node_id = nodes[index].connect().get_info("node_id");
-        destroy_witness_block(&mut nodes[index], index as u64);
-        run_repair(&nodes[index], &nodes[1 - index], arguments).expect_status(0);
+        destroy_witness_block(&mut nodes[index], u64::from(is_follower));
+        run_repair(&nodes[index], &nodes[source_index], arguments).expect_status(0);
         nodes[index].spawn();
         // In a pair, no third node can stand in for the repaired node's former log.
-        if N == 2 && (index == 1 || sync_follower_count > 0) {
-            let other = &nodes[1 - index];
+        if N == 2 && (is_follower || sync_follower_count > 0) {
+            let other = &nodes[source_index];
             wait_until("the other node names the command", || {
                 other.read_stderr().contains(&format!("({node_id} at"))
             });
