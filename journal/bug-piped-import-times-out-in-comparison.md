@@ -1,8 +1,10 @@
-# A piped import is aborted while its comparison waits for memory (open)
+# A piped import was aborted while its comparison waited for memory
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** an import from a pipe replaces a row above 256 KiB while slow readers hold the reply memory for longer than `--import-timeout`.
-  It fails, and applies nothing. An import of a regular file succeeds.
-- **Cause:** a pipe is compared with the table during its upload, and no part is sent while that read is retried.
-- **Why it is open:** no fix was built. The client would need a new call that keeps an idle import open.
-- **Test:** the expected failure `contention::piped_import_stays_open_while_its_comparison_waits_for_memory`.
+- **Symptom:** an import from a pipe replaced a row above 256 KiB while slow readers held the reply memory for longer than `--import-timeout`.
+  It failed, and applied nothing. An import of a regular file succeeded.
+- **Cause:** a pipe is compared with the table during its upload, and no part was sent while that read was retried.
+- **Fix:** while a comparison is pending, the tool calls the new `Import::send_keepalive` every 500 ms. It sends a part, which may be empty.
+  The server and the protocol are unchanged.
+- **Test:** `contention::piped_import_stays_open_while_its_comparison_waits_for_memory`.
+- **Cost:** none for a comparison below 500 ms. An empty part logs no frame.

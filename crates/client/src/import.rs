@@ -125,7 +125,13 @@ impl Import {
 
     /// Sends the buffered rows and waits until the primary has accepted all parts.
     pub async fn flush(&mut self) -> Result<()> {
-        self.exchange_parts(0).await
+        self.exchange_parts(0, false).await
+    }
+
+    /// As [`Self::flush`], but sends a part even without buffered rows, which restarts the primary's
+    /// idle timeout.
+    pub async fn send_keepalive(&mut self) -> Result<()> {
+        self.exchange_parts(0, true).await
     }
 
     /// Publishes all rows, and returns the LSN of the commit when it is durable. After an unknown
@@ -176,16 +182,20 @@ impl Import {
         if self.flush_time.elapsed() >= FLUSH_INTERVAL {
             return self.flush().await;
         }
-        self.exchange_parts(MAX_UNACKNOWLEDGED_PARTS).await
+        self.exchange_parts(MAX_UNACKNOWLEDGED_PARTS, false).await
     }
 
     /// Sends the buffered rows, then waits until at most `max_unacknowledged` parts remain.
-    async fn exchange_parts(&mut self, max_unacknowledged: usize) -> Result<()> {
+    async fn exchange_parts(
+        &mut self,
+        max_unacknowledged: usize,
+        sends_empty_part: bool,
+    ) -> Result<()> {
         if std::mem::replace(&mut self.is_poisoned, true) {
             let reason = "an earlier call on this import failed or was cancelled";
             return Err(Error::InvalidArgument(reason));
         }
-        if self.part.get_operation_count() > 0 {
+        if sends_empty_part || self.part.get_operation_count() > 0 {
             let mut command = Command::new("IMPORT.PART");
             command.add(&self.id).add_integer(self.part_count);
             command.append(&self.part.operations);

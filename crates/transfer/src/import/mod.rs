@@ -24,6 +24,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use waybill_client::{Client, ErrorCode, Import, Lsn, Transaction};
 
@@ -37,6 +38,8 @@ use crate::job::{Job, plan_jobs};
 
 /// Keeps an unreachable primary from delaying the report of an error.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time between two parts of an import whose comparison is pending.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the memory for one line or record. The largest row fits, also with six-byte escapes.
 const MAX_RECORD_BYTES: usize = 32 << 20;
 const NOT_IMPORTED: &str = "nothing was imported";
@@ -122,6 +125,23 @@ pub async fn import_files(
     result
 }
 
+/// Runs `task`, and meanwhile keeps the primary from aborting `import` as idle.
+async fn run_with_keepalive(
+    import: &mut Import,
+    task: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let completion = Notify::new();
+    let task = async { task.await.map(|()| completion.notify_one()) };
+    // A cancelled keepalive would poison the import, so only the wait between two is interrupted.
+    let keepalives = async {
+        while (timeout(KEEPALIVE_INTERVAL, completion.notified()).await).is_err() {
+            import.send_keepalive().await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(task, keepalives).map(drop)
+}
+
 struct ImportRun<'a> {
     client: &'a Client,
     options: &'a ImportOptions,
@@ -166,9 +186,11 @@ impl ImportRun<'_> {
             if is_comparing.load(Ordering::Relaxed) {
                 let table = &self.jobs[job_index].table.name;
                 let differences = &mut self.differences[job_index];
-                comparer
-                    .compare_rows(table, &batch.digests, differences)
-                    .await?;
+                let comparison = comparer.compare_rows(table, &batch.digests, differences);
+                match &mut import {
+                    Some(import) => run_with_keepalive(import, comparison).await?,
+                    None => comparison.await?,
+                }
                 is_comparing.store(!differences.is_final(), Ordering::Relaxed);
             }
             (self.report_progress)(state.byte_count.load(Ordering::Relaxed), total_length);

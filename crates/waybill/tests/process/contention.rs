@@ -153,7 +153,6 @@ fn piped_import_compares_fewer_rows_beside_a_slow_reader() {
 }
 
 #[test]
-#[should_panic(expected = "the import was aborted as idle")]
 fn piped_import_stays_open_while_its_comparison_waits_for_memory() {
     let primary = Node::create_primary(&format!("{MEMORY_OPTION} --import-timeout 3s"));
     let mut client = primary.connect();
