@@ -129,7 +129,8 @@ async fn copy_with_retries(mut backup: Backup<'_>) -> Result<BackupReport> {
             Err(error) => error.context(format!("cannot back up {address}")),
         };
         needs_reload |= error.is::<FailedAudit>();
-        // Another database may have taken one node's address, so the others are tried first.
+        // Another database may have taken one node's address, and a former primary may still run
+        // beside its successor, so the others are tried first.
         let is_refused =
             is_refusal(&error) && backup.has_tried_other_nodes(address, FailureKind::Refusal);
         if error.is::<CopyError>() || error.is::<UnsuitableNode>() {
@@ -207,12 +208,12 @@ fn classify_failure(error: &anyhow::Error) -> FailureKind {
     }
 }
 
-/// Returns whether the node refuses the password or holds another database.
+/// Returns whether the node refuses the password, holds another database, or leads a shorter fork.
 fn is_refusal(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
         Some(CopyError::Unauthorized(_) | CopyError::Closed(CloseReason::Foreign { .. }))
-    )
+    ) || matches!(error.downcast_ref(), Some(UnsuitableNode::Forked(_)))
 }
 
 /// Another node must not hide damage or a forked history, and no retry helps with the other errors.

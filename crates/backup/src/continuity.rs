@@ -1,15 +1,20 @@
 //! Tells a gap in the archived log from a fork.
 //!
 //! A node that retains the last archived frame compares its running checksum. For an older frame the
-//! epochs are the proof: one process wrote all frames of an epoch.
+//! epochs are the proof: one process wrote all frames of an epoch. A log that ends before the archived
+//! one is a fork only on a serving primary, which has every committed frame of its history.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use tokio::time::timeout;
+use waybill_client::{Connection, Connector};
 use waybill_engine::{CheckpointPin, STORE_DIRECTORY_NAME, get_epoch_id};
+use waybill_replication::protocol::CopyRequest;
 use waybill_replication::{CopyEvent, CopyStream, OfferedCheckpoint};
-use waybill_wal::Lsn;
+use waybill_wal::{DatabaseId, Lsn};
 
+use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::inventory::LogPath;
 use crate::session::UnsuitableNode;
 use crate::writer::Writer;
@@ -20,7 +25,7 @@ use crate::{Repository, ignore_corruption};
     "forked history or foreign database: the repository's frame at LSN {0} is not known to be in \
      the node's history; back this node up to a new repository"
 )]
-pub struct HistoryConflict(Lsn);
+pub struct HistoryConflict(pub Lsn);
 
 /// Checks that the node which has sent `offered` instead of the frames after `lsn` either had the
 /// archived frame at `lsn`, or has discarded it in a promotion and kept the frames before.
@@ -61,6 +66,50 @@ pub async fn check_continuity(
     };
     ensure!(is_continuous, HistoryConflict(lsn));
     Ok(())
+}
+
+/// Returns the failure of the node at `address` if it proves to be a serving primary whose commits
+/// end before `lsn`.
+pub async fn detect_shorter_fork(
+    connector: &Connector,
+    address: &str,
+    database_id: Option<DatabaseId>,
+    lsn: Lsn,
+) -> Option<UnsuitableNode> {
+    let mut failure = None;
+    let check = async {
+        let connection = Connection::connect_with(address, connector).await?;
+        let info = connection.get_info().await?;
+        if !info.is_primary() || !info.is_serving() {
+            return anyhow::Ok(());
+        }
+        let request = CopyRequest {
+            database_id,
+            after: None,
+            includes_checkpoint: false,
+        };
+        let (mut stream, _) = CopyStream::open(connector, address, request).await?;
+        stream.release_checkpoint();
+        let mut freshness = Freshness::default();
+        loop {
+            let CopyEvent::Heartbeat(heartbeat) = stream.receive_event().await? else {
+                continue;
+            };
+            if !heartbeat.is_serving || heartbeat.quorum_lsn >= lsn {
+                failure = None;
+                return Ok(());
+            }
+            if freshness.record_heartbeat(&heartbeat) {
+                failure = Some(UnsuitableNode::Forked(HistoryConflict(lsn)));
+                return Ok(());
+            }
+            failure = Some(UnsuitableNode::Deposed(lsn));
+        }
+    };
+    if let Ok(Err(error)) = timeout(STALE_TIMEOUT, check).await {
+        tracing::debug!(address, "cannot check the node for a fork: {error:#}");
+    }
+    failure
 }
 
 /// Returns the id of the last epoch that starts on `path` after `after_lsn`.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use waybill_engine::{CheckpointPin, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, get_epoch_term};
-use waybill_replication::protocol::{CloseReason, CopyRequest, Heartbeat};
+use waybill_replication::protocol::{CopyRequest, Heartbeat};
 use waybill_replication::{CopyError, CopyEvent, CopyStream, Role, StoppedNode};
 use waybill_store::{install_checkpoint, read_checkpoint, verify_checkpoint_file};
 use waybill_vfs::{SharedFileSystem, StorageError};
@@ -237,8 +237,7 @@ impl fmt::Display for SourceErrors {
 /// Returns whether `error` shows that a source has no later frame of the requested history.
 fn is_end_of_log(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<CopyError>() {
-        Some(CopyError::Closed(CloseReason::Transient(reason))) => reason.contains("log ends at"),
-        Some(error) => error.is_conflict(),
+        Some(error) => error.is_short_log() || error.is_conflict(),
         None => error.is::<EndOfLog>(),
     }
 }

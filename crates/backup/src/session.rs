@@ -12,7 +12,7 @@ use waybill_wal::{LogPosition, Lsn};
 
 use crate::archive::{Archive, RestorableEnd};
 use crate::checkpoint_upload::CheckpointUpload;
-use crate::continuity::check_continuity;
+use crate::continuity::{HistoryConflict, check_continuity, detect_shorter_fork};
 use crate::freshness::{Freshness, STALE_TIMEOUT};
 use crate::log_upload::LogUpload;
 use crate::probe::start_probes;
@@ -37,6 +37,16 @@ pub enum UnsuitableNode {
     /// Holds the index of the node that a probe has found.
     #[error("the node is silent or stale, and another one is current or ahead")]
     Superseded(usize),
+    /// It is a current primary whose log ends before the archived one.
+    #[error(transparent)]
+    Forked(HistoryConflict),
+    /// As [`Self::Forked`], but its voters do not confirm it, so its successor may still return.
+    #[error(
+        "forked history: the node is a deposed primary that lacks the repository's frame at LSN \
+         {0}; if its successor is lost, run `waybill member remove --lost` and back this node up \
+         to a new repository"
+    )]
+    Deposed(Lsn),
 }
 
 /// The failures of a node that affect the next attempts.
@@ -44,7 +54,7 @@ pub enum UnsuitableNode {
 pub enum FailureKind {
     LacksLog,
     Stale,
-    /// It refuses the password or holds another database.
+    /// It refuses the password, holds another database, or is [`UnsuitableNode::Forked`].
     Refusal,
     Other,
 }
@@ -200,13 +210,25 @@ impl Backup<'_> {
             after,
             includes_checkpoint,
         };
+        let connector = &self.sources.connector;
+        let open = async {
+            let result = CopyStream::open(connector, address, request).await;
+            if let (Err(error), Some(LogPosition { lsn, .. })) = (&result, after)
+                && error.is_short_log()
+                && let Some(failure) =
+                    detect_shorter_fork(connector, address, request.database_id, lsn).await
+            {
+                bail!(failure);
+            }
+            Ok(result?)
+        };
         // The probes may have ended while the backup was waiting for its repository.
         let probe = async {
             tokio::time::sleep(PROBE_DELAY).await;
             self.probes.join_next().await
         };
         tokio::select! {
-            result = CopyStream::open(&self.sources.connector, address, request) => Ok(result?),
+            result = open => result,
             Some(index) = probe => bail!(UnsuitableNode::Superseded(index?)),
         }
     }

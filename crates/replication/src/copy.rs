@@ -57,6 +57,11 @@ impl CopyError {
         )
     }
 
+    /// Returns whether the node's log ends before the requested LSN.
+    pub fn is_short_log(&self) -> bool {
+        matches!(self, Self::Closed(CloseReason::Transient(reason)) if reason.contains("log ends at"))
+    }
+
     fn from_connect_error(error: io::Error) -> Self {
         let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
         let code = refusal.and_then(|Refusal(text)| text.split(' ').next());

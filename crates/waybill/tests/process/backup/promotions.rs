@@ -2,7 +2,10 @@
 
 use rustix::process::Signal;
 
-use crate::harness::{Node, Proxy, Repository, assert_contains, wait_until};
+use crate::harness::{
+    BackgroundProcess, Node, Proxy, Repository, assert_contains, build_command, run_command,
+    wait_until,
+};
 
 /// Calls `archive` with a primary whose checkpoint has a commit that a promotion then discards, and
 /// with its stopped follower. Returns the promoted node,
@@ -136,11 +139,12 @@ fn restore_passes_lsns_of_earlier_restore_with_lossy_promotion() {
     assert!(later_lsn > used_lsn, "the later restore has lower LSNs");
 }
 
-#[test]
-#[should_panic(expected = "the fork is reported as a short log")]
-fn former_primary_is_a_fork_of_its_archived_lossy_successor() {
+/// Returns a backup of a lossy successor, the former primary, which commits again, and the stopped
+/// successor.
+fn resume_former_primary() -> (Repository, Node, Node) {
     let (repository, mut former) = (Repository::create(), Node::create_primary(""));
     let mut successor = Node::create_follower(&former.address);
+    former.wait_for_info("voter_count", "2");
     successor.assert_same_data(&former);
     former.kill();
     wait_until("the follower is promoted", || {
@@ -154,10 +158,91 @@ fn former_primary_is_a_fork_of_its_archived_lossy_successor() {
     former.arguments = "--trust-copied-directory".to_owned();
     former.start();
     former.connect().put_rows("a/", 1);
+    (repository, former, successor)
+}
+
+#[test]
+fn former_primary_is_a_fork_of_its_archived_lossy_successor() {
+    let (repository, former, _successor) = resume_former_primary();
     let stderr = repository.run_backup(&former, "").expect_status(1).stderr;
     assert!(
         !stderr.contains("log ends at"),
         "the fork is reported as a short log"
     );
     assert_contains(&stderr, "forked history");
+}
+
+#[test]
+fn continuous_backup_exits_once_archived_successor_is_declared_lost() {
+    let (repository, former, mut successor) = resume_former_primary();
+    let arguments = format!(
+        "member remove {} --lost --address {}",
+        successor.address, former.address
+    );
+    run_command(&mut build_command(&arguments)).expect_status(0);
+    let arguments = format!(
+        "--continuous --address {},{}",
+        former.address, successor.address
+    );
+    assert_eq!(repository.start_backup(&arguments).wait_for_exit(), Some(1));
+    let output = repository.run_backup(&former, "--continuous");
+    assert_contains(&output.expect_status(1).stderr, "forked history");
+
+    // A node that continues the archived history has priority, also if it is listed last.
+    successor.start();
+    let archiver = repository.start_backup(&arguments);
+    repository.wait_for_lsn(successor.connect().put_rows("b/", 1));
+    archiver.stop();
+    repository.assert_restores_end_of(&successor);
+}
+
+/// Starts a continuous backup of `addresses`, and waits until it has asked the node behind `proxy`
+/// more often than a fork would allow.
+fn start_backup_of_short_log(
+    repository: &Repository,
+    proxy: &Proxy,
+    addresses: &str,
+) -> BackgroundProcess {
+    let archiver = repository.start_backup(&format!(
+        "--continuous --no-discovery --address {addresses}"
+    ));
+    for _ in 0..3 {
+        proxy.start_recording();
+        wait_until("the node reports its short log", || {
+            proxy.has_received("log ends at")
+        });
+    }
+    archiver
+}
+
+#[test]
+fn continuous_backup_waits_for_successor_beside_deposed_primary() {
+    let (repository, former, mut successor) = resume_former_primary();
+    let proxy = Proxy::start(&former.address);
+    let addresses = format!("{},{}", proxy.address, successor.address);
+    let archiver = start_backup_of_short_log(&repository, &proxy, &addresses);
+    successor.start();
+    repository.wait_for_lsn(successor.connect().put_rows("b/", 1));
+    archiver.stop();
+    repository.assert_restores_end_of(&successor);
+}
+
+#[test]
+fn lagging_follower_is_no_fork() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let upstream = Proxy::start(&primary.address);
+    let follower = Node::create_follower(&upstream.address);
+    follower.assert_same_data(&primary);
+    upstream.pause();
+    primary.connect().put_rows("a/", 1);
+    repository.back_up(&primary, "");
+    // The follower must not catch up through the primary's own address.
+    primary.send_signal(Signal::STOP);
+    let proxy = Proxy::start(&follower.address);
+    let archiver = start_backup_of_short_log(&repository, &proxy, &proxy.address);
+    primary.send_signal(Signal::CONT);
+    upstream.resume();
+    repository.wait_for_lsn(primary.connect().put_rows("b/", 1));
+    archiver.stop();
+    repository.assert_restores_end_of(&primary);
 }

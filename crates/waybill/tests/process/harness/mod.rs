@@ -26,7 +26,7 @@ pub use disk::{Disk, flip_bit, overwrite_bytes};
 pub use http::send_http_request;
 pub use load::Load;
 pub use node::Node;
-pub use repository::Repository;
+pub use repository::{BackgroundProcess, Repository};
 pub use secrets::{PASSWORD_SUFFIX, Secrets};
 pub use waybill_testkit::{DumpedFrame, Proxy};
 
