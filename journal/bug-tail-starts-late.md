@@ -17,3 +17,8 @@ session verify every read between an LSN jump and the next commit (`last_commit_
 
 **Cost.** If only a lagging follower answers that early, some earlier commits are printed too. The output still begins
 late, and `tail` has no start until some node answers.
+
+**Open.** An independent tester (a model) showed that this skips commits without a message if all listed nodes are frozen
+at the start for less than 5 s. No fix was built. A limit on the first answer's delay would only narrow the window, and a
+search by commit time needs synchronized clocks. `--after` is exact. The expected failure is
+`tail_prints_what_commits_while_its_only_listed_node_is_silent`.
