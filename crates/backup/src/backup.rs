@@ -76,10 +76,11 @@ impl fmt::Display for BackupReport {
 }
 
 /// Backs up the first of `sources` that works and is current. Once `is_stopped`, it archives the
-/// frames that it has received and ends; a single backup then fails.
+/// frames that it has received and ends; a single backup then fails. Addresses may only be appended to
+/// `sources`, and apply from the next connection.
 pub async fn run_backup(
     repository: &Repository,
-    sources: &Sources,
+    sources: watch::Receiver<Sources>,
     options: &BackupOptions,
     is_stopped: watch::Receiver<bool>,
 ) -> Result<BackupReport> {
@@ -87,7 +88,7 @@ pub async fn run_backup(
     let copy = async {
         let backup = Backup {
             archive: Archive::load(writer.clone()).await?,
-            sources,
+            sources: sources.borrow().clone(),
             options,
             is_stopped,
             last_checkpoint_time: None,
@@ -97,7 +98,7 @@ pub async fn run_backup(
             is_maintenance_due: false,
             report: BackupReport::default(),
         };
-        copy_with_retries(backup).await
+        copy_with_retries(backup, &sources).await
     };
     let result = tokio::select! {
         result = copy => result,
@@ -110,12 +111,17 @@ pub async fn run_backup(
     result
 }
 
-async fn copy_with_retries(mut backup: Backup<'_>) -> Result<BackupReport> {
-    let (addresses, options) = (&backup.sources.addresses, backup.options);
+async fn copy_with_retries(
+    mut backup: Backup<'_>,
+    sources: &watch::Receiver<Sources>,
+) -> Result<BackupReport> {
+    let options = backup.options;
     let (mut node_failure_count, mut repository_failure_count) = (0, 0);
     let (mut needs_reload, mut last_warning) = (false, None);
     let (mut node_index, mut is_probe_result) = (0, false);
     loop {
+        backup.sources = sources.borrow().clone();
+        let addresses = backup.sources.addresses.clone();
         let address = &addresses[node_index];
         // Two stale nodes must not interrupt each other's sessions without end.
         if !std::mem::take(&mut is_probe_result) && backup.uses_probes() {

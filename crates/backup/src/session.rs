@@ -62,7 +62,7 @@ pub enum FailureKind {
 /// The state of a backup that outlasts its connections.
 pub struct Backup<'a> {
     pub archive: Archive,
-    pub sources: &'a Sources,
+    pub sources: Sources,
     pub options: &'a BackupOptions,
     pub is_stopped: watch::Receiver<bool>,
     pub last_checkpoint_time: Option<Instant>,
@@ -121,7 +121,7 @@ impl Backup<'_> {
             after: self.archive.end.map(|end| end.position),
             includes_checkpoint: false,
         };
-        self.probes = start_probes(self.sources, node_index, request, delay);
+        self.probes = start_probes(&self.sources, node_index, request, delay);
     }
 
     fn is_gap_pending(&self) -> bool {
@@ -387,7 +387,7 @@ mod tests {
         let address = silent_listener.local_addr()?.to_string();
         let mut backup = Backup {
             archive: Archive::load(Writer::open(&repository).await?.into()).await?,
-            sources: &Sources {
+            sources: Sources {
                 addresses: vec![address.clone()],
                 connector: Default::default(),
             },

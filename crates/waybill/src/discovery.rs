@@ -2,17 +2,20 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Args;
 use futures_util::future::join_all;
+use tokio::sync::watch;
 use waybill_backup::Sources;
 use waybill_bench::Topology;
 use waybill_client::{Client, Connector, Info, Password};
 use waybill_net::parse_address;
 
 use crate::request::fetch_info;
+
+const REDISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Selects the nodes on which a subcommand works.
 #[derive(Args)]
@@ -132,17 +135,31 @@ impl AddressOptions {
 
     /// Returns the listed nodes in their order, and then those that they name.
     pub async fn discover_sources(&self) -> Result<Sources> {
+        let (sources, _) = self.watch_sources().await?;
+        Ok(sources.borrow().clone())
+    }
+
+    /// As [`Self::discover_sources`]. Also returns a task that repeats the discovery, and appends its
+    /// results, until it has found a serving node.
+    pub async fn watch_sources(
+        &self,
+    ) -> Result<(watch::Receiver<Sources>, impl Future<Output = ()>)> {
         let connector = self.load_connector()?;
-        let mut addresses = self.addresses.clone();
-        let discovered = self.discover_database(&connector).await?.into_iter();
-        addresses.extend(
-            (discovered.map(|node| node.address))
-                .filter(|address| !self.addresses.contains(address)),
-        );
-        Ok(Sources {
-            addresses,
-            connector,
-        })
+        let nodes = self.discover_database(&connector).await?;
+        let (sender, sources) = watch::channel(Sources {
+            addresses: self.addresses.clone(),
+            connector: connector.clone(),
+        });
+        let mut is_complete = append_sources(&sender, &nodes);
+        let rediscovery = async move {
+            while !is_complete && self.is_discovery_enabled() {
+                tokio::time::sleep(REDISCOVERY_INTERVAL).await;
+                if let Ok(nodes) = self.discover_database(&connector).await {
+                    is_complete = append_sources(&sender, &nodes);
+                }
+            }
+        };
+        Ok((sources, rediscovery))
     }
 
     /// Returns a client that writes to the primary and reads from the followers.
@@ -171,6 +188,18 @@ impl AddressOptions {
             Err(primaries) => bail!("expected one primary, found {primaries:?}"),
         }
     }
+}
+
+/// Appends the new addresses of `nodes`, and returns whether any of these nodes serves.
+fn append_sources(sender: &watch::Sender<Sources>, nodes: &[DiscoveredNode]) -> bool {
+    sender.send_modify(|sources| {
+        for node in nodes {
+            if !sources.addresses.contains(&node.address) {
+                sources.addresses.push(node.address.clone());
+            }
+        }
+    });
+    (nodes.iter()).any(|node| node.info.as_ref().is_ok_and(Info::is_serving))
 }
 
 /// Returns the database id that `nodes` have reported, if any. Fails if they have reported several.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use futures_util::FutureExt;
 use rustix::fs::Mode;
 use rustix::process::umask;
 use tokio::sync::watch;
@@ -45,7 +46,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     // The object store creates its files with the default mode.
     umask(Mode::RWXG | Mode::RWXO);
     reject_other_owner(options.repository.as_ref(), "database")?;
-    let sources = options.nodes.discover_sources().await?;
+    let (sources, rediscovery) = options.nodes.watch_sources().await?;
     let repository = Repository::create(&options.repository).await?;
     let settings = BackupOptions {
         is_continuous: options.continuous,
@@ -62,7 +63,8 @@ pub async fn run(options: Options) -> Result<ExitCode> {
         signals.wait_for_signal().await;
     };
     let report = tokio::select! {
-        result = run_backup(&repository, &sources, &settings, is_stopped) => result?,
+        result = run_backup(&repository, sources, &settings, is_stopped) => result?,
+        report = rediscovery.then(|()| std::future::pending()) => report,
         () = handle_signals => bail!("interrupted before the backup was verified"),
     };
     writeln!(io::stdout(), "{report}")?;

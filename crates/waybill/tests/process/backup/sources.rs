@@ -1,9 +1,12 @@
 //! Nodes that a backup must not rely on.
 
+use std::io::{BufRead, BufReader};
+
 use rustix::process::Signal;
 
 use crate::harness::{
-    Disk, Node, Proxy, Repository, Secrets, assert_contains, run_command, wait_until,
+    Disk, Node, Proxy, Repository, Secrets, assert_contains, generate_listen_address, run_command,
+    wait_until,
 };
 
 #[test]
@@ -120,4 +123,27 @@ fn backup_receives_log_only_once() {
     proxy.allow_bytes(5_000_000);
     let arguments = format!("backup --no-discovery --address {}", proxy.address);
     run_command(&mut repository.build_command(&arguments)).expect_status(0);
+}
+
+#[test]
+fn continuous_backup_discovers_nodes_after_failed_first_attempt() {
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
+    let mut follower = Node::create_follower(&primary.address);
+    // Only a discovery connects to this address, once the primary has named it.
+    let listener = std::net::TcpListener::bind(generate_listen_address()).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let arguments = format!("--no-vote --advertise {}", listener.local_addr().unwrap());
+    let _observer = Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments);
+    let proxy = Proxy::start(&follower.address);
+    proxy.cut_connections(&[0]);
+    let archiver = repository.start_backup(&format!("--continuous --address {}", proxy.address));
+    wait_until("the backup repeats its discovery", || {
+        listener.accept().is_ok_and(|(stream, _)| {
+            let name = BufReader::new(stream).lines().nth(2);
+            name.is_some_and(|name| name.is_ok_and(|name| name == "INFO"))
+        })
+    });
+    follower.kill();
+    repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    archiver.stop();
 }
