@@ -19,6 +19,7 @@ use super::lease::Lease;
 use super::lost_members::format_loss_advice;
 use super::proof::describe_absent_voters;
 use super::survey::{StartedCall, Survey};
+use super::voter::check_jump_limit;
 use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
@@ -51,6 +52,8 @@ pub(crate) struct Leader {
     handover: Handover,
     /// Whether a second epoch frame, which jumps, must follow the commit of the first one.
     has_deferred_jump: bool,
+    /// Why no epoch can start, if its jump would exceed the limit of LSNs.
+    jump_error: Option<String>,
 }
 
 pub(crate) enum LeaderStep {
@@ -143,6 +146,7 @@ impl Leader {
             pending: None,
             deferred_command: None,
             has_deferred_jump: false,
+            jump_error: None,
         }
     }
 
@@ -270,6 +274,15 @@ impl Leader {
         let has_lost_frames = record.resumption == Some(Resumption::LostFrames)
             || record.has_refused_service
             || record.may_be_outdated;
+        let last_lsn = (self.database.get_appended_position().lsn).max(record.jump_lsn);
+        let jump_lsn = has_lost_frames.then(|| self.node.choose_unique_jump_lsn(last_lsn));
+        self.jump_error = check_jump_limit(last_lsn, jump_lsn).err();
+        if self.jump_error.is_some() {
+            // An asynchronous epoch needs no follower, so it would serve the same rows.
+            let is_readable = !self.database.is_synchronous();
+            return (self.node)
+                .update_shared(|shared| shared.phase = Phase::WaitingForQuorum { is_readable });
+        }
         let membership = (self.node).create_epoch_membership(&self.database, reports, true);
         // A jump retires the earlier memberships. If they differ, their quorums must first commit an
         // epoch frame, as they may have elected a successor.
@@ -277,11 +290,7 @@ impl Leader {
             && self.node.needs_jump_without_election()
             && (self.database.get_memberships().iter())
                 .any(|logged| !has_same_quorums(&logged.membership, &membership));
-        let jump_lsn = (has_lost_frames && !self.has_deferred_jump).then(|| {
-            let last_lsn = self.database.get_appended_position().lsn;
-            self.node
-                .choose_unique_jump_lsn(last_lsn.max(record.jump_lsn))
-        });
+        let jump_lsn = jump_lsn.filter(|_| !self.has_deferred_jump);
         let id = self.node.shared.lock().random.random();
         let epoch = EpochStart {
             id,
@@ -326,6 +335,9 @@ impl Leader {
 
     /// Returns for whom commits or `MAXLAG` have been waiting for an election timeout, if any do.
     fn describe_wait(&self, now: Duration, survey: &Survey) -> Option<String> {
+        if let Some(error) = &self.jump_error {
+            return Some(format!("writes are refused, as {error}"));
+        }
         let confirmed_time = self.tracker.as_ref()?.get_confirmed_time(now, None);
         let wait_time = confirmed_time.map_or(now - self.started_at, |time| time.get_age(now));
         if wait_time < self.node.options.timings.election_timeout {

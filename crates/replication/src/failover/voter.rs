@@ -18,9 +18,19 @@ use crate::{NodeState, ProcessId, Role};
 /// The minimum jump of a promotion that may discard commits. A lost primary would need a month at
 /// 400,000 frames a second to get there, and thousands of jumps fit below 2^53.
 pub const JUMP_LENGTH: Lsn = 1 << 40;
+/// Clients in JavaScript would round a larger LSN.
+const MAX_LSN: Lsn = 1 << 53;
 
 /// The waits of an election double with each further one, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// Fails if a jump from `last_lsn` to `jump_lsn` leaves fewer than [`JUMP_LENGTH`] LSNs.
+pub(super) fn check_jump_limit(last_lsn: Lsn, jump_lsn: Option<Lsn>) -> Result<(), String> {
+    match jump_lsn.is_some_and(|lsn| lsn + JUMP_LENGTH > MAX_LSN) {
+        true => Err(format!("a jump from LSN {last_lsn} would exhaust the LSNs")),
+        false => Ok(()),
+    }
+}
 
 pub fn get_log_rank(database: &Database) -> LogRank {
     let lsn = database.get_appended_position().lsn;

@@ -504,3 +504,28 @@ fn restart_of_an_asynchronous_primary_leaves_no_gap_in_the_lsns() {
     let epochs = cluster.get_database(PRIMARY).get_epochs();
     assert_eq!(epochs.last().unwrap().first_lsn, lsn + 1);
 }
+
+#[test]
+fn repeated_copies_of_a_primary_keep_its_lsns_below_the_limit() {
+    let mut cluster = Cluster::new();
+    cluster.commit_rows("early", 3, 10);
+    let database = cluster.get_database(PRIMARY);
+    database.append_epoch(&waybill_engine::EpochStart {
+        id: 7,
+        term: 1,
+        jump_lsn: Some((1 << 53) - (4 << 40)),
+        membership: cluster.get_status(PRIMARY).membership,
+    });
+    cluster.run_for(Duration::from_secs(1));
+    for _ in 0..4 {
+        let copy = cluster.machines[PRIMARY].disk.copy_disk();
+        cluster.machines[PRIMARY].options.trust_copied_directory = true;
+        cluster.restart_node(PRIMARY, Some(copy));
+        cluster.run_for(Duration::from_secs(15));
+        let database = cluster.get_node(PRIMARY).get_readable().unwrap();
+        assert!(database.get_appended_position().lsn < 1 << 53);
+    }
+    assert!(cluster.get_node(PRIMARY).get_writable().is_err());
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    assert!(progress.contains("would exhaust the LSNs"), "{progress}");
+}

@@ -8,13 +8,11 @@ use waybill_wal::Lsn;
 use super::{AttemptError, Campaign, OperatorRequest, PROMOTION_TIMEOUT, Stage};
 use crate::failover::proof::{Proof, choose_proof};
 use crate::failover::quorum::{Support, find_standing};
+use crate::failover::voter::check_jump_limit;
 use crate::failover::{JUMP_LENGTH, PromoteOptions};
 use crate::follower::Follower;
 use crate::node_file::Resumption;
 use crate::protocol::{LogRank, MemberState, ReportedRole};
-
-/// Clients in JavaScript would round a larger LSN.
-const MAX_LSN: Lsn = 1 << 53;
 
 #[derive(Clone)]
 pub(super) struct Plan {
@@ -183,11 +181,7 @@ impl Campaign {
             // The missing voters may have jumped from about the same LSN.
             _ => Some(self.node.choose_unique_jump_lsn(highest_lsn + JUMP_LENGTH)),
         };
-        if jump_lsn.is_some_and(|lsn| lsn + JUMP_LENGTH > MAX_LSN) {
-            return Err(AttemptError::Final(format!(
-                "a jump from LSN {highest_lsn} would exhaust the LSNs"
-            )));
-        }
+        check_jump_limit(highest_lsn, jump_lsn).map_err(AttemptError::Final)?;
         let source = primary.or((target > own_rank).then_some(source));
         if let Some(source) = source {
             follower.fetch_from(now, &source.peer);
