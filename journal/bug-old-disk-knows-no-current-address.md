@@ -1,8 +1,9 @@
-# A former primary waits on a disk that knows no current address (open)
+# A former primary waits on a disk that knows no current address
 
 - **Found by:** the simulation, in seed 1200005744 of `old-disks` at 886052a.
-- **Symptom:** all addresses change, another node is promoted, and the first primary loses its vote. Its disk is then rolled back to before all of that. It waits for its follower at the old address, and serves nothing. The new primary is unaffected.
-- **Cause:** that disk and its command line name no current address, and a serving primary does not call an absent follower that has no vote.
-- **Remedy:** restart the node with `--follow` and the primary's address.
-- **Fix:** none has been tried. The primary could call its absent followers, but it drops one from its set once another holds all its frames.
-- **Test:** `former_primary_without_a_vote_rejoins_on_a_disk_from_before_an_address_change` is an expected failure, and also runs the remedy.
+- **Symptom:** all addresses change, another node is promoted, and the first primary loses its vote. Its disk is then rolled back to before all of that. It waits for its follower at the old address, serves nothing, and advises only overrides that would start a second primary.
+- **Cause:** that disk and its command line name no current address, and a serving primary did not call an absent follower that has no vote.
+- **Fix:** the primary also calls the absent members of its set of followers. Once it has dropped the node from that set, neither knows the other's address. The node then names the step: a restart with `--follow`. The simulation asserts that wait for its whole progress timeout, takes the step, and checks data and convergence.
+- **Tests:** `former_primary_without_a_vote_rejoins_on_a_disk_from_before_an_address_change` and `old_disk_that_no_node_knows_waits_for_the_address_of_the_primary`.
+- **Wrong guess:** the simulated operator first took the waiting node for the serving primary, as both have that role.
+- **Cost:** one call per survey to each absent follower, as to an absent voter.

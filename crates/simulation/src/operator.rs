@@ -70,8 +70,8 @@ impl Cluster {
     }
 
     /// Restarts a node with `--follow` if it and the serving primary cannot find each other: its disk
-    /// names no current address, and it is no voter. It must be waiting, and name that step.
-    /// Returns whether there was such a node.
+    /// names no current address, and it is neither a voter nor a current follower. It must be waiting,
+    /// and name that step. Returns whether there was such a node.
     pub(crate) fn reconnect_isolated_node(&mut self) -> Result<bool> {
         let settings = &self.world.settings;
         let find_isolated_node = || {
@@ -92,11 +92,12 @@ impl Cluster {
             .chain(own.votes.iter().map(|vote| &vote.candidate))
             .filter_map(|peer| settings.resolve_address(&peer.address))
             .any(|other_index| other_index != index);
-            let is_called = (primary
-                .get_status()?
-                .membership?
-                .find_voter(own.peer.node_id))
-            .is_some();
+            let is_called = (primary.describe_member()?.followers.peers).contains(&own.peer)
+                || (primary
+                    .get_status()?
+                    .membership?
+                    .find_voter(own.peer.node_id))
+                .is_some();
             (index != primary_index && !knows_address && !is_called).then_some((
                 index,
                 primary_index,

@@ -24,6 +24,13 @@ use crate::{NodeId, NodeState, Peer};
 pub(super) struct AbsentFollowers(BTreeMap<NodeId, (Duration, Lsn)>);
 
 impl AbsentFollowers {
+    /// Returns these members. The old disk of one may know no current address.
+    pub fn list_peers(&self, node: &NodeState) -> Vec<Peer> {
+        let mut peers = node.get_record().followers.peers.clone();
+        peers.retain(|peer| self.0.contains_key(&peer.node_id));
+        peers
+    }
+
     /// Stores the set without the followers that are no longer needed.
     pub fn update_follower_set(
         &mut self,

@@ -440,7 +440,7 @@ impl Leader {
             Some((None, members)) => members,
             // An old disk may not name the follower that has halted it as a voter.
             None if self.node.get_record().has_refused_service => self.node.list_known_peers(),
-            None => Vec::new(),
+            None => self.absent_followers.list_peers(&self.node),
         };
         peers.extend(self.node.create_membership(&self.database).voters);
         peers.extend(self.node.get_record().get_voter_sets().concat());

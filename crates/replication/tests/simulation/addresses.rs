@@ -284,32 +284,38 @@ fn leaf_of_a_lost_relay_follows_the_successor_of_the_primary() {
     cluster.wait_until(|cluster| cluster.get_status(leaf).upstream_address.as_deref() == Some("1"));
 }
 
-/// An expected failure: see `journal/bug-old-disk-knows-no-current-address.md`.
-#[test]
-#[should_panic(expected = "without --follow: Some(\"waiting for the positions of followers 1,")]
-fn former_primary_without_a_vote_rejoins_on_a_disk_from_before_an_address_change() {
-    let mut cluster = create_cluster(1, 0);
+/// Rolls the first primary back to before all addresses changed and it lost its role and its vote.
+/// It was absent for long enough to leave the set of followers, unless it is the only one.
+fn roll_back_former_primary(follower_count: usize) -> Cluster {
+    let mut cluster = create_cluster(follower_count, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     change_addresses(&mut cluster, format_new_address);
-    (0..2).for_each(|index| cluster.start_node(index).unwrap());
+    (0..=follower_count).for_each(|index| cluster.start_node(index).unwrap());
     cluster.run_for(Duration::from_secs(2));
     cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
     cluster.run_for(Duration::from_secs(2));
     let command = AdminCommand::RemoveVoter(format_new_address(PRIMARY));
     cluster.run_admin_command(PROMOTED, command).unwrap();
     cluster.run_for(Duration::from_secs(2));
-
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(Duration::from_secs(3));
     cluster.restart_node(PRIMARY, Some(backup));
+    cluster
+}
+
+#[test]
+fn former_primary_without_a_vote_rejoins_on_a_disk_from_before_an_address_change() {
+    let mut cluster = roll_back_former_primary(1);
     cluster.run_for(Duration::from_secs(10));
-    let status = cluster.get_status(PRIMARY);
+    assert!(has_same_data(&cluster, PRIMARY, PROMOTED));
+}
+
+#[test]
+fn old_disk_that_no_node_knows_waits_for_the_address_of_the_primary() {
+    let mut cluster = roll_back_former_primary(2);
+    cluster.assert_node_waits(PRIMARY, "restart this one with --follow");
 
     cluster.machines[PRIMARY].options.follow = Some(format_new_address(PROMOTED));
     cluster.restart_node(PRIMARY, None);
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, PROMOTED));
-    assert_eq!(
-        status.state,
-        State::Serving,
-        "without --follow: {:?}",
-        status.progress
-    );
 }
