@@ -162,10 +162,21 @@ impl Cluster {
         if self.find_primary().is_some() {
             return false;
         }
-        // A lossless promotion needs the last primary, and after its restart every voter.
-        memberships.any(|membership| {
-            let primary = membership.find_voter(membership.primary_id);
-            primary.is_some_and(|peer| nodes.is_lost(peer)) || nodes.lacks_quorum(membership, true)
-        })
+        let log_term = (nodes.0.iter().filter_map(|state| state.log))
+            .map(|log| log.term)
+            .max();
+        let has_lost_candidate = (nodes.0.iter().flat_map(|state| &state.votes))
+            .any(|vote| Some(vote.term) > log_term && nodes.is_lost(&vote.candidate));
+        let advises_override = (self.machines.iter())
+            .filter_map(|machine| machine.get_status()?.progress)
+            .any(|progress| progress.contains("if the candidate is lost"));
+        // A lossless promotion needs each later candidate, the last primary, and after its restart
+        // every voter.
+        (has_lost_candidate && advises_override)
+            || memberships.any(|membership| {
+                let primary = membership.find_voter(membership.primary_id);
+                primary.is_some_and(|peer| nodes.is_lost(peer))
+                    || nodes.lacks_quorum(membership, true)
+            })
     }
 }
