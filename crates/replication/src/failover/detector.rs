@@ -268,7 +268,9 @@ impl FailureDetector {
             return;
         };
         let membership = self.node.shared.lock().get_membership();
-        let has_changed = own.log.is_some_and(|log| log.term < primary.term)
+        // The epoch frame of this primary can have arrived on a stream of an earlier term.
+        let has_changed = own.term < primary.term
+            || own.log.is_some_and(|log| log.term < primary.term)
             || membership.is_some_and(|membership| !membership.voters.contains(&primary.peer));
         if survey
             .get_node_id(address)

@@ -319,3 +319,36 @@ fn old_disk_that_no_node_knows_waits_for_the_address_of_the_primary() {
     cluster.restart_node(PRIMARY, None);
     cluster.wait_until(|cluster| has_same_data(cluster, PRIMARY, PROMOTED));
 }
+
+#[test]
+fn follower_without_a_vote_follows_a_switchover_to_its_moved_upstream() {
+    let mut cluster = create_cluster(2, 1);
+    let reader = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[reader].options.declines_vote = true;
+    cluster.start_node(reader).unwrap();
+    cluster.wait_for_convergence(reader);
+    cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
+    cluster.machines[PRIMARY].options.advertise_address = format_new_address(PRIMARY);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(Duration::from_secs(2));
+
+    // An epoch frame that arrives on a stream of the earlier term leaves the node file unchanged.
+    let (node_path, saved_path) = ("/data/node".as_ref(), "/data/saved".as_ref());
+    (cluster.machines[reader]
+        .disk
+        .to_shared()
+        .rename(node_path, saved_path))
+    .unwrap();
+    cluster.run_admin_command(PRIMARY, PROMOTE).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+    cluster.crash_node(reader);
+    (cluster.machines[reader]
+        .disk
+        .to_shared()
+        .rename(saved_path, node_path))
+    .unwrap();
+    cluster.start_node(reader).unwrap();
+    cluster.wait_until(|cluster| {
+        cluster.get_status(reader).upstream_address == Some(format_new_address(PRIMARY))
+    });
+}
