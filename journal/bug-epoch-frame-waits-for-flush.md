@@ -21,3 +21,6 @@ take 5/6 of the limit, and names both remedies: free space, or a higher limit. T
 
 **Still open.** The refusal breaks the promise that a node restarts on a full disk. At first the manual was weakened to match, and no expected failure remained.
 An independent reader (a model) objected. The promise is restored, and `disk_space::node_starts_within_the_memory_limit_although_no_flush_fits` is the expected failure.
+
+An independent tester (a model) also started a node just below 5/6. Four clients that scanned pages of 9 MiB then took it to between 504 and 548 MiB of 512,
+because the memtables stay while the disk is full. A threshold of 2/3 was not tried: it would refuse more starts. This excess has no test.

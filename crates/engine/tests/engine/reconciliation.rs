@@ -73,6 +73,44 @@ fn prefetch_older_than_retained_writes_is_repeated() {
     assert_eq!(primary.list_rows()[0], "a=11");
 }
 
+/// Open bug: `journal/bug-large-commit-starves.md`.
+#[test]
+#[should_panic(expected = "TRYAGAIN reading the rows of the commit took too long")]
+fn large_commit_succeeds_beside_updates_of_an_unrelated_large_row() {
+    let primary = Primary::create_with_options(DatabaseOptions {
+        memory_limit_bytes: 16 << 20,
+        ..DatabaseOptions::default()
+    });
+    let put = format!("PUT t hot 1 s {}", "x".repeat(600_000));
+    primary.commit(&format!("COMMIT - {put}"));
+    let increments = Vec::from_iter((0..200_000).map(|index| format!("INCR t k{index} n 1")));
+    // The updates must overlap with the load, which one attempt cannot guarantee.
+    for attempt_index in 0..100 {
+        // The two updates take a whole turn, so the load stage reads the rows of the large commit.
+        let update = "INCR t hot n 1";
+        let mut pending = primary.submit_batch(1, &[update, update, &increments.join(" ")]);
+        let mut replies = None;
+        while replies.is_none() {
+            let other_stages =
+                Vec::from_iter(Stage::ALL.into_iter().filter(|&stage| stage != Stage::Load));
+            while primary.run_stages(&other_stages) {}
+            std::thread::scope(|scope| {
+                let load = scope.spawn(|| primary.run_stages(&[Stage::Load]));
+                while !load.is_finished() {
+                    primary.submit_batch(2, &[&put]);
+                    while primary.run_stages(&other_stages) {}
+                }
+            });
+            replies = pending.poll_replies();
+        }
+        let reply = &replies.unwrap()[2];
+        assert!(
+            reply.parse::<u64>().is_ok(),
+            "attempt_index={attempt_index}: {reply}"
+        );
+    }
+}
+
 #[test]
 fn nothing_reveals_commit_before_its_witness() {
     let primary = Primary::create();
