@@ -277,3 +277,25 @@ fn idle_imports_keep_no_buffer_of_their_largest_row() {
         "peak_bytes={peak_bytes}"
     );
 }
+
+/// See journal/bug-import-log-limit-ignores-padding.md.
+#[test]
+#[should_panic(expected = "the import pins more than twice --import-log-limit")]
+fn import_log_limit_counts_padding() {
+    const LIMIT_BYTES: u64 = 1 << 20;
+    let primary = Node::create_primary("--import-log-limit 1MiB --import-timeout 1h");
+    let mut client = primary.connect();
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    client.add_import_part(import_id, 0, 1);
+
+    // Each commit is a group of its own, which is padded to 4 KiB.
+    for _ in 0..3 * LIMIT_BYTES / 4096 {
+        client.execute_for_number("COMMIT - PUT t a 1 s x");
+    }
+
+    assert!(
+        client.get_info_number("open_import_count") == 0
+            || primary.disk.get_used_bytes("wal") <= 2 * LIMIT_BYTES,
+        "the import pins more than twice --import-log-limit"
+    );
+}
