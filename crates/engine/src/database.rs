@@ -185,6 +185,16 @@ impl Database {
 
     /// Records damage in stored data that the running node does not depend on.
     pub fn report_corruption(&self, error: StorageError) {
+        if let StorageError::Corrupt { path, .. } = &error
+            && !self.has_failed()
+        {
+            self.background.damaged_paths.lock().insert(path.clone());
+        }
+        self.record_corruption(error);
+    }
+
+    /// Logs and keeps `error` if it is the first damage since the start.
+    pub(crate) fn record_corruption(&self, error: StorageError) {
         self.background.corruption.lock().get_or_insert_with(|| {
             tracing::error!(%error, "stored data is damaged");
             error

@@ -166,6 +166,13 @@ impl Log {
         self.state.lock().volume.prepend_mark(lsn, byte_count);
     }
 
+    /// Returns the last LSN of the segment at `path`, or `None` unless it is retained and closed.
+    pub fn find_segment_end_lsn(&self, path: &Path) -> Option<Lsn> {
+        let state = self.state.lock();
+        let mut segments = (state.segments.iter()).skip_while(|segment| segment.path != path);
+        segments.nth(1).map(|next| next.header.previous.lsn)
+    }
+
     /// Returns the bytes of frames and padding written since the log was opened.
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)

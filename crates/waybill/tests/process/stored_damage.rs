@@ -1,5 +1,6 @@
 //! Damage that recovery does not read: the scrub, reads and streams must report it.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 
 use waybill_faultfs::generate_filler;
@@ -35,6 +36,56 @@ fn scrub_reports_flipped_bit_in_retained_log_of_running_node() {
     client.put_rows("a-later", 1);
     assert_eq!(client.count_rows("a"), 1001);
     assert_contains(&client.get_info("last_error"), "corruption");
+}
+
+/// Returns a primary that has reported a flipped bit in its open segment, and that frame's LSN.
+fn create_primary_with_reported_log_damage() -> (Node, u64) {
+    let primary = Node::create_primary("--scrub-interval 50ms");
+    let mut client = primary.connect();
+    let damaged_lsn = client.execute_for_number("COMMIT - PUT t damaged 1 s x");
+    let path = primary.disk.list_files("wal", ".wal").pop().unwrap();
+    let contents = std::fs::read(&path).unwrap();
+    let key_offset = contents.windows(7).position(|bytes| bytes == b"damaged");
+    flip_bit(&path, key_offset.unwrap() as u64);
+    primary.wait_for_info("last_error", path.to_str().unwrap());
+    (primary, damaged_lsn)
+}
+
+#[test]
+fn commits_survive_reported_damage_in_closed_segment() {
+    let (mut primary, damaged_lsn) = create_primary_with_reported_log_damage();
+    let mut client = primary.connect();
+    client.put_rows("later/", 1000);
+
+    wait_until("a checkpoint covers the damaged segment", || {
+        client.get_info_number("checkpoint_lsn") > damaged_lsn
+    });
+
+    assert_contains(&client.get_info("last_error"), "corruption");
+    let digest = client.get_digest();
+    primary.kill();
+    primary.start();
+    assert_eq!(primary.connect().get_digest(), digest);
+}
+
+/// See journal/bug-commits-behind-reported-log-damage.md.
+#[test]
+#[should_panic(expected = "recovery halted before an acknowledged commit")]
+fn commits_survive_reported_damage_in_open_segment() {
+    let (mut primary, _) = create_primary_with_reported_log_damage();
+    let mut client = primary.connect();
+    client.put_rows("later/", 1);
+    client.execute_for_number("DB.CHECKPOINT");
+    primary.kill();
+
+    // `start` panics if the process exits.
+    let start_result = catch_unwind(AssertUnwindSafe(|| primary.start()));
+
+    assert!(
+        start_result.is_ok() || primary.wait_for_exit() != Some(3),
+        "recovery halted before an acknowledged commit"
+    );
+    assert_eq!(primary.connect().count_rows("later/"), 1);
 }
 
 #[test]
