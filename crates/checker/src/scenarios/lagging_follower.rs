@@ -130,11 +130,12 @@ fn reseed_follower(cluster: &Cluster, recorder: &Recorder) -> Result<()> {
     follower.crash(true)?;
     let follower_lsn = Info::fetch(primary.address)?.get_number("durable_lsn")?;
     // A follower blocks no restart once the primary has dropped it from the set in its node file.
+    // That file then names it only once, as a voter.
     let node_file_path = primary.disk.get_data_directory().join("node");
     let address = follower.address.to_string();
     let is_dropped = wait_until(RECOVERY_TIMEOUT, || {
         Ok(fs::read(&node_file_path)
-            .is_ok_and(|bytes| !String::from_utf8_lossy(&bytes).contains(&address)))
+            .is_ok_and(|bytes| String::from_utf8_lossy(&bytes).matches(&address).count() == 1))
     })?;
     ensure!(
         is_dropped,
