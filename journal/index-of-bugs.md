@@ -7,11 +7,13 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A node at a member's address answered for that member](bug-address-answers-for-member.md)
 - [An applied commit counted as blocked](bug-applied-commit-counts-as-blocked.md)
 - [A backup exited with 0 although a needed object was damaged](bug-backup-audit-skips-objects.md)
+- [A continuous backup whose first discovery failed never changed nodes](bug-backup-discovers-only-once.md)
 - [A backup gave up its end before the new history had replaced it](bug-backup-end-moves-back.md)
 - [A backup took the uncommitted frames of a former primary for a fork](bug-backup-false-fork.md)
 - [A running backup's lease looked released on S3](bug-backup-lease-looks-released.md)
 - [After an outage, a backup accepted a gap from the first node that answered](bug-backup-needless-gap.md)
 - [Silent followers paused a continuous backup](bug-backup-pauses-for-silent-nodes.md)
+- [A backup took a fork with lower LSNs for a lagging node](bug-backup-takes-fork-for-short-log.md)
 - [`backup --checkpoint-interval` bounded no log](bug-backup-takes-no-checkpoint.md)
 - [An earlier release restored a newer backup, and then expired rows early](bug-backup-version-not-raised.md)
 - [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
@@ -19,7 +21,9 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
 - [A burst of cold reads made cached reads fail](bug-cold-reads-refuse-cached-reads.md)
 - [A burst of cold reads took the log's descriptors](bug-cold-reads-take-descriptors.md)
+- [A comma in a table name gave another table a receipt](bug-comma-in-table-name-gives-false-receipt.md)
 - [A commit hid that the session's earlier commits were discarded](bug-commit-hides-discarded-commits.md)
+- [Commits were acknowledged behind reported log damage](bug-commits-behind-reported-log-damage.md)
 - [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
 - [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
 - [An abandoned attempt of a schema change undid a later one](bug-delayed-schema-change.md)
@@ -52,6 +56,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The check for deleted segments raced with a cut of the log](bug-file-check-races-with-cut.md)
 - [A synchronous primary accepted its first voter without a record](bug-first-voter-is-not-recorded.md)
 - [A follower never connected to a primary that had changed its address](bug-follower-ignores-moved-primary.md)
+- [A follower without a vote keeps the old address of a new primary](bug-follower-keeps-old-address-of-primary.md)
 - [The survivor of two voters waited for the primary that it had deposed](bug-forced-promotion-keeps-lost-primary.md)
 - [A node with later commits blocked a forced promotion](bug-forced-promotion-refused-beside-later-commits.md)
 - [A forced promotion gave the LSNs of discarded commits another meaning](bug-forced-promotion-reuses-lsns.md)
@@ -60,6 +65,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A primary with a full disk rejected a restarted follower](bug-full-disk-blocks-node-file.md)
 - [A synchronous primary kept committing after half of the voters had replaced it](bug-half-of-voters-depose-synchronous-primary.md)
 - [A halted follower ended read-your-writes](bug-halted-follower-resets-session.md)
+- [A halted primary asked for `member remove --lost`, and refused it](bug-halted-primary-refuses-lost.md)
 - [Health and readiness did not follow whether a primary commits](bug-health-ignores-blocked-commits.md)
 - [Wrong passwords on the HTTP port were not counted](bug-http-guesses-not-counted.md)
 - [Connections without a password kept out operators, followers and probes](bug-idle-connections-keep-out-operators.md)
@@ -67,12 +73,14 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A repeated commit of an import dropped its operations](bug-import-commit-drops-operations.md)
 - [The key filters of open imports exceeded the memory limit](bug-import-filters-exceed-memory.md)
 - [An import stored garbled text for some encodings](bug-import-garbles-encodings.md)
+- [An open import pins more disk space than `--import-log-limit`](bug-import-log-limit-ignores-padding.md)
 - [A merging import made a row too large to update](bug-import-merge-exceeds-row-limit.md)
 - [An open import merged into a table that logs whole rows](bug-import-merges-after-setlog.md)
 - [Repeated merges in one import exhausted the memory of all nodes](bug-import-merges-exhaust-memory.md)
 - [An interrupted `repair --reseed` led to the deletion of the old files](bug-interrupted-reseed-deletes-files.md)
 - [An LSN jump hid a fork from a backup](bug-jump-hides-fork-from-backup.md)
 - [The pipe of a killed export imported as complete](bug-killed-export-imports-as-complete.md)
+- [A large commit keeps getting `TRYAGAIN` beside updates of a large row](bug-large-commit-starves.md)
 - [The leaf of a lost relay did not follow the new primary](bug-leaf-ignores-new-primary.md)
 - [The lease waited for voters that had been replaced in synchronous mode](bug-lease-waits-for-replaced-voters.md)
 - [A long `--election-timeout` did not delay the election](bug-long-election-timeout-is-ignored.md)
@@ -82,6 +90,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [One long read blocked all reads of large rows](bug-long-read-blocks-large-reads.md)
 - [A waiting node advised `--lost` for a running voter](bug-loss-advised-for-running-voter.md)
 - [After `repair --accept-data-loss`, new commits reused acknowledged LSNs](bug-lossy-repair-reuses-lsns.md)
+- [One lost witness block made a damaged table file unrepairable](bug-lost-witness-block-prevents-table-repair.md)
 - [Beside an open import, a low disk kept log that it did not need](bug-low-disk-keeps-log.md)
 - [A merge used up the disk reserve, and a range delete then freed nothing](bug-low-disk-merge.md)
 - [Writes across 4,000 tables pause commits at the smallest memory limit](bug-many-tables-stall-commits.md)
@@ -92,7 +101,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A pause of the node disconnected a steady upload](bug-node-pause-disconnects-upload.md)
 - [An old copy of the primary halted, and could block an election](bug-old-copy-of-primary-halts.md)
 - [An old disk elected itself when one answer was late](bug-old-disk-elected-after-late-answer.md)
-- [A former primary waits on a disk that knows no current address (open)](bug-old-disk-knows-no-current-address.md)
+- [A former primary waits on a disk that knows no current address](bug-old-disk-knows-no-current-address.md)
 - [A disk that had proved to be old accepted an emptied follower](bug-old-primary-accepts-emptied-follower.md)
 - [One node's `CORRUPT` or `TRUNCATED` failed reads, feeds and `tail`](bug-one-node-fails-reads.md)
 - [Each open import kept a buffer of its largest row](bug-open-imports-keep-buffers.md)
@@ -102,10 +111,12 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Panics on input from outside](bug-panics-on-outside-input.md)
 - [The admin password file was read twice](bug-password-file-read-twice.md)
 - [Commits that waited for a quorum exceeded the memory limit](bug-pending-commits-exceed-memory-limit.md)
+- [A piped import was aborted while its comparison waited for memory](bug-piped-import-times-out-in-comparison.md)
 - [A pipelined `READ MINLSN` or `FEED.READ` got no reply allowance](bug-pipelined-read-gets-no-allowance.md)
 - [A rolled-back primary was a member of its own follower set](bug-primary-is-its-own-follower.md)
 - [A burst of HTTPS probes evicted itself](bug-probe-burst-evicts-itself.md)
 - [A continuous backup could leave a healthy node](bug-probe-replaces-healthy-node.md)
+- [A promotion that needs a seed leaves the candidate in `reseeding`](bug-promotion-abandons-seed.md)
 - [A forced promotion after a witness repair discarded the log since the checkpoint](bug-promotion-after-witness-repair.md)
 - [`promote` on a restarted primary changed k](bug-promotion-changes-sync-followers.md)
 - [A switchover made a `--no-vote` node a voter for good](bug-promotion-makes-no-vote-node-a-voter.md)
@@ -122,6 +133,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A read lacked what the same client's feed had delivered](bug-read-misses-own-feed.md)
 - [Reads never reached the primary](bug-reads-never-reach-primary.md)
 - [Reads and waits kept using a database that a re-seed had replaced](bug-reads-use-replaced-database.md)
+- [`restore --time` was refused with only an LSN](bug-refused-time-names-only-an-lsn.md)
 - [Three releases reported version 0.1.0](bug-releases-share-a-version.md)
 - [SIGHUP replaced a valid certificate with an expired one](bug-reload-installs-expired-certificate.md)
 - [A restart did not wait for a follower that had once been removed](bug-removed-follower-is-not-awaited.md)
@@ -137,6 +149,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [After `repair --reseed`, the first primary never seeded itself](bug-reseeded-first-primary-has-no-upstream.md)
 - [A caller's own commit id applies twice after its retention](bug-resend-after-retention.md)
 - [Requests that a low disk allows used up the space that a start needs](bug-resolves-use-up-released-reserve.md)
+- [A restart can jump past LSN 2^53](bug-restart-jumps-past-lsn-limit.md)
 - [After a restart, a disk with enough space counted as full](bug-restart-overestimates-unflushed-log.md)
 - [A restarted leaf waited for an absent voter](bug-restarted-leaf-waits-for-voter.md)
 - [After nine starts without followers, a synchronous primary enrolled none](bug-restarts-block-enrollment.md)
@@ -179,12 +192,14 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A switchover during a change of voters gave one term two primaries](bug-switchover-during-voter-change.md)
 - [`TABLE.STATS` counted the rows of unsynced commits](bug-table-stats-counts-unsynced-rows.md)
 - [The cursor of an idle table expired while `tail` ran](bug-tail-cursor-expires.md)
+- [`tail` ignored a signal until its first page arrived](bug-tail-ignores-signal-before-first-page.md)
 - [`tail --once` failed forever after a selected table was dropped](bug-tail-once-dropped-table.md)
 - [`tail --once` did not end while imports followed each other](bug-tail-once-never-ends.md)
 - [`tail` missed its first 5 s of commits beside a frozen follower](bug-tail-starts-late.md)
 - [A deposed primary's acknowledgements passed through a moved address](bug-term-of-a-moved-address.md)
 - [Unfinished TLS handshakes exceeded the memory limit](bug-tls-handshakes-exceed-memory-limit.md)
 - [Commits were acknowledged behind a truncated or replaced segment](bug-truncated-segment-goes-unnoticed.md)
+- [A copied primary that started with `--trust-copied-directory` reused LSNs](bug-trusted-copy-reuses-lsns.md)
 - [Updates of an unapplied large row took unbounded memory](bug-unapplied-updates-exceed-memory.md)
 - [After the upgrade from 0.1.0, an emptied voter prevented the election](bug-upgrade-keeps-replaced-voter.md)
 - [After the upgrade from 0.1.0, the primary waited for a follower that was removed long ago](bug-upgrade-waits-for-removed-follower.md)

@@ -69,3 +69,8 @@ Nine seeds waited for an override. In another run, seed 700330 showed that a che
 
 `rolling_restart_with_switchovers_loses_no_request_in_either_mode` passed 100 of 100 runs at 89cc690, with a load average above 130 on 32 cores, and 100 of 100 at 108e6d2.
 On the same busy machine, `lagging-follower` passed 40 of 40 runs, 10 of them on 2 cores, `large-log` 10 of 10, and `quorum-outage` with `slow-disks` 8 of 8.
+
+## The probe of `lagging-follower`
+
+The scenario waited until the primary's `node` file no longer named a stopped follower. That file [now also lists the voters](bug-removed-voter-leaves-lease.md), so the wait failed.
+It now ends when the file names the follower once. The restart without that follower is checked as before.
