@@ -141,6 +141,12 @@ impl StartupCheck {
     }
 
     pub fn describe_wait(&self) -> String {
+        let advice = match (self.deadline, &self.required_membership) {
+            (Some(_), Some(membership)) if membership.sync_follower_count > 0 => {
+                "if most voters are lost, run `waybill promote --accept-data-loss --without-majority`"
+            }
+            _ => OVERRIDE_ADVICE,
+        };
         if let Some((follower, _)) = &self.pending_refusal {
             return format!(
                 "waiting for the state of follower {}, which is ahead of this copied data directory",
@@ -150,7 +156,7 @@ impl StartupCheck {
         if let Some(address) = &self.previous_address {
             return format!(
                 "waiting until {address}, the previous address of this primary, answers or refuses \
-                 connections, as this disk may be a clone of one that runs there; {OVERRIDE_ADVICE}"
+                 connections, as this disk may be a clone of one that runs there; {advice}"
             );
         }
         if let Some(address) = &self.new_upstream {
@@ -163,7 +169,7 @@ impl StartupCheck {
         match (members.is_empty(), self.is_unconfirmed_copy) {
             (true, true) => format!(
                 "waiting for a follower to confirm this copied data directory, which knows none; \
-                 {OVERRIDE_ADVICE}"
+                 {advice}"
             ),
             (true, false) => {
                 "waiting briefly for followers that this disk does not know".to_owned()
@@ -172,7 +178,7 @@ impl StartupCheck {
                 let addresses: Vec<&str> = members.iter().map(|peer| &*peer.address).collect();
                 format!(
                     "waiting for the positions of followers {}, which may hold commits that this \
-                     disk lacks{}; {OVERRIDE_ADVICE}",
+                     disk lacks{}; {advice}",
                     addresses.join(", "),
                     format_loss_advice(&members)
                 )

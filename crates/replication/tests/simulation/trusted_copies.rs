@@ -94,6 +94,8 @@ fn trusted_copy_of_a_synchronous_primary_lowers_k_only_with_its_quorum() {
     cluster.restart_node(PRIMARY, Some(copy));
     cluster.run_for(Duration::from_secs(5));
     assert!(cluster.get_node(PRIMARY).get_writable().is_err());
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    assert!(progress.ends_with("--without-majority`"), "{progress}");
 
     cluster.start_node(1).unwrap();
     cluster.wait_for_state(PRIMARY, State::Serving);
