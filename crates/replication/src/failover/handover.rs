@@ -187,7 +187,8 @@ impl NodeState {
         let tracker = self.shared.lock().tracker.clone()?;
         let memberships = self.get_memberships();
         let membership = &memberships.last()?.membership;
-        if !membership.is_synchronous() {
+        // A successor would not know that the earlier voters can still promote another node.
+        if !membership.is_synchronous() || tracker.has_unsettled_asynchronous_change() {
             return None;
         }
         let is_healthy_voter = |follower: &FollowerProgress| {
