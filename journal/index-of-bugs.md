@@ -6,6 +6,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Reads kept running after their client had gone](bug-abandoned-reads-keep-running.md)
 - [A node at a member's address answered for that member](bug-address-answers-for-member.md)
 - [An applied commit counted as blocked](bug-applied-commit-counts-as-blocked.md)
+- [An enrollment or a resignation during a change of voters gave one term two primaries](bug-automatic-actions-during-voter-change.md)
 - [A backup exited with 0 although a needed object was damaged](bug-backup-audit-skips-objects.md)
 - [A continuous backup whose first discovery failed never changed nodes](bug-backup-discovers-only-once.md)
 - [A backup gave up its end before the new history had replaced it](bug-backup-end-moves-back.md)
@@ -199,6 +200,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A deposed primary's acknowledgements passed through a moved address](bug-term-of-a-moved-address.md)
 - [Unfinished TLS handshakes exceeded the memory limit](bug-tls-handshakes-exceed-memory-limit.md)
 - [Commits were acknowledged behind a truncated or replaced segment](bug-truncated-segment-goes-unnoticed.md)
+- [A trusted copy advised the flag that it already had](bug-trusted-copy-advises-its-flag.md)
 - [A copied primary that started with `--trust-copied-directory` reused LSNs](bug-trusted-copy-reuses-lsns.md)
 - [Updates of an unapplied large row took unbounded memory](bug-unapplied-updates-exceed-memory.md)
 - [After the upgrade from 0.1.0, an emptied voter prevented the election](bug-upgrade-keeps-replaced-voter.md)

@@ -22,3 +22,4 @@ mod streaming;
 mod support;
 mod trusted_copies;
 mod upgrade;
+mod voter_changes;
