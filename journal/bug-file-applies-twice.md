@@ -36,8 +36,15 @@ An independent tester (a model) found that one read per receipt could see half o
 read in one request.
 The test is `concurrent_imports_of_many_tables_succeed_and_apply_once`.
 
-## Expected failure
+## Old receipts with `--if-exists skip` or `--allow-duplicate-keys`
 
-`receipt_without_rows_hash_reveals_other_options_of_a_skipping_import`. With `--if-exists skip`, a differing row can have been written
-just before the import. That and an import with other options leave the same row and the same old receipt. The rule is also off with
-`--allow-duplicate-keys`, where a superseded line differs from the table too.
+The rule for old receipts was at first off with these options, so a corrected rerun said `already imported`.
+
+- With duplicate keys, a superseded line differs from the table too. Such a difference now stays pending until a later line replaces it, as
+  it did without a run id. That costs about 100 bytes per differing row, also for the first import of a pipe.
+- With `skip`, a row from before the import and an import with other options leave the same row and the same receipt. Both are refused, so a
+  right retry of an old import that skipped a differing row fails too, and changes nothing.
+- If every differing row was updated after an old receipt, a retry and a correction leave the same state. The retry must succeed, and a
+  refusal would advise a new run id, which undoes the updates. The run succeeds, and warns that it cannot verify the options.
+
+The tests are `receipt_without_rows_hash_*`.

@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::encoder::RowVec;
 use super::options::{IfExists, ImportOptions};
-use super::receipt::EarlierImport;
 use crate::ignore_memory_refusal;
 use crate::notation::{format_text, quote_excerpt};
 
@@ -109,7 +108,8 @@ pub struct Differences<'a> {
     /// Whether the table holds every compared row. It is `None` before the first.
     is_identical: Option<bool>,
     /// The lowest version of a row whose other values count as an update, and the LSN of its read.
-    oldest_update: (Lsn, Lsn),
+    /// It omits the rows in `pending`.
+    oldest_update: Option<(Lsn, Lsn)>,
 }
 
 impl<'a> Differences<'a> {
@@ -119,7 +119,7 @@ impl<'a> Differences<'a> {
             first: None,
             pending: HashMap::new(),
             is_identical: None,
-            oldest_update: (Lsn::MAX, 0),
+            oldest_update: None,
         }
     }
 
@@ -128,24 +128,28 @@ impl<'a> Differences<'a> {
         self.first.is_some()
     }
 
-    /// Returns whether `earlier` has parsed other rows from the same bytes than those with
-    /// `rows_hash`, and the table is not known to hold the latter.
-    pub fn has_other_rows(&self, earlier: EarlierImport, rows_hash: u64) -> bool {
-        match earlier.rows_hash {
-            Some(hash) => hash != rows_hash && self.is_identical != Some(true),
-            // An update has a later version, unless it belongs to a concurrent import.
-            None => {
-                let (version, read_lsn) = self.oldest_update;
-                (version..=read_lsn).contains(&earlier.lsn)
-                    && self.options.if_exists != IfExists::Skip
-                    && !self.options.allow_duplicate_keys
-            }
-        }
+    /// Returns whether an earlier import with `earlier_hash` has parsed other rows from the same
+    /// bytes than those with `rows_hash`, and the table is not known to hold the latter.
+    pub fn has_other_rows(&self, earlier_hash: u64, rows_hash: u64) -> bool {
+        earlier_hash != rows_hash && self.is_identical != Some(true)
+    }
+
+    /// Returns the lowest version of a row whose other values count as an update, and the LSN of its read.
+    pub fn find_oldest_update(&self) -> Option<(Lsn, Lsn)> {
+        let pending = self.pending.values().filter(|_| self.is_update_allowed());
+        let updates = pending.filter_map(|difference| Some((difference.version?, difference.lsn)));
+        updates.chain(self.oldest_update).min()
+    }
+
+    /// A run id asks for exactly one application, whatever is written to the rows afterwards.
+    fn is_update_allowed(&self) -> bool {
+        self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip
     }
 
     /// Describes a row that contradicts the import of the file into `table` at `import_lsn`.
     pub fn describe_conflict(&self, table: &str, import_lsn: Lsn) -> Option<String> {
-        let difference = (self.first.iter().chain(self.pending.values()))
+        let pending = self.pending.values().filter(|_| !self.is_update_allowed());
+        let difference = (self.first.iter().chain(pending))
             // A difference from before that import was found while a concurrent run applied the file.
             .filter(|difference| difference.lsn >= import_lsn)
             .min_by_key(|difference| difference.line)?;
@@ -170,16 +174,20 @@ impl<'a> Differences<'a> {
         let Some((mut difference, name_hashes)) = difference else {
             return;
         };
-        // A run id asks for exactly one application, whatever is written to the rows afterwards.
-        let is_update_allowed =
-            self.options.run_id.is_some() || self.options.if_exists == IfExists::Skip;
-        if is_update_allowed && let Some(version) = difference.version {
-            self.oldest_update = self.oldest_update.min((version, difference.lsn));
+        // With `--if-exists skip`, the rows of one key are equal.
+        let can_be_superseded =
+            self.options.allow_duplicate_keys && self.options.if_exists != IfExists::Skip;
+        if self.is_update_allowed()
+            && !can_be_superseded
+            && let Some(version) = difference.version
+        {
+            let update = (version, difference.lsn);
+            self.oldest_update = Some(self.oldest_update.map_or(update, |old| old.min(update)));
             return;
         }
         difference.key =
             (self.pending.len() < MAX_NAMED_DIFFERENCE_COUNT).then(|| digest.key[..].into());
-        if difference.version.is_some() && self.options.allow_duplicate_keys {
+        if difference.version.is_some() && can_be_superseded {
             for name_hash in name_hashes {
                 self.pending.insert(
                     xxh3_128_with_seed(&digest.key, name_hash),

@@ -308,16 +308,31 @@ impl ImportRun<'_> {
     /// Otherwise the run may be a retry, which must not undo later commits, or a deliberate reload.
     fn check_differences(&self) -> Result<()> {
         for (index, (job, differences)) in self.jobs.iter().zip(&self.differences).enumerate() {
-            let Some(earlier @ EarlierImport { lsn, .. }) = self.earlier_imports[index] else {
+            let Some(EarlierImport { lsn, rows_hash }) = self.earlier_imports[index] else {
                 continue;
             };
-            ensure!(
-                !differences.has_other_rows(earlier, self.summaries[index].rows_hash),
-                "{NOT_IMPORTED}: the same input was imported at LSN {lsn}, but gave other rows for \
-                 table {}, as with other options or columns; pass a new --run-id to import it again",
-                job.table.name
-            );
-            if let Some(conflict) = differences.describe_conflict(&job.table.name, lsn) {
+            let table = &job.table.name;
+            if let Some(earlier_hash) = rows_hash {
+                ensure!(
+                    !differences.has_other_rows(earlier_hash, self.summaries[index].rows_hash),
+                    "{NOT_IMPORTED}: the same input was imported at LSN {lsn}, but gave other rows \
+                     for table {table}, as with other options or columns; pass a new --run-id to \
+                     import it again"
+                );
+            } else if let Some((version, read_lsn)) = differences.find_oldest_update() {
+                // An update has a later version, unless it belongs to a concurrent import.
+                ensure!(
+                    !(version..=read_lsn).contains(&lsn),
+                    "{NOT_IMPORTED}: an earlier release imported the same input at LSN {lsn}, and \
+                     either skipped existing rows of table {table} or gave other rows, as with \
+                     other options; pass a new --run-id to import it again"
+                );
+                tracing::warn!(
+                    "cannot verify that the import at LSN {lsn} had the same options: its release \
+                     did not record them, and rows of table {table} have been updated since"
+                );
+            }
+            if let Some(conflict) = differences.describe_conflict(table, lsn) {
                 bail!(
                     "{NOT_IMPORTED}: the same input was imported at LSN {lsn}, but {conflict}; pass \
                      a new --run-id to import it again"

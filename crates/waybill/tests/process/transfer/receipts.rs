@@ -175,13 +175,13 @@ async fn rerun_fails_only_if_its_options_give_other_rows() {
     assert_contains(&output.expect_status(0).stdout, "already imported");
 }
 
-/// Imports the text `NULL` into table `u` with `flags`, and leaves the receipt of an earlier release.
-async fn import_without_rows_hash(fixture: &Fixture, flags: &str) {
+/// Imports `rows` into table `u` with `flags`, and leaves the receipt of an earlier release.
+async fn import_without_rows_hash(fixture: &Fixture, rows: &str, flags: &str) {
     let mut connection = Connection::connect(&fixture.cluster.addresses[0]);
     connection.execute_for_number("TABLE.CREATE u s TEXT");
     connection
         .execute_for_number("TABLE.CREATE waybill_imports file TEXT row_count INT unix_time INT");
-    fs::write(fixture.get_path("u.csv"), "key,s\na,NULL\n").unwrap();
+    fs::write(fixture.get_path("u.csv"), format!("key,s\n{rows}")).unwrap();
     fixture
         .run(&format!("import u u.csv {flags}"))
         .expect_status(0);
@@ -190,28 +190,37 @@ async fn import_without_rows_hash(fixture: &Fixture, flags: &str) {
     connection.execute_for_number(&format!("COMMIT - PUT waybill_imports {key} 1 row_count 1"));
 }
 
-#[tokio::test]
-async fn receipt_without_rows_hash_tells_other_options_from_an_update() {
+async fn check_reruns_without_rows_hash(rows: &str, flags: &str) {
     let fixture = Fixture::start().await;
-    import_without_rows_hash(&fixture, "--run-id r").await;
-    let output = fixture.run("import u u.csv --run-id r --null NULL");
+    import_without_rows_hash(&fixture, rows, flags).await;
+    let command = format!("import u u.csv {flags}");
+    let output = fixture.run(&command).expect_status(0);
+    assert_contains(&output.stdout, "already imported");
+    assert_eq!(output.stderr, "");
+    let output = fixture.run(&format!("{command} --null NULL"));
     assert_contains(&output.expect_status(1).stderr, "gave other rows");
     Connection::connect(&fixture.cluster.addresses[0]).execute_for_number("COMMIT - PUT u a 1 s x");
-    let output = fixture.run("import u u.csv --run-id r");
-    assert_contains(&output.expect_status(0).stdout, "already imported");
+    let output = fixture.run(&command).expect_status(0);
+    assert_contains(&output.stdout, "already imported");
+    assert_contains(&output.stderr, "cannot verify");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rerun succeeds and keeps the text NULL")]
+async fn receipt_without_rows_hash_tells_other_options_from_an_update() {
+    check_reruns_without_rows_hash("a,NULL\n", "--run-id r").await;
+}
+
+#[tokio::test]
 async fn receipt_without_rows_hash_reveals_other_options_of_a_skipping_import() {
-    let fixture = Fixture::start().await;
-    import_without_rows_hash(&fixture, "--if-exists skip").await;
-    let output = fixture.run("import u u.csv --if-exists skip --null NULL");
-    assert_eq!(
-        output.status,
-        Some(1),
-        "the rerun succeeds and keeps the text NULL"
-    );
+    check_reruns_without_rows_hash("a,NULL\n", "--if-exists skip").await;
+}
+
+#[tokio::test]
+async fn receipt_without_rows_hash_reveals_other_options_beside_duplicate_keys() {
+    for mode in ["replace", "merge"] {
+        let flags = format!("--run-id r --allow-duplicate-keys --if-exists {mode}");
+        check_reruns_without_rows_hash("a,superseded\na,NULL\n", &flags).await;
+    }
 }
 
 #[tokio::test]
