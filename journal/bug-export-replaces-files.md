@@ -19,9 +19,17 @@ renames are durable, and an error puts it back; without hard links, the error na
 be printed does not change the exit status of an export or import. Paths that lead through `/proc/self/fd` are streams. An
 ACL is copied.
 
-A SIGKILL between two renames still leaves files of two snapshots, as no system call renames several files. The window is
-microseconds instead of a sync.
+## A kill between two renames
+
+That fix still left files of two snapshots, as no system call renames several files. `strace --inject` with SIGKILL at the
+second rename reproduced it. Now all previous files but the first are renamed to temporary names, the first is replaced, and then
+the others get their names, with a sync of the directories after each phase. An error undoes that in reverse order.
+
+The cost is that these files are absent for two syncs, and after a kill in that time until the next export. An export of one
+file is unchanged. Switching all names through one symbolic link would avoid the absence, but a kill would leave links
+where consumers expect files, and some file systems have none.
 
 ## Test
 
-`transfer::outputs`, and `failed_rename_restores_the_earlier_files` in `destination.rs`.
+`transfer::outputs`, and in `destination.rs` `failed_rename_restores_the_earlier_files` and
+`previous_file_never_exists_beside_a_new_one`, which checks the directory after each rename.

@@ -87,54 +87,122 @@ impl Destination {
     }
 }
 
-/// A file that has got its final name.
+/// The change of one file name.
 struct Replacement {
     path: PathBuf,
-    /// A hard link to the file that had that name.
+    /// The file that had that name.
     previous: io::Result<TempPath>,
+    /// Whether the new file has that name.
+    is_published: bool,
 }
 
 impl Replacement {
-    fn restore_previous(self) -> io::Result<()> {
-        match self.previous {
-            Ok(previous) => previous.persist(&self.path)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => fs::remove_file(&self.path)?,
-            Err(error) => return Err(error),
+    fn remove_new_file(&mut self) -> io::Result<()> {
+        if self.is_published {
+            fs::remove_file(&self.path)?;
+            self.is_published = false;
+            sync_directory(&self.path)?;
         }
-        sync_directory(&self.path)
+        Ok(())
+    }
+
+    fn restore_previous(&mut self) -> io::Result<()> {
+        match &self.previous {
+            Ok(previous) => {
+                fs::rename(previous, &self.path).and_then(|()| sync_directory(&self.path))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.remove_new_file(),
+            Err(error) => Err(io::Error::other(error.to_string())),
+        }
     }
 }
 
 /// Gives the synced files of `destinations` their final names: all of them, or after an error none.
+///
+/// No system call renames several files. So the first file is replaced while the others are absent,
+/// and a kill or a power loss never leaves a previous file beside a new one.
 pub fn publish_files(destinations: Vec<Destination>) -> Result<()> {
+    let files = destinations
+        .into_iter()
+        .filter_map(|destination| match destination {
+            Destination::File { temporary, path } => Some((temporary, path)),
+            Destination::Stream => None,
+        });
     let mut replacements = Vec::new();
-    let mut result = rename_files(destinations, &mut replacements);
-    if result.is_err() {
-        for replacement in replacements {
-            let path = replacement.path.clone();
-            if let Err(error) = replacement.restore_previous() {
-                result = result.context(format!("{} may be replaced ({error})", path.display()));
-            }
+    let Err(error) = rename_files(files.collect(), &mut replacements) else {
+        return Ok(());
+    };
+    let Err(restore_error) = restore_files(&mut replacements) else {
+        return Err(error);
+    };
+    for replacement in &mut replacements {
+        if let Ok(previous) = &mut replacement.previous {
+            previous.disable_cleanup(true);
         }
     }
-    result
+    Err(error.context(format!(
+        "files may be replaced or renamed to {TEMPORARY_PREFIX}* ({restore_error:#})"
+    )))
 }
 
-fn rename_files(destinations: Vec<Destination>, replacements: &mut Vec<Replacement>) -> Result<()> {
+fn rename_files(
+    files: Vec<(TempPath, PathBuf)>,
+    replacements: &mut Vec<Replacement>,
+) -> Result<()> {
     let describe_file = |path: &Path| format!("cannot write {}", path.display());
-    for destination in destinations {
-        if let Destination::File { temporary, path } = destination {
-            let previous = tempfile::Builder::new()
-                .prefix(TEMPORARY_PREFIX)
-                .make_in(get_directory(&path), |link| fs::hard_link(&path, link))
-                .map(|link| link.into_temp_path());
-            let renamed = temporary.persist(&path).map_err(io::Error::from);
-            renamed.with_context(|| describe_file(&path))?;
-            replacements.push(Replacement { path, previous });
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(TEMPORARY_PREFIX);
+    for (index, (_, path)) in files.iter().enumerate() {
+        let directory = get_directory(path);
+        let previous = if index == 0 {
+            (builder.make_in(directory, |link| fs::hard_link(path, link)))
+                .map(|link| link.into_temp_path())
+        } else {
+            let result = builder.tempfile_in(directory).and_then(|file| {
+                let previous = file.into_temp_path();
+                fs::rename(path, &previous).map(|()| previous)
+            });
+            match result {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(error).with_context(|| describe_file(path));
+                }
+                result => result,
+            }
+        };
+        replacements.push(Replacement {
+            path: path.clone(),
+            previous,
+            is_published: false,
+        });
+    }
+    let sync_directories = |replacements: &[Replacement]| {
+        (replacements.iter()).try_for_each(|Replacement { path, .. }| {
+            sync_directory(path).with_context(|| describe_file(path))
+        })
+    };
+    let other_index = files.len().min(1);
+    sync_directories(&replacements[other_index..])?;
+    for (index, (temporary, path)) in files.into_iter().enumerate() {
+        let renamed = temporary.persist(&path).map_err(io::Error::from);
+        renamed.with_context(|| describe_file(&path))?;
+        replacements[index].is_published = true;
+        if index == 0 {
+            sync_directories(&replacements[..1])?;
         }
     }
-    for Replacement { path, .. } in replacements {
-        sync_directory(path).with_context(|| describe_file(path))?;
+    sync_directories(&replacements[other_index..])
+}
+
+/// Undoes [`rename_files`] in reverse order. It stops at an error, or it could mix two exports.
+fn restore_files(replacements: &mut [Replacement]) -> Result<()> {
+    let describe_file = |path: &Path| format!("cannot restore {}", path.display());
+    for replacement in replacements.iter_mut().skip(1) {
+        (replacement.remove_new_file()).with_context(|| describe_file(&replacement.path))?;
+    }
+    for (index, replacement) in replacements.iter_mut().enumerate() {
+        if index > 0 || replacement.is_published {
+            (replacement.restore_previous()).with_context(|| describe_file(&replacement.path))?;
+        }
     }
     Ok(())
 }
@@ -177,6 +245,11 @@ fn get_directory(absolute_path: &Path) -> &Path {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::{HashMap, HashSet};
+    use std::mem::MaybeUninit;
+
+    use rustix::fs::inotify;
+
     use super::*;
 
     fn publish_and_get_mode(path: &Path) -> u32 {
@@ -196,6 +269,59 @@ mod tests {
         publish_files(destinations.into()).unwrap_err();
         assert_eq!(fs::read(&paths[0]).unwrap(), b"previous");
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+    }
+
+    /// Replaces three files, of which the rename at `failing_index` fails. Replays the changes of
+    /// their directory, and checks each state in which a kill could leave it.
+    fn check_intermediate_states(failing_index: Option<usize>) {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["a", "b", "c"].map(|name| directory.path().join(name));
+        let (mut versions, mut destinations) = (HashMap::new(), Vec::new());
+        for (index, path) in paths.iter().enumerate() {
+            fs::write(path, "previous").unwrap();
+            let (destination, _) = Destination::open(path).unwrap();
+            if let Destination::File { temporary, .. } = &destination {
+                versions.insert(temporary.to_path_buf(), "new");
+                if failing_index == Some(index) {
+                    fs::remove_file(temporary).unwrap();
+                }
+            }
+            versions.insert(path.clone(), "previous");
+            destinations.push(destination);
+        }
+        let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+        let flags = inotify::WatchFlags::MOVE | inotify::WatchFlags::DELETE;
+        inotify::add_watch(&watcher, directory.path(), flags).unwrap();
+
+        assert_eq!(publish_files(destinations).is_ok(), failing_index.is_none());
+
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let (mut events, mut moved_version) = (inotify::Reader::new(&watcher, &mut buffer), None);
+        while let Ok(event) = events.next() {
+            let name = event.file_name().unwrap().to_str().unwrap();
+            let path = directory.path().join(name);
+            if event.events().contains(inotify::ReadFlags::MOVED_TO) {
+                // Only the hard link to a previous file has no known version.
+                versions.insert(path, moved_version.unwrap_or("previous"));
+            } else {
+                moved_version = versions.remove(&path);
+            }
+            let present: HashSet<_> = paths.iter().filter_map(|path| versions.get(path)).collect();
+            assert_eq!(present.len(), 1, "files of two exports: {versions:?}");
+        }
+        let (version, contents) = failing_index.map_or(("new", ""), |_| ("previous", "previous"));
+        for path in &paths {
+            assert_eq!(versions[path], version);
+            assert_eq!(fs::read_to_string(path).unwrap(), contents);
+        }
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 3);
+    }
+
+    #[test]
+    fn previous_file_never_exists_beside_a_new_one() {
+        for failing_index in [None, Some(0), Some(1), Some(2)] {
+            check_intermediate_states(failing_index);
+        }
     }
 
     #[test]
