@@ -18,7 +18,11 @@ session verify every read between an LSN jump and the next commit (`last_commit_
 **Cost.** If only a lagging follower answers that early, some earlier commits are printed too. The output still begins
 late, and `tail` has no start until some node answers.
 
-**Open.** An independent tester (a model) showed that this skips commits without a message if all listed nodes are frozen
-at the start for less than 5 s. No fix was built. A limit on the first answer's delay would only narrow the window, and a
-search by commit time needs synchronized clocks. `--after` is exact. The expected failure is
-`tail_prints_what_commits_while_its_only_listed_node_is_silent`.
+**The rest.** An independent tester (a model) showed that `tail` still skipped commits, without a message, while all listed nodes were
+frozen at its start. No program can start at its own launch: if it first runs, or first gets an answer, at time t, then a commit just before the
+launch and one between the launch and t leave the same log. Only clocks could order them, and those of two machines differ, step and stop.
+A limit on the first answer's delay would narrow the window, and refuse a slow link.
+
+So the start is now an event that the user sees. `tail` writes `started at cursor N` to standard error, and prints every commit after N.
+The test is `tail_prints_every_commit_after_its_reported_start`. It replaces an expected failure that demanded the commit before the first answer.
+A script that does not wait for the line can still commit before the start.

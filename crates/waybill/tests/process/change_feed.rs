@@ -10,6 +10,7 @@ use bytes::Bytes;
 use rustix::process::Signal;
 use serde_json::json;
 use waybill_client::{Change, Client, FeedTransaction, Row, Scan};
+use waybill_testkit::Process;
 
 use crate::harness::{
     Connection, Disk, Load, Node, Output, Proxy, assert_contains, build_command,
@@ -506,18 +507,23 @@ fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
 }
 
 #[test]
-#[should_panic(expected = "tail has skipped a commit")]
-fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
+fn tail_prints_every_commit_after_its_reported_start() {
     let primary = Node::create_primary("");
     let follower = Node::create_follower(&primary.address);
     let listener = TcpListener::bind(generate_listen_address()).unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let tail = std::thread::spawn(move || run_on_nodes("tail --once", &address));
+    let mut command = build_command(&format!(
+        "tail --address {}",
+        listener.local_addr().unwrap()
+    ));
+    let (errors, error_writer) = std::io::pipe().unwrap();
+    let mut tail = Process::spawn(command.stdout(Stdio::piped()).stderr(error_writer)).unwrap();
+    drop(command);
 
-    // The first request reaches a follower only after the commit.
+    // The first request reaches a follower only after a commit.
     let (client, _) = listener.accept().unwrap();
     drop(listener);
-    primary.connect().execute_for_number("COMMIT - PUT t a 0");
+    let mut connection = primary.connect();
+    let first_lsn = connection.execute_for_number("COMMIT - PUT t a 0");
     follower.assert_same_data(&primary);
     let server = std::net::TcpStream::connect(&follower.address).unwrap();
     std::thread::scope(|scope| {
@@ -526,8 +532,13 @@ fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
         let _ = server.shutdown(std::net::Shutdown::Both);
     });
 
-    let output = tail.join().unwrap().expect_status(0);
-    assert!(!output.stdout.is_empty(), "tail has skipped a commit");
+    let report = std::thread::spawn(|| BufReader::new(errors).lines().next());
+    wait_until("tail has reported its start", || report.is_finished());
+    let report = report.join().unwrap().unwrap().unwrap();
+    assert_eq!(report, format!("started at cursor {first_lsn}"));
+    let second_lsn = connection.execute_for_number("COMMIT - PUT t b 0");
+    let line = BufReader::new(tail.take_stdout().unwrap()).lines().next();
+    assert_contains(&line.unwrap().unwrap(), &format!("{{\"lsn\":{second_lsn},"));
 }
 
 #[test]

@@ -29,7 +29,7 @@ const CURSOR_LINE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Args)]
 pub struct Options {
     /// Start after the line with this cursor, or after the commit with this LSN. 0 is the
-    /// beginning [default: at the next commit]
+    /// beginning [default: the end of the log, reported as "started at cursor N" on standard error]
     #[arg(long, value_name = "CURSOR")]
     after: Option<Cursor>,
     /// Print only the changes of these comma-separated tables.
@@ -92,6 +92,10 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
         if ignore_memory_refusal(result)?.is_some() {
             break;
         }
+    }
+    // A commit between the launch and the first answer of a node looks like an earlier one.
+    if options.after.is_none() {
+        writeln!(io::stderr(), "started at cursor {start}")?;
     }
     let feed = client.open_feed(start.get_feed_lsn());
     let (page_sender, pages) = mpsc::channel(QUEUE_CAPACITY);
