@@ -17,3 +17,8 @@ starts at the highest LSN that the client knew before it asked.
 **Cost.** One more request. Python's `open_feed` can fail. A Rust feed that starts during a fault delivers the commits
 since the client's last request, or fails if they are truncated, and a commit that races with its first request, within
 that time, may precede the feed.
+
+**The race with the first request.** No answer tells whether a commit came just before or just after the request was sent, so only the return of
+a call can mark the start. `open_feed_from_now` resolves `NOW` before it returns, as Python's `open_feed` does
+(`feed_from_now_has_the_commits_before_its_first_read`). For `open_feed("NOW")`, that point is the return of the first `read_page`.
+Starting it at the highest known LSN would miss nothing, but would replay all commits since an idle client's last request.

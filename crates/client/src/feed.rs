@@ -135,14 +135,25 @@ impl Client {
     /// It has connections of its own, so that its waits delay no other request. Later reads of this
     /// session reflect what the feed has delivered.
     ///
-    /// `NOW` is the time of the first [`ChangeFeed::read_page`]. If no node answers that promptly,
-    /// the feed starts earlier, at the highest LSN that the client knew.
+    /// This call sends nothing, so `NOW` is a point within the first successful
+    /// [`ChangeFeed::read_page`]. If no node answers that promptly, the feed starts earlier, at the
+    /// highest LSN that the client knew. [`Self::open_feed_from_now`] fixes the start at once.
     pub fn open_feed(&self, cursor: impl ToString) -> ChangeFeed {
         ChangeFeed {
             client: self.clone_without_connections(),
             start: None,
             cursor: cursor.to_string(),
         }
+    }
+
+    /// As [`Self::open_feed`], for a feed that has every commit which is sent after this call
+    /// returns. It needs a node that is not isolated, whose lag can add some earlier commits.
+    pub async fn open_feed_from_now(&self) -> Result<ChangeFeed> {
+        let mut feed = self.open_feed("NOW");
+        let known_lsn = self.get_router().get_highest_lsn();
+        let (end_lsn, _) = feed.fetch_end_lsn().await?;
+        feed.cursor = end_lsn.max(known_lsn.unwrap_or(0)).to_string();
+        Ok(feed)
     }
 }
 
@@ -200,20 +211,26 @@ impl ChangeFeed {
     async fn find_start_lsn(&mut self) -> Result<Lsn> {
         let get_start = || (Instant::now(), self.client.get_router().get_highest_lsn());
         let (start_time, known_lsn) = *self.start.get_or_insert_with(get_start);
+        let (lsn, node) = self.fetch_end_lsn().await?;
+        let max_delay = START_DELAY_FACTOR * self.client.get_router().get_lateness_threshold(node);
+        Ok(match known_lsn {
+            Some(known_lsn) if known_lsn > lsn || start_time.elapsed() > max_delay => known_lsn,
+            _ => lsn,
+        })
+    }
+
+    /// Returns the LSN to which a node that is not isolated resolves the cursor `NOW`, and that node.
+    async fn fetch_end_lsn(&self) -> Result<(Lsn, NodeIndex)> {
         let policy = ReadPolicy {
             needs_current_node: true,
             ..ReadPolicy::default()
         };
         let (cursor, page, node) = self.request_page(policy).await?;
-        let max_delay = START_DELAY_FACTOR * self.client.get_router().get_lateness_threshold(node);
         let lsn = match page.decode_transactions().next() {
             Some(first) => first?.lsn.saturating_sub(1),
             None => parse_cursor_lsn(&cursor)?,
         };
-        Ok(match known_lsn {
-            Some(known_lsn) if known_lsn > lsn || start_time.elapsed() > max_delay => known_lsn,
-            _ => lsn,
-        })
+        Ok((lsn, node))
     }
 
     /// Returns the cursor after the next page, that page, and its node.

@@ -1,5 +1,7 @@
 //! The Rust client against a cluster. Its reaction to each failure is tested in its own crate.
 
+use std::time::Instant;
+
 use rustix::process::Signal;
 use tempfile::tempdir;
 use waybill_client::{
@@ -7,7 +9,7 @@ use waybill_client::{
     Transaction,
 };
 
-use crate::harness::{TestCluster, send_signal};
+use crate::harness::{TIMEOUT, TestCluster, send_signal};
 
 async fn get_row(client: &Client, key: &str) -> Result<Row> {
     Ok(client.get("t", key).await?.expect("the row exists"))
@@ -136,4 +138,24 @@ async fn paged_scans_return_an_import_from_one_snapshot() -> Result<()> {
         assert_eq!(numbers, expected);
     }
     snapshot.close().await
+}
+
+#[tokio::test]
+async fn feed_from_now_has_the_commits_before_its_first_read() -> Result<()> {
+    let directory = tempdir().unwrap();
+    let cluster = TestCluster::start(directory.path(), 1);
+    let client = cluster.create_table("t").await;
+    let mut transaction = Transaction::new();
+    transaction.increment("t", "k", "n", 1);
+    client.commit(&transaction).await?;
+    let mut feed = client.open_feed_from_now().await?;
+    let lsn = client.commit(&transaction).await?;
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(first) = feed.read_page(TIMEOUT).await?.first() {
+            assert_eq!(first.lsn, lsn);
+            return Ok(());
+        }
+        assert!(Instant::now() < deadline, "the feed has skipped LSN {lsn}");
+    }
 }
