@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
@@ -156,22 +156,36 @@ fn piped_import_compares_fewer_rows_beside_a_slow_reader() {
 fn piped_import_stays_open_while_its_comparison_waits_for_memory() {
     let primary = Node::create_primary(&format!("{MEMORY_OPTION} --import-timeout 3s"));
     let mut client = primary.connect();
-    client.execute_for_number(&format!("COMMIT - PUT t x 1 s {}", "x".repeat(300_000)));
-    let reader = start_slow_reader(&primary);
-    let (input, mut writer) = std::io::pipe().unwrap();
-    writeln!(writer, "key,n,s\nx,1,replaced").unwrap();
-    drop(writer);
+    let mut attempt_count = 0;
 
-    let mut command = build_command(&format!("import t - --address {}", primary.address));
-    let mut import = command.stdin(input).spawn().unwrap();
-    primary.wait_for_info("open_import_count", "1");
-    std::thread::sleep(Duration::from_secs(10));
-    let open_count = client.get_info_number("open_import_count");
-    drop(reader);
-    let status = import.wait().unwrap();
+    // The node disconnects a reader that a busy machine has stalled. The import then completes
+    // early, so another one runs beside a new reader.
+    wait_until("an import has outlasted its timeout", || {
+        attempt_count += 1;
+        client.execute_for_number(&format!("COMMIT - PUT t x 1 s {}", "x".repeat(300_000)));
+        let reader = start_slow_reader(&primary);
+        let (input, mut writer) = std::io::pipe().unwrap();
+        writeln!(writer, "key,n,s\nx,{attempt_count},replaced").unwrap();
+        drop(writer);
 
-    assert_eq!(open_count, 1, "the import was aborted as idle");
-    assert!(status.success());
+        let mut command = build_command(&format!("import t - --address {}", primary.address));
+        let mut import = command.stdin(input).spawn().unwrap();
+        let mut is_open = || client.get_info_number("open_import_count") == 1;
+        wait_until("the import has begun", || {
+            is_open() || import.try_wait().unwrap().is_some()
+        });
+        let deadline = Instant::now() + Duration::from_secs(10);
+        wait_until("the import has ended or lasted for 10 s", || {
+            Instant::now() >= deadline || !is_open()
+        });
+        let has_outlasted_timeout = is_open();
+        drop(reader);
+
+        let status = import.wait().unwrap();
+        assert!(status.success(), "the import was aborted as idle");
+        assert_contains(&client.execute("READ GET t x"), "replaced");
+        has_outlasted_timeout
+    });
 }
 
 #[test]
