@@ -1,6 +1,6 @@
 # Commits were acknowledged behind reported log damage
 
-**Found by:** An independent tester (a model). **Partly open.**
+**Found by:** An independent tester (a model).
 
 ## Symptom
 
@@ -12,20 +12,27 @@ The node had the right state in memory, but a report of damage did not lead to a
 
 ## Fix
 
-The node remembers each file that the scrub, a sender or a feed reports. If it is a segment that recovery needs, maintenance schedules a checkpoint once the segment is closed and applied, and no import is open. The damage stays in `last_error`, and still stops every stream and every recovery that reads it.
+If the scrub, a sender or a feed reports a segment that recovery reads, the node closes it, aborts the imports that need it, and takes a checkpoint past it. A primary withholds all replies to writes until that checkpoint is durable, and a stop waits for it for up to 20 s. The damage stays in `last_error`, and still stops every stream that reads it. `crates/engine/src/log_damage.rs` has the steps.
 
-The first plan was a checkpoint at the report. That does not help in the open segment, because recovery verifies the whole segment in which replay starts.
+Recovery also reads the header of each older segment, so no checkpoint helps against damage there. The node writes such a header again from memory.
 
-## Still open
+Replies are withheld, not refused: the commits in flight need that anyway, and on a full disk a drop must still apply so that the checkpoint fits.
 
-Commits are acknowledged until that checkpoint is durable, and a restart before then halts. The window is long if the damage is in the open segment of a node with few writes, or while an import is open. A clean stop does not wait for the checkpoint.
+## Wrong guesses
 
-A complete fix closes the segment, aborts the imports and refuses commits until the checkpoint is durable. It was not attempted, for lack of time to test it.
+- A checkpoint at the report does not help in the open segment, because recovery verifies the whole segment in which replay starts.
+- The first fix waited until the segment was full and no import was open, and acknowledged commits meanwhile.
+
+## Followers
+
+A follower takes the same steps, but cannot abort an import. A synchronous one appends, and so acknowledges, nothing during the checkpoint. It cannot stop earlier: the checkpoint needs the segment's last frames to be committed and the primary's imports to end, and both can need its acknowledgements.
+
+If it restarts before then, it halts and does not vote, as if its disk had failed. The primary still has those commits. After a promotion, the epoch frame aborts the imports, and the node withholds replies like any primary.
 
 ## Test
 
-`process::commits_survive_reported_damage_in_closed_segment`. The expected failure is `process::commits_survive_reported_damage_in_open_segment`.
+`log_damage::*` in the engine. `commits_survive_reported_damage_in_open_segment` and `stop_waits_for_the_checkpoint_past_reported_damage` with processes.
 
 ## Cost
 
-One early checkpoint per damaged segment.
+Per damaged segment, writes pause for one checkpoint, and the imports that need it must run again. If the checkpoint cannot be written, writes time out, and `health` names the cause. A crash before the checkpoint still halts the next start, as any damage in needed log does.

@@ -1,7 +1,6 @@
 //! The stages off the commit path: flush, compaction, log maintenance and scrub.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,8 +47,6 @@ struct Scrub {
 pub(crate) struct Background {
     pub checkpoint: watch::Sender<CheckpointStatus>,
     pub corruption: Mutex<Option<StorageError>>,
-    /// The files reported as damaged, until [`Database::checkpoint_past_log_damage`] handles them.
-    pub damaged_paths: Mutex<BTreeSet<PathBuf>>,
     /// The error of each stage that has not succeeded since.
     pub errors: Mutex<BTreeMap<Stage, StorageError>>,
     /// Followers apply the same log, and would all flush at the same moment with equal scales.
@@ -73,7 +70,6 @@ impl Background {
         Self {
             checkpoint: watch::Sender::default(),
             corruption: Mutex::default(),
-            damaged_paths: Mutex::default(),
             errors: Mutex::default(),
             checkpoint_scale_factor: 1.0
                 - CHECKPOINT_SCALE_SPREAD * (hash as f64 / u64::MAX as f64),
@@ -147,13 +143,15 @@ impl Database {
         let plan = self.options.get_memory_plan();
         (self.store).set_checkpoint_bytes(plan.get_memtable_bytes(self.get_checkpoint_scale()));
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
-        self.checkpoint_past_log_damage(required_after);
+        // A header that cannot be rewritten must not stop the truncation that removes it.
+        let damage_result = self.handle_log_damage(required_after);
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);
         self.log.truncate(required_after, retention_bytes)?;
         if self.must_release_log() {
             self.log.remove_surplus_spares()?;
         }
+        damage_result?;
         // Only a node whose syncs delay replies pays for writing a segment twice.
         let space = if self.is_sync_awaited() {
             SpareSpace::ZeroFilled
@@ -162,21 +160,6 @@ impl Database {
         };
         // A merge can fill a low disk for a moment, which the log survives with its spare segments.
         Ok(self.get_disk_level() < DiskLevel::Critical && self.log.prepare_segment(space)?)
-    }
-
-    /// Schedules a checkpoint once it would cover a damaged segment with a frame after
-    /// `required_after`. Recovery would halt at that segment, before the commits that follow it.
-    fn checkpoint_past_log_damage(&self, required_after: Lsn) {
-        self.background.damaged_paths.lock().retain(|path| {
-            // Recovery verifies whole segments, and reads an open import from its first frame.
-            let end_lsn = self.log.find_segment_end_lsn(path).filter(|&end_lsn| {
-                end_lsn <= self.get_applied_lsn() && self.get_open_import_count() == 0
-            });
-            if end_lsn.is_some_and(|end_lsn| end_lsn > required_after) {
-                self.schedule_checkpoint();
-            }
-            end_lsn.is_none()
-        });
     }
 
     /// Stops the database if a restart would not find its log. Other missing files are damage that

@@ -16,6 +16,7 @@ use crate::commit_ids::CommitIds;
 use crate::disk_space::DiskSpace;
 use crate::exhausted_disk::Exhaustion;
 use crate::feed_cache::FeedCache;
+use crate::log_damage::LogDamage;
 use crate::pipeline::{Pipeline, Role};
 use crate::progress::PublishedLsn;
 use crate::recovery::{Recovered, recover};
@@ -74,6 +75,7 @@ pub struct Database {
     pub(crate) background: Background,
     pub(crate) disk_space: DiskSpace,
     pub(crate) exhaustion: Exhaustion,
+    pub(crate) log_damage: LogDamage,
     pub(crate) feed_cache: FeedCache,
     pub(crate) signals: Signals,
     pub(crate) durable_lsn: watch::Sender<Lsn>,
@@ -106,6 +108,7 @@ impl Database {
             background: Background::new(&log.log, &*clock),
             disk_space: DiskSpace::new(),
             exhaustion: Exhaustion::default(),
+            log_damage: LogDamage::default(),
             clock,
             log: log.log.clone(),
             store,
@@ -183,12 +186,12 @@ impl Database {
         self.failure.subscribe()
     }
 
-    /// Records damage in stored data that the running node does not depend on.
+    /// Records damage in stored data that the running node does not depend on. May read the disk.
     pub fn report_corruption(&self, error: StorageError) {
         if let StorageError::Corrupt { path, .. } = &error
             && !self.has_failed()
         {
-            self.background.damaged_paths.lock().insert(path.clone());
+            self.record_log_damage(path);
         }
         self.record_corruption(error);
     }
@@ -317,7 +320,7 @@ impl Database {
         self.wake_stalled_apply();
     }
 
-    /// Returns whether memory and disk space allow another [`Self::append_frames`].
+    /// Returns whether memory, disk space and the state of the log allow another [`Self::append_frames`].
     pub fn has_append_capacity(&self) -> bool {
         // The quorum LSN arrives behind frames, so frames that wait for one must not stop
         // the stream. The primary's own budget bounds them.
@@ -325,6 +328,7 @@ impl Database {
             || self.get_applied_lsn() >= self.pipeline.gate.lock().get_limit();
         (self.has_pipeline_capacity() || is_waiting_for_quorum())
             && self.get_disk_level() < DiskLevel::Critical
+            && !(self.log_damage.is_checkpoint_pending() && self.is_sync_awaited())
     }
 
     /// Waits until [`Self::has_append_capacity`].

@@ -24,6 +24,7 @@ mod feed;
 mod feed_cache;
 mod format;
 mod leadership;
+mod log_damage;
 mod log_retention;
 mod membership;
 mod memory_plan;

@@ -156,6 +156,11 @@ impl Health {
     }
 
     fn assess_writes(&mut self, context: &ServerContext) {
+        if (context.node.get_database()).is_some_and(|database| database.has_required_log_damage())
+        {
+            let reason = "commits are blocked until a checkpoint is past the damaged log";
+            self.add_problem(Severity::Failing, reason);
+        }
         let stall_duration = context.write_stall.get_duration();
         if stall_duration > MAX_WRITE_STALL {
             let reason =

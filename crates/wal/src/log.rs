@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use waybill_vfs::{IoContext, OpenMode, SharedFileSystem, StorageError};
+use waybill_vfs::{
+    AlignedBuffer, BLOCK_SIZE_BYTES, IoContext, OpenMode, SharedFileSystem, StorageError,
+};
 
 use crate::frame_volume::FrameVolume;
 use crate::linked_file::verify_file;
@@ -166,11 +168,57 @@ impl Log {
         self.state.lock().volume.prepend_mark(lsn, byte_count);
     }
 
-    /// Returns the last LSN of the segment at `path`, or `None` unless it is retained and closed.
+    /// Returns the last LSN of the segment at `path`, or `None` unless it is retained. It is
+    /// `Lsn::MAX` for the last segment, once that has a durable frame.
     pub fn find_segment_end_lsn(&self, path: &Path) -> Option<Lsn> {
         let state = self.state.lock();
         let mut segments = (state.segments.iter()).skip_while(|segment| segment.path != path);
-        segments.nth(1).map(|next| next.header.previous.lsn)
+        let previous_lsn = segments.next()?.header.previous.lsn;
+        Some(match segments.next() {
+            Some(next) => next.header.previous.lsn,
+            None if state.durable.lsn > previous_lsn => Lsn::MAX,
+            None => previous_lsn,
+        })
+    }
+
+    /// Returns whether the retained segment at `path` has an invalid header. Recovery halts at it,
+    /// even if it needs no frame of that segment.
+    pub fn has_damaged_header(&self, path: &Path) -> Result<bool> {
+        Ok(self.find_damaged_header(path)?.is_some())
+    }
+
+    /// Background step: writes the header again if [`Self::has_damaged_header`]. A failed step can be
+    /// repeated.
+    pub fn rewrite_damaged_header(&self, path: &Path) -> Result<()> {
+        let _truncation = self.truncated_segments.lock();
+        let Some(header) = self.find_damaged_header(path)? else {
+            return Ok(());
+        };
+        let mut buffer = AlignedBuffer::default();
+        let block = buffer.get_slice(BLOCK_SIZE_BYTES);
+        block.copy_from_slice(&header.encode());
+        let file = self.file_system.open(path, OpenMode::WriteDirect);
+        let file = file.context("open", path)?;
+        file.write_all_at(block, 0).context("write", path)?;
+        file.sync_data().context("sync", path)
+    }
+
+    /// Returns the right header if the stored one is invalid. A deleted or replaced file has none.
+    fn find_damaged_header(&self, path: &Path) -> Result<Option<SegmentHeader>> {
+        let state = self.state.lock();
+        let segment = (state.segments.iter().find(|segment| segment.path == path)).cloned();
+        drop(state);
+        let identity = self.file_system.get_file_identity(path).ok();
+        let Some(segment) =
+            segment.filter(|segment| identity == Some(*segment.file_identity.lock()))
+        else {
+            return Ok(None);
+        };
+        let file = self.file_system.open(path, OpenMode::ReadDirect);
+        match SegmentHeader::read(&*file.context("open", path)?, path) {
+            Err(error) if error.is_corruption() => Ok(Some(segment.header)),
+            result => result.map(|_| None),
+        }
     }
 
     /// Returns the bytes of frames and padding written since the log was opened.

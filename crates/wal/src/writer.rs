@@ -18,6 +18,7 @@ use crate::segment::{
     BLOCK_BYTES, INDEX_INTERVAL_BYTES, Location, Segment, SegmentHeader, align_up,
     format_segment_name,
 };
+use crate::spare_pool::Spare;
 use crate::{
     FinishedWrite, FrameBatch, Log, LogPosition, MAX_WRITES_IN_FLIGHT, PendingWrite, Result,
 };
@@ -160,6 +161,31 @@ impl LogWriter {
         Ok(groups)
     }
 
+    /// Returns whether a group has begun and not finished.
+    pub fn has_groups_in_flight(&self) -> bool {
+        self.in_flight.get_count() > 0
+    }
+
+    /// Ends the last segment with an empty one, while no group is in flight. Returns `false`, and
+    /// changes nothing, if it has no frame or no spare can be created. An error is final, as in
+    /// [`Self::begin_group`].
+    pub fn close_segment(&mut self) -> Result<bool> {
+        self.in_flight.check_failure()?;
+        if self.position == self.segment.header.previous {
+            return Ok(false);
+        }
+        // No frame needs the space, so a full disk must not stop the writer.
+        let Ok(spare) = self.log.take_spare() else {
+            return Ok(false);
+        };
+        self.buffer = self.idle_buffers.pop().unwrap_or_default();
+        self.start_segment(spare)
+            .inspect_err(|error| self.in_flight.record_failure(error))?;
+        self.idle_buffers.push(std::mem::take(&mut self.buffer));
+        self.idle_files.push(self.file.clone());
+        Ok(true)
+    }
+
     /// Returns the frames of `group` as non-empty batches with their packed frames.
     fn pack_group(&mut self, group: &[FrameBatch]) -> Vec<FrameBatch> {
         let is_small =
@@ -216,7 +242,7 @@ impl LogWriter {
             let bytes = &head.list_packed_bytes()[0];
             if bytes.len() > free_bytes && !is_segment_empty {
                 self.sync_segment()?;
-                self.start_segment()?;
+                self.start_segment(self.log.take_spare()?)?;
                 continue;
             }
             let position = self.position;
@@ -277,12 +303,11 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Turns a spare into the next segment.
-    fn start_segment(&mut self) -> Result<()> {
+    /// Turns `spare` into the next segment.
+    fn start_segment(&mut self, spare: Spare) -> Result<()> {
         assert_eq!(self.in_flight.get_count(), 0, "the segment is not synced");
         self.idle_files.clear();
         let (file_system, directory) = (&self.log.file_system, &self.log.directory);
-        let spare = self.log.take_spare()?;
         let header = SegmentHeader {
             database_id: self.log.database_id,
             previous: self.position,

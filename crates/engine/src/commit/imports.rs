@@ -176,7 +176,8 @@ pub struct OpenImports {
 fn reject_unknown_import(import_id: u64) -> Error {
     Error::invalid(format_args!(
         "import {import_id} is not open: it never began, has committed, or was aborted by a \
-         client, a restart or change of the primary, a dropped table, its timeout or its log limit"
+         client, a restart or change of the primary, a dropped table, damaged log, its timeout or \
+         its log limit"
     ))
 }
 
@@ -428,7 +429,7 @@ impl OpenImports {
         self.suspension_time.get_or_insert(now);
     }
 
-    /// Aborts the imports that are idle for too long or pin too much log.
+    /// Aborts the imports that are idle for too long, or pin too much log or damaged log.
     pub fn abort_expired(
         &mut self,
         builder: &mut BatchBuilder,
@@ -453,6 +454,9 @@ impl OpenImports {
         );
         self.abort_matching(builder, "it reached the import log limit", |import| {
             log_offset - import.start_offset > options.import_log_limit_bytes
+        });
+        self.abort_matching(builder, "it pins a damaged log segment", |import| {
+            import.summary.first_lsn <= input.damaged_end_lsn
         });
     }
 

@@ -37,6 +37,8 @@ pub struct SequencerInput<'a> {
     pub commit_id_expiry_lsn: Lsn,
     /// Why the writes that free no space are refused, if they are.
     pub disk_refusal: Option<&'static str>,
+    /// Recovery would halt at damage if it read the frames through this LSN.
+    pub damaged_end_lsn: Lsn,
     pub store: &'a Store<Catalog>,
     pub reserve_access: ReserveAccess,
     pub import_stager: &'a ImportStager,

@@ -217,6 +217,9 @@ impl Database {
     }
 
     pub(crate) fn send_completions(&self) {
+        if self.has_required_log_damage() {
+            return;
+        }
         let mut queue = self.pipeline.completions.lock();
         let applied_lsn = self.get_applied_lsn();
         let count = queue.partition_point(|completion| completion.lsn <= applied_lsn);

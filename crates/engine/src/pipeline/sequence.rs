@@ -75,6 +75,7 @@ impl Database {
             applied_lsn,
             commit_id_expiry_lsn: self.commit_ids.get_expiry_lsn(),
             disk_refusal: self.get_disk_refusal(),
+            damaged_end_lsn: self.log_damage.get_end_lsn(),
             store: &self.store,
             reserve_access: self.get_reserve_access(),
             import_stager: &pipeline.import_stager,

@@ -20,6 +20,15 @@ impl Database {
     pub(crate) fn run_write(&self) -> Result<StepResult, StorageError> {
         let pipeline = &self.pipeline;
         let mut writer = pipeline.writer.lock();
+        if self.is_open_segment_damaged() {
+            // The thread of a group in flight runs the next step once that has finished.
+            if writer.has_groups_in_flight() {
+                return Ok(StepResult::default());
+            }
+            if writer.close_segment()? {
+                self.signals.wake_stage(Stage::Maintain);
+            }
+        }
         let mut appended = pipeline.appended.lock();
         // The thread of a group in flight runs the next step once that has finished.
         if appended.batches.is_empty() || !writer.can_begin_group(&appended.batches) {

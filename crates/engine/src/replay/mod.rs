@@ -222,18 +222,23 @@ impl Replayer {
             && (self.writer.is_checkpoint_due() || self.bytes_since_checkpoint >= interval_bytes)
     }
 
+    /// Returns the last frame that a checkpoint of the current state would cover.
+    fn get_checkpoint_position(&self) -> LogPosition {
+        (self.large_commit.as_ref()).map_or(self.state.position, |commit| commit.chain.previous)
+    }
+
+    /// Returns the frame after which recovery from a checkpoint of the current state would start.
+    pub fn get_replay_after(&self) -> LogPosition {
+        let oldest_import = self.imports.values().next();
+        oldest_import.map_or(self.get_checkpoint_position(), |import| import.previous)
+    }
+
     /// As [`Self::prepare_publication`], but publishing also starts a checkpoint of that state.
     pub fn prepare_checkpoint(&mut self) -> Publication<Catalog> {
         let mut state = self.state.clone();
-        if let Some(commit) = &self.large_commit {
-            state.position = commit.chain.previous;
-        }
+        state.position = self.get_checkpoint_position();
         let metadata = CheckpointMetadata {
-            replay_after: self
-                .imports
-                .values()
-                .next()
-                .map_or(state.position, |import| import.previous),
+            replay_after: self.get_replay_after(),
             open_imports: self.imports.keys().copied().collect(),
             state,
         };

@@ -9,6 +9,7 @@ mod forged_rows;
 mod harness;
 mod imports;
 mod large_rows;
+mod log_damage;
 mod log_retention;
 mod memory;
 mod operations;

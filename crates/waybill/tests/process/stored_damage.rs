@@ -1,8 +1,9 @@
 //! Damage that recovery does not read: the scrub, reads and streams must report it.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
 
 use crate::harness::{Disk, Node, Proxy, assert_contains, check_repeatedly, flip_bit, wait_until};
@@ -38,28 +39,29 @@ fn scrub_reports_flipped_bit_in_retained_log_of_running_node() {
     assert_contains(&client.get_info("last_error"), "corruption");
 }
 
-/// Returns a primary that has reported a flipped bit in its open segment, and that frame's LSN.
-fn create_primary_with_reported_log_damage() -> (Node, u64) {
-    let primary = Node::create_primary("--scrub-interval 50ms");
+/// Commits the row `damaged` and `row_count` more, flips a bit in the frame of the first, and waits
+/// for the report.
+fn report_log_damage(primary: &Node, row_count: usize) {
     let mut client = primary.connect();
-    let damaged_lsn = client.execute_for_number("COMMIT - PUT t damaged 1 s x");
+    client.execute_for_number("COMMIT - PUT t damaged 1 s x");
     let path = primary.disk.list_files("wal", ".wal").pop().unwrap();
+    if row_count > 0 {
+        client.put_rows("earlier/", row_count);
+    }
     let contents = std::fs::read(&path).unwrap();
     let key_offset = contents.windows(7).position(|bytes| bytes == b"damaged");
     flip_bit(&path, key_offset.unwrap() as u64);
     primary.wait_for_info("last_error", path.to_str().unwrap());
-    (primary, damaged_lsn)
 }
 
 #[test]
 fn commits_survive_reported_damage_in_closed_segment() {
-    let (mut primary, damaged_lsn) = create_primary_with_reported_log_damage();
+    let mut primary = Node::create_primary("--scrub-interval 50ms");
+    report_log_damage(&primary, 1000);
+    assert!(primary.disk.list_files("wal", ".wal").len() > 1);
     let mut client = primary.connect();
-    client.put_rows("later/", 1000);
 
-    wait_until("a checkpoint covers the damaged segment", || {
-        client.get_info_number("checkpoint_lsn") > damaged_lsn
-    });
+    client.put_rows("later/", 1000);
 
     assert_contains(&client.get_info("last_error"), "corruption");
     let digest = client.get_digest();
@@ -68,24 +70,36 @@ fn commits_survive_reported_damage_in_closed_segment() {
     assert_eq!(primary.connect().get_digest(), digest);
 }
 
-/// See journal/bug-commits-behind-reported-log-damage.md.
 #[test]
-#[should_panic(expected = "recovery halted before an acknowledged commit")]
 fn commits_survive_reported_damage_in_open_segment() {
-    let (mut primary, _) = create_primary_with_reported_log_damage();
+    let mut primary = Node::create_primary("--scrub-interval 50ms");
+    report_log_damage(&primary, 0);
     let mut client = primary.connect();
     client.put_rows("later/", 1);
-    client.execute_for_number("DB.CHECKPOINT");
     primary.kill();
 
-    // `start` panics if the process exits.
-    let start_result = catch_unwind(AssertUnwindSafe(|| primary.start()));
+    primary.start();
 
-    assert!(
-        start_result.is_ok() || primary.wait_for_exit() != Some(3),
-        "recovery halted before an acknowledged commit"
-    );
     assert_eq!(primary.connect().count_rows("later/"), 1);
+}
+
+#[test]
+fn stop_waits_for_the_checkpoint_past_reported_damage() {
+    let Some(mut primary) = Node::create_faulty_primary("--scrub-interval 50ms") else {
+        return;
+    };
+    let mut client = primary.connect();
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    client.add_import_part(import_id, 0, 1);
+    let file_system = primary.disk.get_file_system();
+    file_system.delay_syncs(".wal", Duration::from_millis(300));
+    report_log_damage(&primary, 0);
+
+    primary.send_signal(Signal::TERM);
+
+    assert_eq!(primary.wait_for_exit(), Some(0));
+    primary.start();
+    assert_eq!(primary.connect().count_rows("damaged"), 1);
 }
 
 #[test]

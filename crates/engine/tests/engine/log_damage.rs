@@ -1,0 +1,198 @@
+//! Damage that a running node finds in log that its recovery would read.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use waybill_engine::{Database, DatabaseOptions, Stage};
+use waybill_faultfs::FaultFileSystem;
+
+use crate::harness::{Pending, Primary, create_disk};
+
+const HEADER_OFFSET: u64 = 100;
+const FIRST_FRAME_OFFSET: u64 = 4096 + 10;
+
+fn create_primary_with_long_import_timeout() -> Primary {
+    Primary::create_with_options(DatabaseOptions {
+        import_timeout: Duration::from_secs(1_000_000),
+        ..DatabaseOptions::default()
+    })
+}
+
+fn list_segments(disk: &FaultFileSystem) -> Vec<PathBuf> {
+    let paths = disk.list_files().into_keys();
+    Vec::from_iter(paths.filter(|path| path.extension() == Some("wal".as_ref())))
+}
+
+/// Commits the row `a` until the log has three segments.
+fn fill_segments(primary: &Primary) {
+    while list_segments(&primary.disk).len() < 3 {
+        primary.commit("COMMIT - PUT t a 1 n 1");
+    }
+}
+
+/// Runs the scrub of `database`, which shares the clock of `primary`, until it reports damage.
+fn scrub_until_error(primary: &Primary, database: &Database) {
+    primary.clock.advance(1000);
+    assert!((0..100).any(|_| {
+        primary.clock.advance(1);
+        database.run_stage(Stage::Scrub).is_err()
+    }));
+}
+
+fn report_damage_in_open_segment(primary: &Primary) {
+    let path = list_segments(&primary.disk).pop().unwrap();
+    primary.disk.flip_bit(path, FIRST_FRAME_OFFSET * 8);
+    scrub_until_error(primary, &primary.database);
+}
+
+/// Runs one step at a time, and no scrub, until `pending` has its reply.
+fn run_until_reply(primary: &Primary, pending: &mut Pending) -> String {
+    let stages = Stage::ALL.iter().filter(|&&stage| stage != Stage::Scrub);
+    let reply = stages.cycle().take(1000).find_map(|&stage| {
+        primary.database.run_stage(stage).unwrap();
+        pending.poll_reply()
+    });
+    reply.expect("the reply is withheld")
+}
+
+/// Commits the row `b=2`, and cuts the power at its acknowledgement.
+fn commit_and_restart(primary: Primary) -> Primary {
+    let reply = run_until_reply(&primary, &mut primary.submit("COMMIT - PUT t b 1 n 2"));
+    assert!(reply.parse::<u64>().is_ok(), "{reply}");
+    primary.restart_after_power_loss()
+}
+
+#[test]
+fn commit_is_acknowledged_only_after_a_checkpoint_past_the_damage() {
+    let primary = Primary::create();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+
+    report_damage_in_open_segment(&primary);
+
+    assert_eq!(commit_and_restart(primary).list_rows(), ["a=1", "b=2"]);
+}
+
+#[test]
+fn commit_that_is_durable_at_the_report_is_withheld_too() {
+    let primary = Primary::create();
+    let mut pending = primary.submit("COMMIT - PUT t a 1 n 1");
+    primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Witness, Stage::Apply]);
+
+    report_damage_in_open_segment(&primary);
+
+    run_until_reply(&primary, &mut pending);
+    assert_eq!(primary.restart_after_power_loss().list_rows(), ["a=1"]);
+}
+
+#[test]
+fn import_that_pins_the_damage_is_aborted() {
+    let primary = create_primary_with_long_import_timeout();
+    let import_id = primary.stage_import("PUT t a 1 n 1");
+    primary.take_checkpoint();
+
+    report_damage_in_open_segment(&primary);
+
+    let mut pending = primary.submit("COMMIT - PUT t c 1 n 3");
+    run_until_reply(&primary, &mut pending);
+    let mut pending = primary.submit(&format!("IMPORT.PART {import_id} 1 PUT t a 0"));
+    let reply = run_until_reply(&primary, &mut pending);
+    assert!(reply.contains("damaged log"), "{reply}");
+    assert_eq!(commit_and_restart(primary).list_rows(), ["b=2", "c=3"]);
+}
+
+#[test]
+fn import_that_begins_after_the_damaged_segment_stays_open() {
+    let primary = create_primary_with_long_import_timeout();
+    let path = list_segments(&primary.disk).pop().unwrap();
+    fill_segments(&primary);
+    primary.stage_import("PUT t c 1 n 3");
+    primary.disk.flip_bit(path, FIRST_FRAME_OFFSET * 8);
+
+    scrub_until_error(&primary, &primary.database);
+
+    run_until_reply(&primary, &mut primary.submit("COMMIT - PUT t c 0"));
+    assert_eq!(primary.database.get_open_import_count(), 1);
+    assert_eq!(primary.restart_after_power_loss().list_rows().len(), 2);
+}
+
+#[test]
+fn damaged_header_is_rewritten_in_any_segment() {
+    for is_open_segment in [false, true] {
+        let primary = Primary::create();
+        fill_segments(&primary);
+        primary.take_checkpoint();
+        let paths = list_segments(&primary.disk);
+        let index = if is_open_segment { paths.len() - 1 } else { 0 };
+        primary.disk.flip_bit(&paths[index], HEADER_OFFSET * 8);
+
+        scrub_until_error(&primary, &primary.database);
+
+        assert_eq!(commit_and_restart(primary).list_rows().len(), 2);
+    }
+}
+
+#[test]
+fn damage_before_the_checkpoint_delays_no_reply() {
+    let primary = Primary::create();
+    fill_segments(&primary);
+    primary.take_checkpoint();
+    let path = &list_segments(&primary.disk)[0];
+    primary.disk.flip_bit(path, FIRST_FRAME_OFFSET * 8);
+
+    scrub_until_error(&primary, &primary.database);
+
+    let mut pending = primary.submit("COMMIT - PUT t b 0");
+    primary.run_stages(&Stage::ALL[..6]);
+    assert!(pending.poll_reply().is_some());
+}
+
+#[test]
+fn full_disk_withholds_the_reply_and_does_not_stop_the_node() {
+    let primary = Primary::create();
+    let mut pending = primary.submit("COMMIT - PUT t a 1 n 1");
+    primary.run_stages(&[Stage::Sequence, Stage::Write, Stage::Witness, Stage::Apply]);
+    for path in primary.disk.list_files().into_keys() {
+        if path.extension() == Some("spare".as_ref()) {
+            primary.disk.to_shared().remove_file(&path).unwrap();
+        }
+    }
+    (primary.disk).set_capacity(Some(primary.disk.get_used_bytes()));
+
+    report_damage_in_open_segment(&primary);
+
+    for &stage in Stage::ALL.iter().cycle().take(200) {
+        let _ = primary.database.run_stage(stage);
+    }
+    assert!(primary.database.subscribe_failure().borrow().is_none());
+    assert_eq!(pending.poll_reply(), None);
+    primary.disk.set_capacity(None);
+    run_until_reply(&primary, &mut pending);
+    assert_eq!(primary.restart_after_power_loss().list_rows(), ["a=1"]);
+}
+
+#[test]
+fn synchronous_follower_appends_nothing_during_its_checkpoint_past_the_damage() {
+    let primary = Primary::create();
+    let commit_lsn = primary.commit("COMMIT - PUT t a 0");
+    let disk = create_disk();
+    let follower = primary.open_follower(&disk);
+    follower.set_awaited_by_primary(true);
+    let mut cursor = primary.database.get_log().open_cursor(0).unwrap().unwrap();
+    follower.append_frames(cursor.read_batch(1 << 20).unwrap());
+    let run_stages = |stages: &[Stage]| {
+        for &stage in stages.iter().cycle().take(100) {
+            follower.run_stage(stage).unwrap();
+        }
+    };
+    run_stages(&Stage::ALL[..6]);
+    disk.flip_bit(list_segments(&disk).pop().unwrap(), FIRST_FRAME_OFFSET * 8);
+
+    scrub_until_error(&primary, &follower);
+
+    run_stages(&[Stage::Write, Stage::Maintain, Stage::Apply, Stage::Publish]);
+    assert!(!follower.has_append_capacity());
+    run_stages(&[Stage::Flush, Stage::Maintain]);
+    assert!(follower.has_append_capacity());
+    let restarted = primary.open_follower(&disk.simulate_power_loss());
+    assert_eq!(restarted.get_view().get_lsn(), commit_lsn);
+}
