@@ -19,10 +19,13 @@ session verify every read between an LSN jump and the next commit (`last_commit_
 late, and `tail` has no start until some node answers.
 
 **The rest.** An independent tester (a model) showed that `tail` still skipped commits, without a message, while all listed nodes were
-frozen at its start. No program can start at its own launch: if it first runs, or first gets an answer, at time t, then a commit just before the
-launch and one between the launch and t leave the same log. Only clocks could order them, and those of two machines differ, step and stop.
-A limit on the first answer's delay would narrow the window, and refuse a slow link.
+frozen at its start. A limit on the first answer's delay would only narrow the window, and would refuse a slow name server.
 
-So the start is now an event that the user sees. `tail` writes `started at cursor N` to standard error, and prints every commit after N.
-The test is `tail_prints_every_commit_after_its_reported_start`. It replaces an expected failure that demanded the commit before the first answer.
-A script that does not wait for the line can still commit before the start.
+`tail` now searches back from that answer for the first commit whose time follows its launch. It goes back by no more than the time that has
+passed, so a wrong clock cannot replay a long history. That costs one more read of the feed, or about 2 log n after n commits.
+
+Only clocks can order a commit and a launch: a commit just before it, and one between it and the first answer, leave the same log. So `tail` also writes
+`started at cursor N` to standard error, and every commit that is sent after that line is printed, whatever the clocks say.
+
+The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, which was an expected failure,
+`tail_starts_between_the_commits_before_and_after_its_launch` and `tail_prints_every_commit_after_its_reported_start`.

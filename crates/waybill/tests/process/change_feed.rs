@@ -507,23 +507,17 @@ fn tail_prints_what_commits_while_it_waits_for_a_silent_node() {
 }
 
 #[test]
-fn tail_prints_every_commit_after_its_reported_start() {
+fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
     let primary = Node::create_primary("");
     let follower = Node::create_follower(&primary.address);
     let listener = TcpListener::bind(generate_listen_address()).unwrap();
-    let mut command = build_command(&format!(
-        "tail --address {}",
-        listener.local_addr().unwrap()
-    ));
-    let (errors, error_writer) = std::io::pipe().unwrap();
-    let mut tail = Process::spawn(command.stdout(Stdio::piped()).stderr(error_writer)).unwrap();
-    drop(command);
+    let address = listener.local_addr().unwrap().to_string();
+    let tail = std::thread::spawn(move || run_on_nodes("tail --once", &address));
 
-    // The first request reaches a follower only after a commit.
+    // The first request reaches a follower only after the commit.
     let (client, _) = listener.accept().unwrap();
     drop(listener);
-    let mut connection = primary.connect();
-    let first_lsn = connection.execute_for_number("COMMIT - PUT t a 0");
+    primary.connect().execute_for_number("COMMIT - PUT t a 0");
     follower.assert_same_data(&primary);
     let server = std::net::TcpStream::connect(&follower.address).unwrap();
     std::thread::scope(|scope| {
@@ -531,6 +525,44 @@ fn tail_prints_every_commit_after_its_reported_start() {
         let _ = std::io::copy(&mut &client, &mut &server);
         let _ = server.shutdown(std::net::Shutdown::Both);
     });
+
+    let output = tail.join().unwrap().expect_status(0);
+    assert!(!output.stdout.is_empty(), "tail has skipped a commit");
+}
+
+#[test]
+fn tail_starts_between_the_commits_before_and_after_its_launch() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let mut commit_rows = |count: usize| {
+        let lsns = (0..count).map(|_| connection.execute_for_number("COMMIT - PUT t a 0"));
+        Vec::from_iter(lsns)
+    };
+    commit_rows(20);
+    for count in [1, 2, 13, 0] {
+        let proxy = Proxy::start(&primary.address);
+        let listener = TcpListener::bind(generate_listen_address()).unwrap();
+        let addresses = format!("{},{}", listener.local_addr().unwrap(), proxy.address);
+        proxy.pause();
+        let tail = std::thread::spawn(move || run_on_nodes("tail --once", &addresses));
+        drop((listener.accept().unwrap(), listener));
+        let expected = commit_rows(count);
+        proxy.resume();
+        let lines = tail.join().unwrap().expect_status(0).parse_json_lines();
+        let lsns = lines.iter().map(|line| line["lsn"].as_u64().unwrap());
+        assert_eq!(Vec::from_iter(lsns), expected);
+    }
+}
+
+#[test]
+fn tail_prints_every_commit_after_its_reported_start() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let first_lsn = connection.execute_for_number("COMMIT - PUT t a 0");
+    let mut command = build_command(&format!("tail --address {}", primary.address));
+    let (errors, error_writer) = std::io::pipe().unwrap();
+    let mut tail = Process::spawn(command.stdout(Stdio::piped()).stderr(error_writer)).unwrap();
+    drop(command);
 
     let report = std::thread::spawn(|| BufReader::new(errors).lines().next());
     wait_until("tail has reported its start", || report.is_finished());

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod lines;
+mod start;
 
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
@@ -15,6 +16,7 @@ use waybill_transfer::ignore_memory_refusal;
 
 use self::cursor::Cursor;
 use self::lines::LineWriter;
+use self::start::StartSearch;
 use crate::freshness::ReaderOptions;
 use crate::runtime::{StopSignals, run_to_completion};
 
@@ -61,6 +63,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 }
 
 async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
+    let start_search = StartSearch::new();
     let (client, initial_lsn) = tokio::select! {
         result = options.nodes.connect_with_initial_lsn() => result?,
         _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
@@ -74,7 +77,13 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
 
     // An applied LSN can be that of a frame which follows the newest commit.
     let initial_lsn = initial_lsn.map_or(newest_lsn, |lsn| lsn.min(newest_lsn));
-    let start = (options.after).unwrap_or(Cursor::after_transaction(initial_lsn));
+    let start = match options.after {
+        Some(cursor) => cursor,
+        None => tokio::select! {
+            lsn = start_search.find_start_lsn(&client, initial_lsn) => Cursor::after_transaction(lsn),
+            _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
+        },
+    };
     // Waiting for the log to reach the cursor would skip every commit up to it.
     ensure!(
         start.lsn <= client.get_session_lsn(),
@@ -93,7 +102,7 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
             break;
         }
     }
-    // A commit between the launch and the first answer of a node looks like an earlier one.
+    // Unlike the launch, this marks the start without the help of clocks.
     if options.after.is_none() {
         writeln!(io::stderr(), "started at cursor {start}")?;
     }
