@@ -15,4 +15,8 @@ a spare segment, makes the disk count as full. Once per second the node tries to
 `quotactl` was rejected: it does not cover NFS, and a system call filter can kill the process for it.
 The test is `disk_space::quota_refuses_writes_until_it_is_raised_or_space_is_freed` in the engine. A kernel's quota was not tried.
 
-**Limit.** A node still stops if its log needs a segment while it has neither a spare nor any quota, as when another program suddenly fills a disk. Each start keeps one inode for a new segment until the log is truncated.
+**Still open.** A node stops if its log needs a segment while it has neither a spare nor any quota: another program has used up the quota, and the next commits exceed the spares before a background step has met the `EDQUOT`.
+No acknowledged commit is lost. The expected failure is `disk_space::commit_beyond_the_spare_segments_does_not_stop_a_node_without_quota`.
+The frames have their LSNs by then, so they cannot be refused, and the reserve file is smaller than a burst can be. A fix must let the writer wait for space in the middle of a group, which was not attempted.
+
+Each start keeps one inode for a new segment until the log is truncated.

@@ -1,5 +1,6 @@
 //! A disk that fills, and the remedies.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use waybill_engine::{DatabaseOptions, DiskLevel, Stage};
@@ -478,4 +479,22 @@ fn quota_refuses_writes_until_it_is_raised_or_space_is_freed() {
         }
         assert_recovers(&primary);
     }
+}
+
+/// Open bug: `journal/bug-exhausted-inodes.md`.
+#[test]
+#[should_panic(expected = "the quota has stopped the node")]
+fn commit_beyond_the_spare_segments_does_not_stop_a_node_without_quota() {
+    let primary = create_primary();
+    primary.disk.set_quota(Some(primary.disk.get_used_bytes()));
+    run_failing_stages(&primary, 3);
+
+    drop(primary.submit(&format!("COMMIT - {}", generate_puts("k", 3000))));
+    run_failing_stages(&primary, 3);
+
+    let failure = primary.database.subscribe_failure().borrow().clone();
+    assert!(
+        failure.is_none_or(|error| error.get_io_kind() != Some(ErrorKind::QuotaExceeded)),
+        "the quota has stopped the node"
+    );
 }
