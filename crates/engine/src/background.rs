@@ -219,7 +219,12 @@ impl Database {
             self.store.run_scrub()?
         } else {
             let result = scrub.log_scrubber.run_step(LOG_SCRUB_STEP_BYTES);
-            scrub.is_log_verified = !matches!(result, Ok(false));
+            scrub.is_log_verified = match &result {
+                Ok(is_complete) => *is_complete,
+                // Recovery may need a later segment, whose damage must be found too.
+                Err(error) if error.is_corruption() => scrub.log_scrubber.skip_segment(),
+                Err(_) => true,
+            };
             Some(if result? {
                 0
             } else {

@@ -76,9 +76,21 @@ impl LogCursor {
     /// Returns a cursor at the start of `log`.
     pub(crate) fn open_at_start(log: &Arc<Log>) -> Self {
         let state = log.state.lock();
+        Self::open_at_boundary(log, &state, state.get_start_position())
+    }
+
+    /// Returns a cursor at the first segment of `log` that starts after `lsn`, if there is one.
+    pub(crate) fn open_at_next_segment(log: &Arc<Log>, lsn: Lsn) -> Option<Self> {
+        let state = log.state.lock();
+        let position = state.find_next_segment_start(lsn)?;
+        Some(Self::open_at_boundary(log, &state, position))
+    }
+
+    /// `position` must precede the first frame of a segment in `state`.
+    fn open_at_boundary(log: &Arc<Log>, state: &LogState, position: LogPosition) -> Self {
         Self {
             log: log.clone(),
-            position: state.get_start_position(),
+            position,
             reader: None,
             cut_count: state.cut_lsns.len(),
         }

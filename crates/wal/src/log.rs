@@ -69,6 +69,12 @@ impl LogState {
         Some((segment, last_lsn.min(self.durable.lsn)))
     }
 
+    /// Returns the position before the first segment that continues the log after a later LSN.
+    pub fn find_next_segment_start(&self, lsn: Lsn) -> Option<LogPosition> {
+        let mut positions = self.segments.iter().map(|segment| segment.header.previous);
+        positions.find(|position| position.lsn > lsn)
+    }
+
     /// Forgets the frames after `header.previous`, and adds the empty segment that follows it.
     pub fn cut(&mut self, path: PathBuf, header: SegmentHeader) {
         let (lsn, mut base_offset) = (header.previous.lsn, self.durable_offset);

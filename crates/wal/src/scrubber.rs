@@ -22,7 +22,7 @@ impl LogScrubber {
     }
 
     /// Verifies about `max_bytes` of frames (at most 4 MiB), and returns whether that completed a
-    /// pass. Damage is reported by every step until its segment is truncated.
+    /// pass. Damage is reported by every step until its segment is truncated or skipped.
     pub fn run_step(&mut self, max_bytes: usize) -> Result<bool> {
         let log = &self.log;
         let (cursor, end_lsn) = self.pass.get_or_insert_with(|| {
@@ -41,5 +41,15 @@ impl LogScrubber {
             self.pass = None;
         }
         Ok(is_complete)
+    }
+
+    /// Continues the pass after the segment at which the last step has failed. Returns whether that
+    /// completed the pass.
+    pub fn skip_segment(&mut self) -> bool {
+        self.pass = self.pass.take().and_then(|(cursor, end_lsn)| {
+            let cursor = LogCursor::open_at_next_segment(&self.log, cursor.get_position().lsn)?;
+            (cursor.get_position().lsn < end_lsn).then_some((cursor, end_lsn))
+        });
+        self.pass.is_none()
     }
 }

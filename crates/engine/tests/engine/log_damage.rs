@@ -147,6 +147,24 @@ fn damage_before_the_checkpoint_delays_no_reply() {
 }
 
 #[test]
+fn scrub_finds_damage_after_a_damaged_segment() {
+    let primary = Primary::create();
+    fill_segments(&primary);
+    primary.take_checkpoint();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    let paths = list_segments(&primary.disk);
+    for path in [&paths[0], &paths[2]] {
+        primary.disk.flip_bit(path, FIRST_FRAME_OFFSET * 8);
+    }
+
+    for _ in 0..2 {
+        scrub_until_error(&primary, &primary.database);
+    }
+
+    assert_eq!(commit_and_restart(primary).list_rows(), ["a=1", "b=2"]);
+}
+
+#[test]
 fn full_disk_withholds_the_reply_and_does_not_stop_the_node() {
     let primary = Primary::create();
     let mut pending = primary.submit("COMMIT - PUT t a 1 n 1");
