@@ -1,10 +1,18 @@
-# An enrollment or a resignation during a change of voters gave one term two primaries
+# An enrollment, a resignation or an election during a change of voters gave one term two primaries
 
-- **Found by:** an independent tester (a model).
-- **Symptom:** with k = 0, one side of a partition was promoted with `--accept-data-loss`. The other changed its voters and raised k. It then elected a primary of the same term, after a second enrollment, two restarts, or a resignation.
-- **Cause:** only commands and switchovers waited until half of the earlier voters held the change.
-- **Fix:** a resignation waits too.
-- **Tests:** `primary_resigns_only_after_a_change_of_voters_is_settled`. The expected failures are `enrollment_waits_for_the_previous_change_or_a_declared_loss` and `restarted_primary_enters_no_new_term_before_a_removal_is_settled`.
-- **Cost:** a primary with a low or slow disk stays until the earlier voters return or are declared lost.
-- **Failed attempt:** making enrollment wait passed the second expected failure. In the first, the new node then never enrolled after the absent voter had returned. The cause of that is unknown.
-- **Still open:** a follower enrolls while the current voters cannot commit, and elections do not read the stored voter sets.
+- **Found by:** an independent tester (a model). A developer (a model) found the last three routes by reading.
+- **Symptom:** with k = 0, one side of a partition was promoted with `--accept-data-loss`. The other changed its voters, and then elected a primary too:
+  - after a second enrollment, two restarts or a resignation, while a rise of k was pending;
+  - after two followers had enrolled in one frame;
+  - after the primary had heard of the new term and stepped down. That promotion claimed to be lossless.
+
+  The successor of a primary with a pending rise of k also committed while most voters knew only k = 0. Two primaries of one term both kept serving.
+- **Cause:** only commands and switchovers waited until half of the earlier voters held a change. The log keeps only the last asynchronous membership, so no election knew them.
+- **Fix:**
+  - A resignation waits too, and no follower enrolls while a rise of k is pending. `member remove --lost` then needs no k connected voters, as it ends that wait.
+  - A primary that has stepped down reports its voter sets, in a trailing field that earlier releases ignore. A proof needs half of each, or a majority without that primary.
+  - A successor whose oldest membership is not known to be committed treats it as a pending rise.
+  - A primary halts if a node that it surveys is another primary of its term. That still follows a misuse of `--without-majority`.
+- **Tests:** `voter_changes.rs` of the replication crate.
+- **Cost:** a primary with a low or slow disk stays, and a promotion that needs its vote is refused, until the earlier voters return or are declared lost.
+- **Wrong guess:** that making enrollment wait left a follower unenrolled for good. The test had crashed a voter that the commit needed, because a rise of k names no process of an absent voter. It now asserts that wait, and starts the voter.

@@ -6,6 +6,7 @@
 //! - A primary remembers a follower durably before it sends that follower anything. If the primary
 //!   is asynchronous, so does one of its earlier followers.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use waybill_engine::Database;
@@ -396,7 +397,7 @@ impl NodeState {
 
     /// Stops serving for the rest of this process. The next start waits for `follower`,
     /// so a restart alone does not lift the refusal.
-    fn refuse_service(&self, term: u64, follower: &Peer, reason: &CloseReason) {
+    pub(crate) fn refuse_service(&self, term: u64, follower: &Peer, reason: &dyn Display) {
         let message = format!(
             "this primary is outdated and refuses service; follower {} reports: {reason}",
             follower.address

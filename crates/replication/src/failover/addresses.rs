@@ -73,7 +73,8 @@ impl NodeState {
         // A disk can be too old to name the followers of its primary as voters.
         let followers = record.followers.peers.iter().filter(|_| is_primary);
         let peers = voters.chain(&record.primary).chain(&candidates);
-        peers.chain(followers).cloned().collect()
+        let earlier_voters = record.get_former_voter_sets(log_term).iter().flatten();
+        (peers.chain(followers).chain(earlier_voters).cloned()).collect()
     }
 
     /// Returns [`Self::list_members`] and the newest known set of followers.

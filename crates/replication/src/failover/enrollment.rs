@@ -166,12 +166,14 @@ pub fn confirm_processes(membership: &mut Membership, followers: &[LiveFollower]
 }
 
 /// Returns the membership that `command` asks for, or why it is refused. A removal may also name one
-/// of `members` that has no vote. The removed node is the last of `removed_ids`.
+/// of `members` that has no vote. The removed node is the last of `removed_ids`. No follower enrolls
+/// while `has_pending_rise`.
 pub fn plan_command(
     current: &Membership,
     command: &AdminCommand,
     followers: &[LiveFollower],
     members: &[Peer],
+    has_pending_rise: bool,
 ) -> Result<Membership, String> {
     let is_loss = matches!(command, AdminCommand::RemoveLostNode(_));
     let mut next = current.clone();
@@ -236,8 +238,9 @@ pub fn plan_command(
         AdminCommand::Promote(_) => unreachable!("a promotion changes no membership"),
     }
     confirm_processes(&mut next, followers);
-    // New voters may be waiting for the removal of a lost follower that has no vote.
-    if !(can_commit(&next, followers) || (is_loss && next.voters == current.voters)) {
+    // New voters may be waiting for the removal of a lost follower.
+    let may_block_enrollment = is_loss && (has_pending_rise || next.voters == current.voters);
+    if !(can_commit(&next, followers) || may_block_enrollment) {
         return Err(format!(
             "commits would wait for {} followers, but only {} voting followers would be connected",
             next.sync_follower_count,
@@ -348,6 +351,7 @@ mod tests {
                 &AdminCommand::RemoveVoter(name.into()),
                 &followers,
                 &[],
+                false,
             )
         };
         let reduced = remove(&current, "2").unwrap();
@@ -367,7 +371,8 @@ mod tests {
                 &reduced,
                 &AdminCommand::AddVoter("2".into()),
                 &followers,
-                &[]
+                &[],
+                false
             ),
             Ok(current.clone())
         );

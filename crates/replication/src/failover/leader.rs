@@ -19,11 +19,11 @@ use super::lease::Lease;
 use super::lost_members::format_loss_advice;
 use super::proof::describe_absent_voters;
 use super::survey::{StartedCall, Survey};
-use super::voter::check_jump_limit;
+use super::voter::{check_jump_limit, get_log_rank};
 use super::{AdminCommand, AdminError, AdminReply, LoggedChange, QuorumTracker};
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
-use crate::protocol::{Action, MemberState, Process};
+use crate::protocol::{Action, MemberState, Process, ReportedRole};
 use crate::{NodeId, NodeState, Peer, Role};
 
 /// The interval of polls while something is about to finish.
@@ -158,9 +158,14 @@ impl Leader {
                 return None;
             }
             let record = self.node.get_record();
-            // A rise of k keeps the voter sets until half of each hold it.
-            let was_synchronous =
-                self.database.is_synchronous() && record.get_voter_sets().is_empty();
+            // A rise of k keeps the voter sets until half of each hold it. A successor has none, and
+            // knows only that the rise is the oldest membership until it commits.
+            let is_committed = (self.database.get_memberships().first())
+                .is_some_and(|logged| logged.lsn <= self.database.get_quorum_lsn());
+            let is_successor = get_log_rank(&self.database).term < epoch.term;
+            let was_synchronous = self.database.is_synchronous()
+                && record.get_voter_sets().is_empty()
+                && (is_committed || !is_successor);
             let lsn = self.database.append_epoch(epoch);
             let tracker = Arc::new(QuorumTracker::new(
                 self.database.clone(),
@@ -322,6 +327,14 @@ impl Leader {
             None if call.confirms_position => {
                 self.node.record_startup_answer(&self.database, state)
             }
+            Some(tracker)
+                if state.term == tracker.term
+                    && state.role == ReportedRole::Primary
+                    && state.peer.node_id != self.node.get_record().node_id =>
+            {
+                let reason = format!("it is also the primary of term {}", state.term);
+                self.node.refuse_service(state.term, &state.peer, &reason);
+            }
             Some(tracker) if state.term <= tracker.term => {
                 tracker.record_answer(state.peer.node_id, sent_at, state.applied_lsn);
                 let record = self.node.get_record();
@@ -351,21 +364,24 @@ impl Leader {
         let answers = answers.chain([(&own_peer, self.node.process)]);
         let absent = describe_absent_voters(&memberships, answers, &[], survey);
         let newest = &memberships.last()?.membership;
-        Some(if newest.sync_follower_count >= newest.voters.len() {
-            format!(
-                "commits wait for {} synchronous followers, but only {} followers are voters; \
+        let can_enroll = !self.tracker.as_ref()?.has_pending_rise();
+        Some(
+            if can_enroll && newest.sync_follower_count >= newest.voters.len() {
+                format!(
+                    "commits wait for {} synchronous followers, but only {} followers are voters; \
                  start more, or run `waybill member add` for removed ones",
-                newest.sync_follower_count,
-                newest.voters.len() - 1
-            )
-        } else if self.database.is_synchronous() {
-            format!("commits wait for more voters {absent}")
-        } else {
-            format!(
-                "MAXLAG is refused until more voters answer, as they may have promoted another \
+                    newest.sync_follower_count,
+                    newest.voters.len() - 1
+                )
+            } else if self.database.is_synchronous() {
+                format!("commits wait for more voters {absent}")
+            } else {
+                format!(
+                    "MAXLAG is refused until more voters answer, as they may have promoted another \
                  node {absent}"
-            )
-        })
+                )
+            },
+        )
     }
 
     /// Returns the cause and the remedies, if a change of asynchronous voters waits for absent ones.
@@ -457,6 +473,8 @@ impl Leader {
     pub fn pause_writes(&mut self, now: Duration, reply: oneshot::Sender<MemberState>) {
         // The successor would not know that the earlier voters can still promote another node.
         if !self.has_unsettled_change() {
+            // This node reports them with its vote.
+            self.store_voter_sets();
             self.handover.pause_for_candidate(now, reply);
         }
     }
@@ -521,6 +539,7 @@ impl Leader {
             command,
             &self.followers,
             &self.node.list_removable_members(),
+            tracker.has_pending_rise(),
         )?;
         let removed_id = membership.removed_ids.last().copied();
         match command {
@@ -605,7 +624,10 @@ impl Leader {
         };
         let plan_withdrawal =
             || plan_vote_withdrawal(&current.membership, &self.followers).filter(|_| is_committed);
+        // No new voter helps a pending rise of k to commit. The voters after a second change, or
+        // after one that adds several, could elect a node without any that knows an earlier set.
         if self.can_log_membership()
+            && !tracker.has_pending_rise()
             && let Some(membership) = plan_enrollment(
                 &current.membership,
                 is_committed,

@@ -83,8 +83,18 @@ fn describe_voters(support: &Support<'_>, membership: &Membership) -> String {
         ),
         false => "a majority with the primary, as replication is asynchronous".to_owned(),
     };
+    let earlier_voters = support.list_missing_earlier_voters();
+    let earlier_requirement = match earlier_voters.is_empty() {
+        true => String::new(),
+        false => format!(
+            "; any promotion needs half of the earlier voters, which may not know the last change \
+             of voters{}",
+            format_loss_advice(earlier_voters)
+        ),
+    };
     format!(
-        "{} of {} voters answered (missing: {}); a lossless promotion needs {requirement}{}",
+        "{} of {} voters answered (missing: {}); a lossless promotion needs \
+         {requirement}{}{earlier_requirement}",
         support.count_voters(membership),
         membership.voters.len(),
         tally.list_missing_addresses().join(", "),

@@ -216,6 +216,12 @@ impl QuorumTracker {
         self.has_unsettled_rise()
     }
 
+    /// Returns whether commits wait until half of the voting followers hold a rise of k from 0.
+    pub fn has_pending_rise(&self) -> bool {
+        (self.progress.lock().as_ref())
+            .is_some_and(|progress| progress.first_synchronous_lsn.is_some())
+    }
+
     /// Returns whether a rise of k from 0 and a change of voters are both pending.
     fn has_unsettled_rise(&self) -> bool {
         (self.progress.lock().as_ref()).is_some_and(|progress| {

@@ -124,6 +124,7 @@ impl NodeState {
         let has_trusted_log = !(record.may_be_outdated || may_have_original)
             && (shared.role == Role::Follower || shared.halt.is_none());
         let database = shared.database.as_deref().filter(|_| has_trusted_log);
+        let log = database.map(get_log_rank);
         MemberState {
             peer: Peer {
                 node_id: record.node_id,
@@ -142,10 +143,13 @@ impl NodeState {
             term: record.get_database_id().map_or(0, |_| record.term),
             votes: record.votes.clone(),
             jump_lsn: record.jump_lsn,
-            log: database.map(get_log_rank),
+            log,
             epoch_id: database.and_then(get_last_epoch_id),
             applied_lsn: shared.get_applied_lsn(),
             repaired_end: shared.repaired_end,
+            voter_sets: log.map_or_else(Vec::new, |log| {
+                record.get_former_voter_sets(log.term).to_vec()
+            }),
             is_serving: shared.is_serving(),
             is_synchronous: shared.is_synchronous(),
             declines_role: shared.is_stopping

@@ -144,6 +144,14 @@ impl NodeRecord {
         }
     }
 
+    /// Returns [`Self::voter_sets`], if this node has stepped down as the primary of `log_term`.
+    pub fn get_former_voter_sets(&self, log_term: u64) -> &[Vec<Peer>] {
+        match &self.voter_sets {
+            (term, sets) if *term == log_term && self.role == Role::Follower => sets,
+            _ => &[],
+        }
+    }
+
     pub fn set_voter_sets(&mut self, sets: Vec<Vec<Peer>>) {
         self.voter_sets = (self.term, sets);
     }

@@ -128,18 +128,19 @@ pub struct MemberState {
     /// How much longer an asynchronous primary may rely on the last answer of this node.
     pub remaining_lease: Duration,
     /// The end of its log after a repair without a witness, once it has voted for an LSN jump.
-    /// Earlier releases neither send nor read it, so it must end the message.
-    #[serde(
-        skip_serializing_if = "Option::is_none",
-        deserialize_with = "decode_trailing_position"
-    )]
+    /// Earlier releases neither send nor read the fields from here on, which must end the message.
+    #[serde(deserialize_with = "decode_trailing_field")]
     pub repaired_end: Option<LogPosition>,
+    /// If it has led the term of `log` and has stepped down: each set of followers of which a
+    /// majority could then promote a node without it. Its log may name only the last one.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    pub voter_sets: Vec<Vec<Peer>>,
 }
 
-fn decode_trailing_position<'de, D: Deserializer<'de>>(
+fn decode_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
-) -> Result<Option<LogPosition>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl MemberState {

@@ -1,12 +1,11 @@
 //! What a primary must not do while its earlier, asynchronous voters can promote another node.
-//! For the expected failures, see `journal/bug-automatic-actions-during-voter-change.md`.
 
 use std::time::Duration;
 
-use waybill_replication::{AdminCommand, Role};
+use waybill_replication::{AdminCommand, AdminError, PromoteOptions, Role, State};
 
 use crate::cluster::{Cluster, PRIMARY};
-use crate::failover::create_cluster;
+use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster};
 
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const ABSENT_VOTER: usize = 1;
@@ -40,7 +39,6 @@ fn count_voters(cluster: &Cluster) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "a second change of voters is logged")]
 fn enrollment_waits_for_the_previous_change_or_a_declared_loss() {
     for is_lost in [false, true] {
         let mut cluster = create_partitioned_cluster();
@@ -58,21 +56,28 @@ fn enrollment_waits_for_the_previous_change_or_a_declared_loss() {
         assert!(progress.contains("remove --lost"), "{progress}");
 
         if is_lost {
-            cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+            let command = AdminCommand::RemoveLostNode(ABSENT_VOTER.to_string());
+            let result = cluster.run_admin_command(PRIMARY, command);
+            assert!(matches!(result, Err(AdminError::Unknown(_))), "{result:?}");
         } else {
             cluster.set_reachable(ABSENT_VOTER, true);
         }
+        // The rise of k names no process of the absent voter, so its commit needs the crashed one.
+        cluster.run_for(SETTLING_TIME);
+        let progress = cluster.get_status(PRIMARY).progress.unwrap();
+        assert!(progress.contains("more voters (absent: "), "{progress}");
+        cluster.start_node(SPARES[0]).unwrap();
         let node_id = cluster.get_status(SPARES[1]).node_id;
         cluster.wait_until(|cluster| {
             let memberships = cluster.get_database(PRIMARY).get_memberships();
             let newest = &memberships.last().unwrap().membership;
-            newest.find_voter(node_id).is_some()
+            newest.find_voter(node_id).is_some() && memberships.len() == 1
         });
+        cluster.wait_for_convergence(SPARES[1]);
     }
 }
 
 #[test]
-#[should_panic(expected = "the primary has entered a new term")]
 fn restarted_primary_enters_no_new_term_before_a_removal_is_settled() {
     let mut cluster = create_partitioned_cluster();
     let command = AdminCommand::RemoveVoter(ABSENT_VOTER.to_string());
@@ -110,4 +115,97 @@ fn primary_resigns_only_after_a_change_of_voters_is_settled() {
     (2..4).for_each(|index| cluster.set_reachable(index, true));
     cluster.wait_until(|cluster| cluster.get_status(PRIMARY).role == Role::Follower);
     assert_ne!(cluster.wait_for_primary(), PRIMARY);
+}
+
+/// Two voters at once would make a majority that does not intersect that of the earlier voters.
+#[test]
+fn no_follower_enrolls_before_a_rise_of_k_is_settled() {
+    let mut cluster = create_partitioned_cluster();
+    cluster.machines[PRIMARY].options.sync_follower_count = Some(2);
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(SETTLING_TIME);
+    SPARES
+        .into_iter()
+        .for_each(|index| offer_vote(&mut cluster, index));
+    assert_eq!(count_voters(&cluster), 2);
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    assert!(progress.contains("remove --lost"), "{progress}");
+
+    cluster.declare_lost(PRIMARY, ABSENT_VOTER);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+    assert_eq!(count_voters(&cluster), 3);
+}
+
+/// Promotes `ABSENT_VOTER`, and lets the primary learn only its term.
+fn depose_primary(cluster: &mut Cluster) {
+    (cluster.run_admin_command(ABSENT_VOTER, FORCE_PROMOTE)).unwrap();
+    cluster.machines[ABSENT_VOTER].is_listening = true;
+    cluster.wait_until(|cluster| cluster.get_status(PRIMARY).role == Role::Follower);
+    cluster.set_reachable(ABSENT_VOTER, false);
+    cluster.run_for(SETTLING_TIME);
+}
+
+#[test]
+fn deposed_primary_elects_no_node_without_its_earlier_voters() {
+    for (is_removal, candidate) in [(false, PRIMARY), (false, SPARES[0]), (true, PRIMARY)] {
+        let mut cluster = create_partitioned_cluster();
+        if is_removal {
+            let command = AdminCommand::RemoveVoter(ABSENT_VOTER.to_string());
+            cluster.run_admin_command(PRIMARY, command).unwrap();
+        } else {
+            offer_vote(&mut cluster, SPARES[0]);
+        }
+        depose_primary(&mut cluster);
+        for command in [PROMOTE, FORCE_PROMOTE] {
+            let result = cluster.run_admin_command(candidate, command);
+            assert!(
+                matches!(&result, Err(AdminError::Refused(reason)) if reason.contains("earlier voters")),
+                "{result:?}"
+            );
+        }
+
+        cluster.crash_node(ABSENT_VOTER);
+        cluster.run_for(SETTLING_TIME);
+        cluster.declare_lost(candidate, ABSENT_VOTER);
+        cluster.run_admin_command(candidate, FORCE_PROMOTE).unwrap();
+    }
+}
+
+#[test]
+fn successor_commits_only_once_half_of_the_voters_hold_a_rise_of_k() {
+    let mut cluster = create_cluster(3, 0);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.set_reachable(PRIMARY, false);
+    // They vote, but open no stream.
+    (2..4).for_each(|index| cluster.machines[index].is_listening = true);
+    cluster.wait_until(|cluster| cluster.get_status(1).role == Role::Primary);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    cluster.set_reachable(PRIMARY, true);
+    cluster.run_for(SETTLING_TIME);
+    assert!((2..4).all(|index| !cluster.get_database(index).is_synchronous()));
+    assert!(cluster.get_node(1).get_writable().is_err());
+
+    cluster.set_reachable(2, true);
+    cluster.wait_for_state(1, State::Serving);
+}
+
+#[test]
+fn primary_halts_if_one_of_its_voters_leads_the_same_term() {
+    let mut cluster = create_cluster(2, 0);
+    cluster.set_reachable(2, false);
+    let options = PromoteOptions {
+        accepts_data_loss: true,
+        ignores_majority: true,
+    };
+    (cluster.run_admin_command(2, AdminCommand::Promote(options))).unwrap();
+    cluster.run_admin_command(1, PROMOTE).unwrap();
+    assert_eq!([1, 2].map(|index| cluster.get_status(index).term), [2, 2]);
+
+    cluster.set_reachable(2, true);
+    cluster.wait_for_state(1, State::Halted);
+    let error = cluster.get_last_error(1);
+    assert!(error.contains("also the primary of term 2"), "{error}");
+    assert!(cluster.get_node(2).get_writable().is_ok());
 }

@@ -204,12 +204,40 @@ impl Support<'_> {
             }
         };
         let is_unanimous = |membership: &Membership| self.create_tally(membership).is_complete();
-        self.holds_in_each(intersects_commits)
+        let has_quorum = self.holds_in_each(intersects_commits)
             || match self.get_standing_of_primaries() {
                 Standing::Confirmed => self.holds_in_each(names_all_primaries),
                 Standing::Restarted => self.holds_in_each(is_unanimous),
                 Standing::Absent | Standing::Replaced | Standing::Lost => false,
-            }
+            };
+        has_quorum && self.list_missing_earlier_voters().is_empty()
+    }
+
+    /// Returns the voters that may have promoted a node without any supporter, as they need not know
+    /// the last change of a primary that has stepped down.
+    pub fn list_missing_earlier_voters(&self) -> Vec<&Peer> {
+        // Such a majority intersects that of any membership which differs by one voter.
+        if self.holds_in_each(|membership| self.is_majority_of_followers(membership)) {
+            return Vec::new();
+        }
+        let lacks_half = |voters: &&Vec<Peer>| {
+            let supporting = voters.iter().filter(|peer| self.includes(peer.node_id));
+            2 * supporting.count() < voters.len()
+        };
+        let mut voters: Vec<&Peer> = (self.supporters.iter())
+            .filter(|state| state.log.is_some_and(|log| log.term == self.log_term))
+            .flat_map(|state| state.voter_sets.iter().filter(lacks_half).flatten())
+            .filter(|peer| !self.includes_or_has_lost(peer.node_id))
+            .collect();
+        voters.sort_by_key(|peer| peer.node_id);
+        voters.dedup_by_key(|peer| peer.node_id);
+        voters
+    }
+
+    fn is_majority_of_followers(&self, membership: &Membership) -> bool {
+        let supporting_count =
+            self.count_voters(membership) - usize::from(self.includes(membership.primary_id));
+        2 * supporting_count >= membership.voters.len()
     }
 
     /// Returns whether no other candidate can win the same term. The old primary need not be
@@ -218,17 +246,14 @@ impl Support<'_> {
     /// membership, which can take fewer than `k + 1`. See [`get_blocking_size`].
     pub fn is_exclusive(&self) -> bool {
         self.holds_in_each(|membership| {
-            let voter_count = membership.voters.len();
-            let supporting_count =
-                self.count_voters(membership) - usize::from(self.includes(membership.primary_id));
             let stops_commits = !membership.is_synchronous()
                 || self.count_missing_voters(membership)
                     < get_blocking_size(membership, membership)
                 || self.get_standing_of_primaries() >= Standing::Restarted;
             stops_commits
                 && ((self.is_majority_of(membership) && !self.may_hide_earlier_voters(membership))
-                    || 2 * supporting_count >= voter_count)
-        })
+                    || self.is_majority_of_followers(membership))
+        }) && self.list_missing_earlier_voters().is_empty()
     }
 
     /// Returns whether the asynchronous primary of `membership` has stepped down at its start. It is
@@ -278,6 +303,7 @@ impl Support<'_> {
         let voters = (self.memberships.iter()).flat_map(|logged| &logged.membership.voters);
         let sets = (self.list_primaries()).filter_map(|(node_id, _)| self.find_newest_set(node_id));
         let mut members: Vec<&Peer> = voters.chain(sets.flat_map(|set| &set.peers)).collect();
+        members.extend(self.list_missing_earlier_voters());
         members.retain(|peer| !self.includes_or_has_lost(peer.node_id));
         members.sort_by_key(|peer| peer.node_id);
         members.dedup_by_key(|peer| peer.node_id);

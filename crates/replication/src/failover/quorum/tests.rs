@@ -62,6 +62,7 @@ fn create_state(index: u64) -> MemberState {
         epoch_id: None,
         applied_lsn: 0,
         repaired_end: None,
+        voter_sets: Vec::new(),
         is_serving: true,
         has_live_primary: false,
         declines_role: false,
