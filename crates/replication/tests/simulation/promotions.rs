@@ -169,6 +169,37 @@ fn asynchronous_primary_resumes_once_its_crashed_candidate_has_returned() {
 }
 
 #[test]
+fn primary_that_has_voted_for_a_lost_candidate_waits_for_a_forced_promotion() {
+    let mut cluster = create_cluster(2, 0);
+    let lsn = commit_row(&mut cluster, PRIMARY, "acknowledged");
+    let digest = get_digest(&cluster.get_database(PRIMARY));
+    interrupt_switchover(&mut cluster);
+    cluster.restart_node(1, Some(FaultFileSystem::with_seed(7)));
+    // The candidate may have won, and acknowledged commits that no other node has received.
+    for _ in 0..4000 {
+        cluster.run_tick();
+        assert!((0..3).all(|index| cluster.get_node(index).get_writable().is_err()));
+    }
+    let progress = cluster.get_status(PRIMARY).progress.unwrap();
+    let advice = "if the candidate is lost, run `waybill promote --accept-data-loss`";
+    assert!(progress.ends_with(advice), "{progress}");
+    for index in [PRIMARY, 2] {
+        let error = cluster.run_admin_command(index, PROMOTE).unwrap_err();
+        assert!(error.to_string().ends_with("--accept-data-loss"), "{error}");
+    }
+
+    let change = cluster.run_admin_command(PRIMARY, FORCE_PROMOTE).unwrap();
+    assert!(change.may_lose_commits);
+    let database = cluster.get_database(PRIMARY);
+    database.check_lsn_is_in_history(lsn).unwrap();
+    assert_eq!(get_digest(&database), digest);
+    assert!(commit_row(&mut cluster, PRIMARY, "later") > change.lsn);
+    for index in [1, 2] {
+        cluster.wait_for_convergence(index);
+    }
+}
+
+#[test]
 fn interrupted_switchover_names_the_lost_voter_that_it_waits_for() {
     let mut cluster = create_cluster(2, 0);
     let node_id = cluster.get_status(2).node_id;
