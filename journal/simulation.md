@@ -102,6 +102,35 @@ Each core ran consecutive seeds from its own multiple of 10,000. The last defect
 that none is left. The counts omit five batches of ten seeds that exceeded a time limit and passed when repeated. With 2 KB keys and 71 KiB of memory,
 seed 40241189 takes 136 s, mostly to encode manifests.
 
+## The operator's steps
+
+Some clusters must wait for a node that a fault has destroyed, because the others cannot tell that from a partition. A run
+takes the runbook's step only for the waits below. `lost_nodes.rs` finds each precondition from the nodes that exist and their
+logs, votes and sets of followers. The wait begins once a node also advises the step, and each poll then asserts it. After the step, all
+checks apply as before: the history only grows, and all nodes converge on it.
+
+| Wait | Precondition | Asserted | Step, and after how long | Limit per 100 seeds | Highest rate of a mode |
+|---|---|---|---|---|---|
+| `Quorum` | The remaining synchronous voters can neither elect a primary nor replace a voter | No frame commits | `member remove --lost`, 2 s | 60 | 35 |
+| `Restart` | The newest set of a restarted primary has a lost follower | The same | The same | 45 | 18 |
+| `Promotion` | With k = 0 and no primary, a candidate or the last primary has restarted, and a voter or one of its followers is lost | The same | The same | 5 | 0.5 |
+| `NewFollower` | All announced followers are lost | No follower streams | The same | 10 | 2 |
+| `VoterChange` | Over half of the earlier voting followers were lost before the primary had stored their acknowledgement of a change | The voters stay, and the primary's lag grows | The same, at the progress timeout of 120 s | 1 | Under 0.1 |
+| `Candidate` | With k = 0 and no primary, a node has voted for a lost candidate in a term without frames | No frame commits | `promote --accept-data-loss`, at that timeout | 1 | Under 0.1 |
+
+At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost. All forced promotions together
+may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
+
+Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.
+
+- **1200005628 at 886052a:** the only earlier voting follower was emptied before it held a change of voters, so its replacement did not enroll.
+  The old node could be promoted alone, and after a second change the new voters could promote another in the same term.
+- **1305002819 at 62c4feb:** a candidate was emptied after the primary had voted for it. It may have won and acknowledged commits.
+  `primary_that_has_voted_for_a_lost_candidate_waits_for_a_forced_promotion` tests the advice.
+
+An independent reader (a model) found the first versions too loose. They had no limit and asserted no wait. A voter counted as holding a change only after
+a convergence, and a cluster that paused for 3 s had every named node declared lost.
+
 ## Planted bugs
 
 `scripts/test-mutations.sh` (at first `plant-bugs.sh`) applies each patch to a temporary copy and runs only the simulation's quick tests.

@@ -1,27 +1,29 @@
 //! The machines and clients of one run, and the scheduler that interleaves their steps.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use waybill_engine::{Database, LoggedMembership, compute_digest};
+use waybill_engine::{Database, LoggedMembership, NodeId, compute_digest};
 use waybill_replication::State;
 
 use crate::node::Machine;
 use crate::reads::check_whole_view;
 use crate::violation::{ensure, violation};
 use crate::voter_history::VoterHistory;
+use crate::waits::Waits;
 use crate::workload::{Client, Importer};
 use crate::world::World;
-use crate::{CrashKind, DiskFault, NodeIndex, Report, Result, Settings, WAITS_FOR_LOST_NODES};
+use crate::{
+    CrashKind, DiskFault, NodeIndex, Report, Result, Settings, WAITS_FOR_LOST_NODES, WaitKind,
+};
 
 /// A machine is scheduled this many times as often as all clients together.
 const MACHINE_WEIGHT: usize = 4;
 /// The simulated time within which a cluster without faults must make the awaited progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long the operator lets a cluster wait before it declares the nodes lost that are gone.
-const DECLARATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The number of steps between two evaluations of an awaited condition.
 const POLL_INTERVAL_STEPS: u64 = 50;
 
@@ -30,6 +32,8 @@ pub struct Cluster {
     pub(crate) world: World,
     pub(crate) machines: Vec<Machine>,
     pub(crate) voter_history: VoterHistory,
+    /// The nodes for which the operator has run `member remove --lost`.
+    pub(crate) declared_ids: BTreeSet<NodeId>,
     clients: Vec<Client>,
     importers: Vec<Importer>,
     /// Whether clients create new requests. They always complete their earlier ones.
@@ -50,6 +54,7 @@ impl Cluster {
                 .collect(),
             is_under_load: true,
             voter_history: VoterHistory::default(),
+            declared_ids: BTreeSet::new(),
             world,
         }
     }
@@ -77,23 +82,29 @@ impl Cluster {
     ) -> Result {
         let mut deadline = self.world.get_time() + PROGRESS_TIMEOUT;
         let mut forced_promotion = None;
-        let mut next_declaration_at = self.world.get_time() + DECLARATION_INTERVAL;
-        while !condition(self) {
-            if self.world.get_time() >= next_declaration_at {
-                next_declaration_at += DECLARATION_INTERVAL;
-                self.declare_lost_nodes();
-            }
-            if self.world.get_time() >= deadline && self.reconnect_isolated_node()? {
-                deadline += PROGRESS_TIMEOUT;
+        let mut waits = Waits::new(self.world.get_time());
+        let mut has_declared_at_deadline = false;
+        loop {
+            waits.poll_cluster(self)?;
+            if condition(self) {
+                return Ok(());
             }
             if self.world.get_time() >= deadline
-                && forced_promotion.is_none()
-                && self.awaits_lost_node()
+                && !has_declared_at_deadline
+                && waits.declare_losses(self, WaitKind::VoterChange)
             {
-                let description = self.describe_nodes();
-                (self.world).record_event(WAITS_FOR_LOST_NODES, format_args!("{description}"));
-                forced_promotion = Some(self.force_promotion());
+                has_declared_at_deadline = true;
                 deadline += PROGRESS_TIMEOUT;
+            }
+            if self.world.get_time() >= deadline && forced_promotion.is_none() {
+                let has_lost_candidate = waits.end_wait(self, WaitKind::Candidate).is_some();
+                if has_lost_candidate || self.awaits_lost_node() {
+                    let description = self.describe_nodes();
+                    (self.world).record_event(WAITS_FOR_LOST_NODES, format_args!("{description}"));
+                    waits = Waits::new(self.world.get_time());
+                    forced_promotion = Some(self.force_promotion());
+                    deadline += PROGRESS_TIMEOUT;
+                }
             }
             if forced_promotion
                 .as_mut()
@@ -113,7 +124,6 @@ impl Cluster {
             }
             self.run_steps(POLL_INTERVAL_STEPS)?;
         }
-        Ok(())
     }
 
     /// As [`Self::run_until`], while clients only complete their earlier requests.
@@ -185,8 +195,7 @@ impl Cluster {
         self.machines.iter_mut().for_each(Machine::clear_faults);
         self.wait_for_new_commit()?;
         self.wait_for_convergence()?;
-        let last_lsn = self.world.model.get_last_entry().position.lsn;
-        (self.voter_history).record_convergence(&self.machines, last_lsn);
+        self.voter_history.record_convergence(&self.machines);
         let mut digests = Vec::new();
         for database in self.machines.iter().filter_map(Machine::get_database) {
             let view = database.get_view();
@@ -218,7 +227,7 @@ impl Cluster {
             .random_range(0..=self.machines.len() * MACHINE_WEIGHT);
         if let Some(machine) = self.machines.get_mut(choice / MACHINE_WEIGHT) {
             machine.run_step(world)?;
-            self.voter_history.record_memberships(machine);
+            self.voter_history.record_step(machine);
             return Ok(());
         }
         // A deposed primary accepts writes until it learns of its successor.
@@ -236,7 +245,7 @@ impl Cluster {
         }
     }
 
-    fn describe_nodes(&self) -> String {
+    pub(crate) fn describe_nodes(&self) -> String {
         let mut description = format!(
             "the history ends at {}",
             self.world.model.get_last_entry().position

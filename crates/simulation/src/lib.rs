@@ -34,6 +34,7 @@ mod settings;
 mod sweep;
 mod violation;
 mod voter_history;
+mod waits;
 mod workload;
 mod world;
 
@@ -45,6 +46,7 @@ pub use runner::{Failure, run_cases, run_seed};
 pub use settings::Settings;
 pub use sweep::sweep_disk_faults;
 pub use violation::{Check, Violation};
+pub use waits::WaitKind;
 pub use world::{Counters, Report};
 
 /// The index of a machine in its cluster.

@@ -9,7 +9,6 @@ use rand::Rng;
 use waybill_faultfs::FaultFileSystem;
 use waybill_replication::{AdminCommand, PromoteOptions, Role, State};
 
-use crate::violation::ensure;
 use crate::{Cluster, CrashKind, NodeIndex, Result};
 
 impl Cluster {
@@ -67,56 +66,6 @@ impl Cluster {
             format_args!("all follow node {root_index}"),
         );
         (0..self.machines.len()).try_for_each(|index| self.crash_node(index, CrashKind::Kill))
-    }
-
-    /// Restarts a node with `--follow` if it and the serving primary cannot find each other: its disk
-    /// names no current address, and it is neither a voter nor a current follower. It must be waiting,
-    /// and name that step. Returns whether there was such a node.
-    pub(crate) fn reconnect_isolated_node(&mut self) -> Result<bool> {
-        let settings = &self.world.settings;
-        let find_isolated_node = || {
-            let primary_index = self.machines.iter().position(|machine| {
-                (machine.get_node()).is_some_and(|node| node.get_writable().is_ok())
-            })?;
-            let index = settings.upstreams.iter().position(Option::is_none)?;
-            let (machine, primary) = (&self.machines[index], &self.machines[primary_index]);
-            let (own, memberships) = (
-                machine.describe_member()?,
-                machine.get_database()?.get_memberships(),
-            );
-            let knows_address = (memberships
-                .iter()
-                .flat_map(|logged| &logged.membership.voters))
-            .chain(&own.followers.peers)
-            .chain(&own.moved_peers)
-            .chain(own.votes.iter().map(|vote| &vote.candidate))
-            .filter_map(|peer| settings.resolve_address(&peer.address))
-            .any(|other_index| other_index != index);
-            let is_called = (primary.describe_member()?.followers.peers).contains(&own.peer)
-                || (primary
-                    .get_status()?
-                    .membership?
-                    .find_voter(own.peer.node_id))
-                .is_some();
-            (index != primary_index && !knows_address && !is_called).then_some((
-                index,
-                primary_index,
-                machine.get_status()?,
-            ))
-        };
-        let Some((index, primary_index, status)) = find_isolated_node() else {
-            return Ok(false);
-        };
-        ensure!(
-            status.state != State::Serving
-                && (status.progress.as_ref()).is_some_and(|text| text.contains("with --follow")),
-            Progress,
-            "node {index} knows no current address, but does not wait for --follow: {status:?}"
-        );
-        (self.world).record_event("restarts with --follow", format_args!("node {index}"));
-        self.world.settings.upstreams[index] = Some(primary_index);
-        self.crash_node(index, CrashKind::Kill)?;
-        Ok(true)
     }
 
     /// Promotes a random node if the cluster has no primary and will not elect one by itself.

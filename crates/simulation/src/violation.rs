@@ -25,6 +25,8 @@ pub enum Check {
     OutdatedDiskRefused,
     /// Damage yields exactly the right data, or a corruption error that changes no file.
     DamageDetected,
+    /// A cluster that must wait for a destroyed node does so until the operator ends the wait.
+    RequiredWait,
     /// Once the faults stop, the cluster accepts commits and all nodes catch up.
     Progress,
     /// Nodes that have caught up have the same state.

@@ -1,62 +1,154 @@
 //! Finds the lost voters for which a change of asynchronous voters must wait.
 //!
-//! By `docs/failover.md`, a change is pending until half of the earlier voting followers hold it.
+//! By `docs/failover.md`, such a change, or a rise of k from 0, is pending until half of the earlier
+//! voting followers hold it. A primary knows that only from their acknowledgements, which a crash or
+//! an old disk can take from it. This record shares no state with the primary's lease.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
 
-use waybill_engine::{Membership, NodeId};
-use waybill_replication::{NodeStatus, Role};
+use waybill_engine::{LoggedMembership, Membership, NodeId};
+use waybill_replication::{NodeState, Role};
 use waybill_wal::Lsn;
 
+use crate::NodeIndex;
 use crate::node::Machine;
 
-/// The memberships of one run, and how far each node is known to have held them.
+/// The changes of the newest primary since its last synchronous commit.
 #[derive(Default)]
 pub(crate) struct VoterHistory {
-    memberships: BTreeMap<Lsn, Membership>,
-    /// The end of the history at the last convergence in which each node took part.
-    converged_lsns: BTreeMap<NodeId, Lsn>,
+    primary: Option<Primary>,
+    changes: Vec<Change>,
+}
+
+struct Primary {
+    index: NodeIndex,
+    process: Weak<NodeState>,
+    term: u64,
+    newest: LoggedMembership,
+}
+
+struct Change {
+    lsn: Lsn,
+    earlier_ids: BTreeSet<NodeId>,
+    /// Those of `earlier_ids` that have not acknowledged `lsn`.
+    missing_ids: BTreeSet<NodeId>,
+    /// Whether it was settled at a convergence, so that the primary's disk must know that.
+    is_stored: bool,
+}
+
+impl Change {
+    fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.earlier_ids.len()
+    }
+
+    fn is_pending(&self) -> bool {
+        self.is_majority(self.missing_ids.len())
+    }
 }
 
 impl VoterHistory {
-    /// Records the memberships in the log of `machine`, if it is a primary.
-    pub fn record_memberships(&mut self, machine: &Machine) {
-        if (machine.get_node()).is_some_and(|node| node.get_role() == Role::Primary)
-            && let Some(database) = machine.get_database()
+    /// Records the log of `machine` and the acknowledgements of its followers, if it is the newest primary.
+    pub fn record_step(&mut self, machine: &Machine) {
+        let Some((node, database)) = (machine.get_node())
+            .filter(|node| node.get_role() == Role::Primary)
+            .zip(machine.get_database())
+        else {
+            return;
+        };
+        let (memberships, epochs) = (database.get_memberships(), database.get_epochs());
+        let Some((newest, epoch)) = memberships.last().zip(epochs.last()) else {
+            return;
+        };
+        let process = Arc::downgrade(node);
+        if let Some(previous) = &self.primary {
+            if epoch.term < previous.term {
+                return;
+            }
+            if !previous.process.ptr_eq(&process) {
+                for change in self.changes.iter_mut().filter(|change| !change.is_stored) {
+                    change.missing_ids.clone_from(&change.earlier_ids);
+                }
+            } else if (previous.term, &previous.newest) == (epoch.term, newest) {
+                if newest.membership.is_synchronous() && newest.lsn <= database.get_quorum_lsn() {
+                    self.changes.clear();
+                }
+                return self.record_acknowledgements(machine);
+            }
+            self.record_change(&previous.newest.membership.clone(), newest);
+        }
+        self.primary = Some(Primary {
+            index: machine.index,
+            process,
+            term: epoch.term,
+            newest: newest.clone(),
+        });
+    }
+
+    fn record_change(&mut self, earlier: &Membership, logged: &LoggedMembership) {
+        let (lsn, later) = (logged.lsn, &logged.membership);
+        let was_asynchronous = !(earlier.is_synchronous() && self.changes.is_empty());
+        if earlier.primary_id != later.primary_id {
+            self.changes.clear();
+        }
+        let [earlier_ids, later_ids] = [earlier, later].map(|membership| {
+            (membership.voters.iter().map(|peer| peer.node_id))
+                .filter(|&node_id| node_id != later.primary_id)
+                .collect::<BTreeSet<_>>()
+        });
+        if was_asynchronous && (earlier_ids != later_ids || later.is_synchronous()) {
+            self.changes.push(Change {
+                lsn,
+                missing_ids: earlier_ids.clone(),
+                earlier_ids,
+                is_stored: false,
+            });
+        }
+    }
+
+    fn record_acknowledgements(&mut self, primary: &Machine) {
+        if self.changes.iter().any(Change::is_pending)
+            && let Some(status) = primary.get_status()
         {
-            for logged in database.get_memberships().iter() {
-                (self.memberships.entry(logged.lsn)).or_insert_with(|| logged.membership.clone());
+            for follower in status.followers {
+                for change in &mut self.changes {
+                    if change.lsn <= follower.durable_lsn {
+                        change.missing_ids.remove(&follower.peer.node_id);
+                    }
+                }
             }
         }
     }
 
     /// Records that all `machines` hold the whole history.
-    pub fn record_convergence(&mut self, machines: &[Machine], last_lsn: Lsn) {
-        let statuses = machines.iter().filter_map(Machine::get_status);
-        (self.converged_lsns).extend(statuses.map(|status| (status.node_id, last_lsn)));
+    pub fn record_convergence(&mut self, machines: &[Machine]) {
+        let primary = (self.primary.as_ref()).and_then(|primary| machines.get(primary.index));
+        let followers = primary.and_then(Machine::get_status).map(|it| it.followers);
+        // These acknowledge in their answers to surveys, which the simulation does not decode.
+        let cascaded = (followers.iter().flatten()).flat_map(|follower| &follower.descendants);
+        let cascaded_ids: BTreeSet<NodeId> = cascaded.map(|peer| peer.node_id).collect();
+        for change in &mut self.changes {
+            change.is_stored = !change.is_pending();
+            change.missing_ids = &change.missing_ids - &cascaded_ids;
+        }
     }
 
-    /// Returns the voters that were destroyed before they converged on a change which cannot settle
-    /// without them. `statuses` are those of all nodes that exist.
-    pub fn list_blocking_ids(&self, statuses: &[NodeStatus]) -> Vec<NodeId> {
-        let mut blocking_ids = Vec::new();
-        for (earlier, (lsn, later)) in
-            (self.memberships.values()).zip(self.memberships.iter().skip(1))
-        {
-            let [mut node_ids, later_ids] = [earlier, later].map(|membership| {
-                (membership.voters.iter().map(|peer| peer.node_id))
-                    .filter(|&node_id| node_id != later.primary_id)
-                    .collect::<Vec<_>>()
-            });
-            if earlier.is_synchronous() || node_ids == later_ids {
-                continue;
+    /// Records that the machine at `index` gets another disk.
+    pub fn record_disk_replacement(&mut self, index: NodeIndex) {
+        if (self.primary.as_ref()).is_some_and(|primary| primary.index == index) {
+            for change in &mut self.changes {
+                change.is_stored = false;
             }
-            let follower_count = node_ids.len();
-            node_ids.retain(|node_id| {
-                statuses.iter().all(|status| status.node_id != *node_id)
-                    && self.converged_lsns.get(node_id) < Some(lsn)
-            });
-            if 2 * node_ids.len() > follower_count {
+        }
+    }
+
+    /// Returns the destroyed voters without whose acknowledgements a change stays pending.
+    pub fn list_blocking_ids(&self, is_lost: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
+        let mut blocking_ids = BTreeSet::new();
+        for change in &self.changes {
+            let mut node_ids = change.missing_ids.clone();
+            node_ids.retain(|&node_id| is_lost(node_id));
+            if change.is_majority(node_ids.len()) {
                 blocking_ids.extend(node_ids);
             }
         }

@@ -86,6 +86,8 @@ pub(crate) struct World {
     pub cloned_indexes: Vec<NodeIndex>,
     /// Whether a bit was flipped on the disk of a running node, which explains corruption errors.
     pub has_stored_damage: bool,
+    /// Whether the operator has run `promote --accept-data-loss`.
+    pub has_forced_promotion: bool,
     /// The last node that has changed its role, term or state, until the fault injector takes it.
     pub changed_node_index: Option<NodeIndex>,
     time_us: Arc<AtomicU64>,
@@ -105,6 +107,7 @@ impl World {
             outdated_primary_time: None,
             cloned_indexes: Vec::new(),
             has_stored_damage: false,
+            has_forced_promotion: false,
             changed_node_index: None,
             time_us: Arc::default(),
             settings,

@@ -3,10 +3,22 @@
 use std::ops::Range;
 
 use waybill_simulation::{
-    Settings, WAITS_FOR_LOST_NODES, run_cases, run_seed, sweep_bit_flips, sweep_disk_faults,
+    Settings, WAITS_FOR_LOST_NODES, WaitKind, run_cases, run_seed, sweep_bit_flips,
+    sweep_disk_faults,
 };
 
 const THREAD_COUNT: usize = 2;
+
+/// The limit on the operator's steps for each wait, per 100 seeds. More would hide a cluster that
+/// waits needlessly. `journal/simulation.md` has the measured rates.
+const STEP_LIMITS: [(WaitKind, u64); 6] = [
+    (WaitKind::Quorum, 60),
+    (WaitKind::Restart, 45),
+    (WaitKind::NewFollower, 10),
+    (WaitKind::Promotion, 5),
+    (WaitKind::VoterChange, 1),
+    (WaitKind::Candidate, 1),
+];
 
 /// Asserts that `seeds` violate no check, and that each of `expected_events` occurs in them. A change
 /// that makes the runs miss one of those paths would leave it unchecked.
@@ -18,6 +30,13 @@ fn check_seeds(seeds: Range<u64>, create_settings: fn(u64) -> Settings, expected
     // Fewer than 1% of all seeds need a forced promotion. More would hide a cluster that waits needlessly.
     let wait_count = counters.get_count(WAITS_FOR_LOST_NODES);
     assert!(wait_count <= seed_count / 20, "{counters}");
+    for (kind, limit) in STEP_LIMITS {
+        let step_count = counters.get_count(kind.get_event_name());
+        assert!(
+            100 * step_count <= limit * seed_count,
+            "{kind:?}: {counters}"
+        );
+    }
     for name in expected_events {
         assert!(counters.get_count(name) > 0, "no {name:?} in\n{counters}");
     }

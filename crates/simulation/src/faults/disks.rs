@@ -133,6 +133,7 @@ impl Cluster {
         disk: FaultFileSystem,
         event_name: &'static str,
     ) -> Result<(FaultFileSystem, Progress)> {
+        self.voter_history.record_disk_replacement(index);
         let machine = &mut self.machines[index];
         machine.crash(&mut self.world, CrashKind::Kill)?;
         machine.disk.set_capacity(None);

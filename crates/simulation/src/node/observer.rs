@@ -306,7 +306,7 @@ impl Observer {
             ensure!(
                 self.state != State::Serving
                     || status.state == State::Serving
-                    || (status.role == Role::Primary && is_readable),
+                    || (world.has_forced_promotion && status.role == Role::Primary && is_readable),
                 NoFalseError,
                 "node {index} is {:?} after it removed uncommitted frames",
                 status.state

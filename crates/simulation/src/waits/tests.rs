@@ -1,0 +1,96 @@
+//! The waits that random runs meet only once in thousands of seeds.
+
+use std::time::Duration;
+
+use waybill_replication::{AdminCommand, Role};
+
+use crate::node::create_disk;
+use crate::{Cluster, CrashKind, NodeIndex, Result, Settings, WAITS_FOR_LOST_NODES, WaitKind};
+
+const PRIMARY: NodeIndex = 0;
+const LOST: NodeIndex = 1;
+const SPARE: NodeIndex = 2;
+
+/// Returns three asynchronous voters.
+fn create_cluster() -> Result<Cluster> {
+    let mut cluster = Cluster::new(Settings {
+        upstreams: vec![None, Some(PRIMARY), Some(PRIMARY)],
+        failover: Some(0),
+        importer_count: 0,
+        max_step_time: Duration::from_millis(1),
+        max_network_delay: Duration::from_millis(1),
+        ..Settings::from_seed_with_old_disks(0)
+    });
+    cluster.run_until("all nodes are voters", has_all_voters)?;
+    cluster.check_liveness()?;
+    Ok(cluster)
+}
+
+fn has_all_voters(cluster: &Cluster) -> bool {
+    cluster.find_intact_primary().is_some()
+}
+
+fn destroy_disk(cluster: &mut Cluster) -> Result {
+    let disk = create_disk(&mut cluster.world);
+    cluster.replace_disk(LOST, disk, "empty disks").map(drop)
+}
+
+fn count_steps(cluster: &Cluster, kind: WaitKind) -> u64 {
+    (cluster.get_report().counters).get_count(kind.get_event_name())
+}
+
+/// Adds `SPARE` to the voters `PRIMARY` and `LOST`, and destroys the latter.
+fn lose_earlier_voter(is_acknowledged: bool) -> Result<Cluster> {
+    let mut cluster = create_cluster()?;
+    let address = cluster.world.settings.format_address(SPARE);
+    cluster.submit_to_primary(AdminCommand::RemoveVoter(address.clone()));
+    cluster.run_for(Duration::from_millis(500))?;
+    if !is_acknowledged {
+        cluster.crash_node(LOST, CrashKind::Kill)?;
+        cluster.machines[LOST].suspended_until = Duration::MAX;
+    }
+    cluster.submit_to_primary(AdminCommand::AddVoter(address));
+    cluster.run_for(Duration::from_millis(500))?;
+    destroy_disk(&mut cluster)?;
+    cluster.machines[LOST].suspended_until = Duration::ZERO;
+    Ok(cluster)
+}
+
+#[test]
+fn loss_is_declared_only_for_a_voter_that_has_not_acknowledged_a_change() -> Result {
+    for is_acknowledged in [true, false] {
+        let mut cluster = lose_earlier_voter(is_acknowledged)?;
+        let is_lost = |_| true;
+        let blocking_ids = cluster.voter_history.list_blocking_ids(is_lost);
+        assert_eq!(blocking_ids.len(), usize::from(!is_acknowledged));
+        cluster.run_without_load_until("the emptied node is a voter", has_all_voters)?;
+        assert_eq!(
+            count_steps(&cluster, WaitKind::VoterChange),
+            u64::from(!is_acknowledged)
+        );
+        cluster.check_liveness()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn promotion_is_forced_after_the_primary_has_voted_for_a_lost_candidate() -> Result {
+    let mut cluster = create_cluster()?;
+    cluster.request_promotion(LOST);
+    let has_voted = |cluster: &Cluster| {
+        let state = cluster.machines[PRIMARY].describe_member();
+        state.is_some_and(|state| !state.votes.is_empty())
+    };
+    while !has_voted(&cluster) {
+        assert!(cluster.world.get_time() < Duration::from_secs(60));
+        cluster.run_steps(1)?;
+    }
+    let role = cluster.machines[LOST].get_status().map(|it| it.role);
+    assert_eq!(role, Some(Role::Follower));
+    destroy_disk(&mut cluster)?;
+    cluster.check_liveness()?;
+    assert_eq!(count_steps(&cluster, WaitKind::Candidate), 1);
+    let counters = &cluster.get_report().counters;
+    assert_eq!(counters.get_count(WAITS_FOR_LOST_NODES), 1);
+    Ok(())
+}
