@@ -357,3 +357,11 @@ def test_name_with_a_silent_server_and_a_dead_address_connects(nodes, shipments,
         nodes[0].close_connections()
         assert client.commit(Transaction().put(shipments, "a", Shipment())) > 0
     answers.release()
+
+
+def test_snapshot_avoids_a_damaged_follower(nodes):
+    for follower in nodes[1:]:
+        follower.fields = {"health": "failing\r\nproblem0:stored data is damaged: a.sst"}
+    with Client(list_addresses(nodes)) as client:
+        client.open_snapshot().close()
+    assert b"SNAPSHOT.OPEN" in nodes[0].commands

@@ -41,6 +41,7 @@ class Status:
     is_primary: bool = False
     is_serving: bool = False
     is_synchronous: bool = False
+    is_damaged: bool = False
     applied_lsn: int = 0
     lag_ms: int = 0
     primary_address: str = ""
@@ -57,6 +58,7 @@ class Status:
             is_primary=fields.get("role") == "primary",
             is_serving=fields.get("state") == "serving",
             is_synchronous=int(fields.get("sync_followers", 0)) > 0,
+            is_damaged=fields.get("problem0", "").startswith("stored data is damaged"),
             applied_lsn=int(fields.get("applied_lsn", 0)),
             lag_ms=int(fields.get("lag_ms", 0)),
             primary_address=fields.get("primary_address", ""),
@@ -69,7 +71,7 @@ class ReadRank(IntEnum):
     FOLLOWER = auto()
     PRIMARY = auto()
     DEGRADED = auto()
-    """It answers probes, but is isolated, slow, or has recently failed a read."""
+    """It answers probes, but is isolated, slow, a damaged follower, or has just failed a read."""
     UNRESPONSIVE = auto()
     """Its probe is late. Unlike an unavailable node, it may still answer."""
     UNAVAILABLE = auto()
@@ -327,4 +329,7 @@ class Topology:
         is_slow = node is self._slow_node and now < self._slow_node_end
         if is_slow or now < node.suspension_end or self._is_isolated(node, node.status):
             return ReadRank.DEGRADED
-        return ReadRank.PRIMARY if node.status.is_primary else ReadRank.FOLLOWER
+        if node.status.is_primary:
+            return ReadRank.PRIMARY
+        # A snapshot cannot leave its node when it meets the damage.
+        return ReadRank.DEGRADED if node.status.is_damaged else ReadRank.FOLLOWER

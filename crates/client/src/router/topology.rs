@@ -40,6 +40,7 @@ pub struct Status {
     is_primary: bool,
     is_serving: bool,
     is_synchronous: bool,
+    is_damaged: bool,
     applied_lsn: Lsn,
     lag: Duration,
     primary_address: String,
@@ -57,6 +58,7 @@ impl From<Info> for Status {
             is_primary: info.is_primary(),
             is_serving: info.is_serving(),
             is_synchronous: get_number("sync_followers") > 0,
+            is_damaged: get_text("problem0").starts_with("stored data is damaged"),
             applied_lsn: get_number("applied_lsn"),
             lag: Duration::from_millis(get_number("lag_ms")),
             primary_address: get_text("primary_address"),
@@ -76,7 +78,7 @@ pub struct NodeConnection {
 enum ReadRank {
     Follower,
     Primary,
-    /// It answers probes, but is isolated, slow, or has recently failed a read.
+    /// It answers probes, but is isolated, slow, a damaged follower, or has recently failed a read.
     Degraded,
     /// Its probe is late. Unlike an unavailable node, it may still answer.
     Unresponsive,
@@ -606,6 +608,9 @@ impl Topology {
             ReadRank::Degraded
         } else if node.status.is_primary {
             ReadRank::Primary
+        } else if node.status.is_damaged {
+            // A snapshot cannot leave its node when it meets the damage.
+            ReadRank::Degraded
         } else {
             ReadRank::Follower
         }

@@ -6,7 +6,10 @@ use std::time::Duration;
 use rustix::process::Signal;
 use waybill_faultfs::generate_filler;
 
-use crate::harness::{Disk, Node, Proxy, assert_contains, check_repeatedly, flip_bit, wait_until};
+use crate::harness::{
+    Disk, Node, Proxy, assert_contains, build_command, check_repeatedly, flip_bit, run_command,
+    wait_until,
+};
 
 const ROW_COUNT: usize = 500;
 
@@ -20,6 +23,28 @@ fn damage_checkpoint(primary: &mut Node) -> PathBuf {
     flip_bit(&path, 200_000);
     primary.start();
     path
+}
+
+#[test]
+fn export_avoids_a_follower_that_reports_damage() {
+    let primary = Node::create_primary("");
+    let mut follower = Node::create_follower(&primary.address);
+    primary.connect().put_rows("a", ROW_COUNT);
+    follower.assert_same_data(&primary);
+    follower.connect().execute_for_number("DB.CHECKPOINT");
+    follower.kill();
+    flip_bit(
+        &follower.disk.list_files("store", ".sst").pop().unwrap(),
+        200_000,
+    );
+    follower.start();
+    let reply = (follower.connect()).execute(&format!("READ SCAN t LIMIT {ROW_COUNT}"));
+    assert_contains(&reply, "CORRUPT");
+
+    let mut export = build_command(&format!("export t --address {}", primary.address));
+    let rows = run_command(&mut export).expect_status(0).stdout;
+
+    assert_eq!(rows.lines().count(), ROW_COUNT + 1);
 }
 
 #[test]
