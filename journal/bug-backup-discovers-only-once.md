@@ -5,4 +5,6 @@
 - **Cause:** discovery ran once, and succeeded although no node had answered.
 - **Fix:** it is repeated each second, beside the backup, until it finds a serving node. New addresses apply from the next connection.
 - **Test:** `backup::sources::continuous_backup_discovers_nodes_after_failed_first_attempt`.
-- **Cost:** none otherwise. A follower that connects after that discovery is still used only if it is listed.
+- **The rest:** another tester (a model) showed that followers which joined later were never used. The discovery now goes on, from all known
+  addresses, and adds only nodes of the first database that served (`continuous_backup_uses_a_follower_that_joins_later`).
+- **Cost:** one connection and `INFO` per node and second.

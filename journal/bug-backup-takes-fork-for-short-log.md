@@ -13,3 +13,5 @@
   `continuous_backup_exits_once_archived_successor_is_declared_lost`. Against false reports:
   `continuous_backup_waits_for_successor_beside_deposed_primary` and `lagging_follower_is_no_fork`.
 - **Cost:** each attempt on a deposed primary takes up to 5 s more, and reads its log meanwhile.
+- **Regression:** another tester (a model) got that warning, and its advice, after a lossless failover. A synchronous primary commits nothing alone, so
+  there the message only says to start the other voters (`deposed_synchronous_primary_is_no_fork`).

@@ -137,8 +137,12 @@ async fn copy_with_retries(
         needs_reload |= error.is::<FailedAudit>();
         // Another database may have taken one node's address, and a former primary may still run
         // beside its successor, so the others are tried first.
-        let is_refused =
-            is_refusal(&error) && backup.has_tried_other_nodes(address, FailureKind::Refusal);
+        // A continuous backup also outlasts an outage of the nodes beside such a foreign one.
+        let is_refused = is_refusal(&error)
+            && backup.has_tried_other_nodes(address, FailureKind::Refusal)
+            && (!options.is_continuous
+                || error.is::<UnsuitableNode>()
+                || backup.is_refused_by_majority(address));
         if error.is::<CopyError>() || error.is::<UnsuitableNode>() {
             node_failure_count += 1;
             backup.recent_failure_count += 1;

@@ -103,7 +103,10 @@ pub async fn detect_shorter_fork(
                 failure = Some(UnsuitableNode::Forked(HistoryConflict(lsn)));
                 return Ok(());
             }
-            failure = Some(UnsuitableNode::Deposed(lsn));
+            failure = Some(match info.get_u64("sync_followers") {
+                Some(1..) => UnsuitableNode::DeposedSynchronous(lsn),
+                _ => UnsuitableNode::Deposed(lsn),
+            });
         }
     };
     if let Ok(Err(error)) = timeout(STALE_TIMEOUT, check).await {

@@ -47,6 +47,12 @@ pub enum UnsuitableNode {
          to a new repository"
     )]
     Deposed(Lsn),
+    /// As [`Self::Deposed`], but it commits nothing without its voters, so nothing need have forked.
+    #[error(
+        "the node is a deposed primary that lacks the repository's frame at LSN {0}; start its \
+         successor or the other voters"
+    )]
+    DeposedSynchronous(Lsn),
 }
 
 /// The failures of a node that affect the next attempts.
@@ -135,6 +141,14 @@ impl Backup<'_> {
     /// Returns whether the other nodes were tried since the node at `address` failed with `kind`.
     pub fn has_tried_other_nodes(&self, address: &str, kind: FailureKind) -> bool {
         self.sources.addresses.len() == 1 || self.has_failed(address, kind)
+    }
+
+    /// Returns whether the node at `address` and the others that have refused are a majority.
+    pub fn is_refused_by_majority(&self, address: &str) -> bool {
+        let addresses = &self.sources.addresses;
+        let refusals = (addresses.iter())
+            .filter(|other| *other == address || self.has_failed(other, FailureKind::Refusal));
+        2 * refusals.count() > addresses.len()
     }
 
     async fn open_session(&mut self, address: &str) -> Result<Session> {

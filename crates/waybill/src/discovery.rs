@@ -80,9 +80,16 @@ impl AddressOptions {
 
     /// Returns each node once: the primary first, then the others by address.
     pub async fn discover_nodes(&self, connector: &Connector) -> Vec<DiscoveredNode> {
+        self.discover_from(self.addresses.clone(), connector).await
+    }
+
+    async fn discover_from(
+        &self,
+        mut candidates: Vec<String>,
+        connector: &Connector,
+    ) -> Vec<DiscoveredNode> {
         let mut nodes = Vec::new();
         let (mut known_addresses, mut known_ids) = (HashSet::new(), HashSet::new());
-        let mut candidates = self.addresses.clone();
         while !candidates.is_empty() {
             let mut addresses = std::mem::take(&mut candidates);
             addresses.retain(|address| known_addresses.insert(address.clone()));
@@ -140,7 +147,7 @@ impl AddressOptions {
     }
 
     /// As [`Self::discover_sources`]. Also returns a task that repeats the discovery, and appends its
-    /// results, until it has found a serving node.
+    /// results.
     pub async fn watch_sources(
         &self,
     ) -> Result<(watch::Receiver<Sources>, impl Future<Output = ()>)> {
@@ -150,12 +157,18 @@ impl AddressOptions {
             addresses: self.addresses.clone(),
             connector: connector.clone(),
         });
-        let mut is_complete = append_sources(&sender, &nodes);
+        let mut database_id = append_sources(&sender, &nodes);
         let rediscovery = async move {
-            while !is_complete && self.is_discovery_enabled() {
+            while self.is_discovery_enabled() {
                 tokio::time::sleep(REDISCOVERY_INTERVAL).await;
-                if let Ok(nodes) = self.discover_database(&connector).await {
-                    is_complete = append_sources(&sender, &nodes);
+                if let Some(id) = &database_id {
+                    // The listed nodes may be retired, and their addresses reused.
+                    let addresses = sender.borrow().addresses.clone();
+                    let mut nodes = self.discover_from(addresses, &connector).await;
+                    nodes.retain(|node| node.get_database_id() == Some(id));
+                    append_sources(&sender, &nodes);
+                } else if let Ok(nodes) = self.discover_database(&connector).await {
+                    database_id = append_sources(&sender, &nodes);
                 }
             }
         };
@@ -190,8 +203,8 @@ impl AddressOptions {
     }
 }
 
-/// Appends the new addresses of `nodes`, and returns whether any of these nodes serves.
-fn append_sources(sender: &watch::Sender<Sources>, nodes: &[DiscoveredNode]) -> bool {
+/// Appends the new addresses of `nodes`, and returns the database id of one that serves.
+fn append_sources(sender: &watch::Sender<Sources>, nodes: &[DiscoveredNode]) -> Option<String> {
     sender.send_modify(|sources| {
         for node in nodes {
             if !sources.addresses.contains(&node.address) {
@@ -199,7 +212,8 @@ fn append_sources(sender: &watch::Sender<Sources>, nodes: &[DiscoveredNode]) -> 
             }
         }
     });
-    (nodes.iter()).any(|node| node.info.as_ref().is_ok_and(Info::is_serving))
+    let serving = (nodes.iter()).find(|node| node.info.as_ref().is_ok_and(Info::is_serving));
+    serving?.get_database_id().map(str::to_owned)
 }
 
 /// Returns the database id that `nodes` have reported, if any. Fails if they have reported several.

@@ -246,3 +246,30 @@ fn lagging_follower_is_no_fork() {
     archiver.stop();
     repository.assert_restores_end_of(&primary);
 }
+
+#[test]
+fn deposed_synchronous_primary_is_no_fork() {
+    let (repository, former) = (Repository::create(), Node::create_primary(""));
+    let mut followers = [(); 2].map(|()| Node::create_follower(&former.address));
+    wait_until("commits are synchronous", || {
+        (former.connect().execute("CLUSTER.SYNC 1").parse::<u64>()).is_ok()
+    });
+    former.connect().put_rows("a/", 1);
+    (followers.iter()).for_each(|follower| follower.assert_same_data(&former));
+    former.send_signal(Signal::STOP);
+    wait_until("a successor is archived", || {
+        (followers.iter()).any(|node| {
+            node.connect()
+                .execute("COMMIT - PUT t b 0")
+                .parse::<u64>()
+                .is_ok()
+                && repository.run_backup(node, "").status == Some(0)
+        })
+    });
+    followers.iter_mut().for_each(Node::kill);
+    former.send_signal(Signal::CONT);
+
+    let stderr = repository.run_backup(&former, "").expect_status(1).stderr;
+
+    assert!(!stderr.contains("forked history"), "{stderr}");
+}

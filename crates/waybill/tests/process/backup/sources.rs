@@ -147,3 +147,52 @@ fn continuous_backup_discovers_nodes_after_failed_first_attempt() {
     repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
     archiver.stop();
 }
+
+#[test]
+fn continuous_backup_uses_a_follower_that_joins_later() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
+    repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    let mut follower = Node::create_follower(&primary.address);
+    let proxy = Proxy::start(&follower.address);
+    follower.kill();
+    follower.arguments += &format!(" --advertise {}", proxy.address);
+    follower.start();
+    // The second answer belongs to a later discovery than that which has found the follower.
+    for _ in 0..2 {
+        proxy.start_recording();
+        wait_until("the backup asks the follower", || {
+            proxy.has_received("run_id")
+        });
+    }
+    primary.kill();
+    wait_until("the follower is promoted", || {
+        let mut connection = follower.connect();
+        connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+        connection.get_info("role") == "primary"
+    });
+    follower.wait_for_info("state", "serving");
+    repository.wait_for_lsn(follower.connect().put_rows("b/", 1));
+    archiver.stop();
+}
+
+#[test]
+fn continuous_backup_outlasts_an_outage_beside_a_foreign_node() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    repository.back_up(&primary, "");
+    primary.kill();
+    let foreign = Node::create_primary("");
+    let proxy = Proxy::start(&foreign.address);
+    proxy.start_recording();
+    let archiver = repository.start_backup(&format!(
+        "--continuous --no-discovery --address {},{}",
+        primary.address, proxy.address
+    ));
+    for _ in 0..5 {
+        wait_until("the foreign node answers", || proxy.has_received("\n"));
+        proxy.start_recording();
+    }
+    primary.start();
+    repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    archiver.stop();
+}
