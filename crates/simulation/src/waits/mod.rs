@@ -109,8 +109,13 @@ impl Waits {
             }
         }
         let is_due = |(kind, wait): &(&WaitKind, &Wait)| {
-            !matches!(kind, WaitKind::VoterChange | WaitKind::Candidate)
-                && now >= wait.started_at + DECLARATION_DELAY
+            let may_precede_timeout = match kind {
+                WaitKind::Candidate => false,
+                // A primary refuses a declaration while it logs another, which the operator repeats.
+                WaitKind::VoterChange => wait.lost_ids.is_subset(&cluster.declared_ids),
+                _ => true,
+            };
+            may_precede_timeout && now >= wait.started_at + DECLARATION_DELAY
         };
         if let Some((&kind, _)) = self.by_kind.iter().find(is_due) {
             self.declare_losses(cluster, kind);
@@ -140,7 +145,12 @@ impl Waits {
         if lost_ids.is_empty() {
             return None;
         }
-        (cluster.world).record_event(kind.get_event_name(), format_args!("{lost_ids:?}"));
+        let is_repeated = kind != WaitKind::Candidate && lost_ids.is_subset(&cluster.declared_ids);
+        let name = match is_repeated {
+            true => "declarations repeated",
+            false => kind.get_event_name(),
+        };
+        (cluster.world).record_event(name, format_args!("{lost_ids:?}"));
         *self = Self::new(cluster.world.get_time());
         Some(lost_ids)
     }
