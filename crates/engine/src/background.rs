@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -55,6 +56,7 @@ pub(crate) struct Background {
     log_ages: Mutex<LogAges>,
     scrub: Mutex<Scrub>,
     next_file_check_time: Mutex<Duration>,
+    file_check_count: AtomicUsize,
 }
 
 impl Background {
@@ -77,6 +79,7 @@ impl Background {
             log_ages: Mutex::default(),
             scrub: Mutex::new(scrub),
             next_file_check_time: Mutex::new(now),
+            file_check_count: AtomicUsize::new(0),
         }
     }
 }
@@ -180,7 +183,9 @@ impl Database {
                 }
             })?;
         self.log.verify_files_exist(0)?;
-        self.store.verify_files_exist()
+        self.store.verify_files_exist()?;
+        let check_index = self.background.file_check_count.fetch_add(1, Relaxed);
+        self.store.verify_file_lengths(check_index)
     }
 
     /// Returns the size and the capacity of the caches.

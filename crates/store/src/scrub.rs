@@ -1,10 +1,15 @@
-//! The order in which the scrub visits files.
+//! The order in which the scrub and the length check visit files.
 
 use std::sync::{Arc, Weak};
 use std::vec;
 
-use crate::Checkpoint;
+use waybill_vfs::{IoContext, OpenMode, StorageError, open_durable_file};
+
 use crate::run::directory::TableFile;
+use crate::{Checkpoint, Result, Store};
+
+/// Bounds the duration of a length check, because a large store has tens of thousands of files.
+const FILES_PER_CHECK: usize = 32;
 
 /// One pass, by ascending number, over the files that exist at its start. With later files too, it
 /// would never end under steady writes.
@@ -33,4 +38,29 @@ fn list_files(checkpoint: &Checkpoint) -> Vec<Weak<TableFile>> {
     let mut files = Vec::from_iter(runs.flat_map(|run| run.iter_files()));
     files.sort_by_key(|file| file.record.number);
     files.into_iter().map(Arc::downgrade).collect()
+}
+
+impl<S> Store<S> {
+    /// Fails as corruption if one of some files of the durable checkpoint has the wrong length.
+    /// Consecutive values of `check_index` cover all files.
+    pub fn verify_file_lengths(&self, check_index: usize) -> Result<()> {
+        let checkpoint = self.get_checkpoint();
+        let files = Vec::from_iter(checkpoint.manifest.iter_files());
+        let mut chunks = files.chunks(FILES_PER_CHECK);
+        let chunk_index = check_index % chunks.len().max(1);
+        for record in chunks.nth(chunk_index).unwrap_or_default() {
+            let path = self.directory.get_file_path(record.number);
+            let file = open_durable_file(&*self.directory.file_system, &path, OpenMode::Read)?;
+            let length = file.get_length().context("access", &path)?;
+            if length != record.info.length {
+                let reason = format!("file length is {length}, expected {}", record.info.length);
+                return Err(StorageError::corrupt(
+                    &path,
+                    length.min(record.info.length),
+                    reason,
+                ));
+            }
+        }
+        Ok(())
+    }
 }

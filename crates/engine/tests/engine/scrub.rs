@@ -1,5 +1,6 @@
 //! The pace of the scrub, and the files that it writes again.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use waybill_engine::{DatabaseOptions, Stage};
@@ -28,17 +29,27 @@ fn write_bytes(primary: &Primary, path: &str, offset: u64, bytes: &[u8]) {
     file.sync_data().unwrap();
 }
 
-#[test]
-fn scrub_reads_many_small_files_between_two_ticks_of_the_clock() {
+/// Returns a primary whose checkpoint has a file for each of `table_count` tables.
+fn create_primary_with_tables(table_count: usize) -> Primary {
     let primary = Primary::create();
-    for index in 0..30 {
+    for index in 0..table_count {
         primary.commit(&format!("TABLE.CREATE t{index} n INT"));
         primary.commit(&format!("COMMIT - PUT t{index} k 1 n 1"));
     }
     primary.take_checkpoint();
-    let mut paths = primary.disk.list_files().into_keys();
-    let path = paths.rfind(|path| path.extension() == Some("sst".as_ref()));
-    primary.disk.flip_bit(path.unwrap(), 8);
+    primary
+}
+
+fn list_table_files(primary: &Primary) -> Vec<PathBuf> {
+    let paths = primary.disk.list_files().into_keys();
+    Vec::from_iter(paths.filter(|path| path.extension() == Some("sst".as_ref())))
+}
+
+#[test]
+fn scrub_reads_many_small_files_between_two_ticks_of_the_clock() {
+    let primary = create_primary_with_tables(30);
+    let path = list_table_files(&primary).pop().unwrap();
+    primary.disk.flip_bit(path, 8);
 
     primary.clock.advance(2);
     while matches!(primary.database.run_stage(Stage::Scrub), Ok(true)) {}
@@ -98,4 +109,21 @@ fn scrub_reports_a_witness_of_the_wrong_length() {
     run_scrub_passes(&primary);
     let error = primary.database.get_corruption().unwrap();
     assert!(error.to_string().contains("32769 bytes"), "{error}");
+}
+
+#[test]
+fn file_check_reports_a_truncated_table_file() {
+    let primary = create_primary_with_tables(100);
+    let path = list_table_files(&primary).pop().unwrap();
+    let file = primary.disk.open(&path, OpenMode::Write).unwrap();
+    file.set_length(4096).unwrap();
+
+    let error = (0..10).find_map(|_| {
+        primary.clock.advance(1);
+        primary.database.run_stage(Stage::CheckDisk).err()
+    });
+
+    let error = error.expect("the file is not reported").to_string();
+    assert!(error.contains(path.to_str().unwrap()), "{error}");
+    assert!(primary.database.get_corruption().is_some());
 }
