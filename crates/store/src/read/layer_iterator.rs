@@ -1,17 +1,19 @@
 //! A cursor over the entries of one layer, whether it is a memtable or a run.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use waybill_entry::EntryValue;
 use waybill_memtable::{Entry, Scan};
 use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 use waybill_sstable::{Codes, Cursor, ReadError};
 
-use crate::key::abbreviate_key;
+use crate::key::{AbbreviatedKey, abbreviate_key};
 use crate::layer::Layer;
 use crate::range_tombstones::Fragment;
 use crate::read::iterator_options::IteratorOptions;
 use crate::run::cursor::RunCursor;
+use crate::run::directory::TableFile;
 
 #[derive(Clone, Copy)]
 pub(crate) struct IteratorEntry<'a> {
@@ -148,10 +150,44 @@ impl<'a> LayerIterator<'a> {
                 return Ok(true);
             }
         }
+        match self.options.reverse {
+            true => self.seek(layers, &fragment.from),
+            false => self.seek(layers, &fragment.before),
+        }
+    }
+
+    /// Returns the farthest file boundary before `limit_key` up to which all entries from the current
+    /// one on have a version below `expiry_lsn`.
+    pub fn find_expired_boundary(
+        &self,
+        layers: &'a [Layer],
+        expiry_lsn: u64,
+        limit_key: Option<&[u8]>,
+    ) -> Option<&'a [u8]> {
+        let Layer::Run(run) = &layers[self.layer_index] else {
+            return None;
+        };
+        let index = run.find_file_index(AbbreviatedKey::new(self.get_key()));
+        let is_expired = |file: &&Arc<TableFile>| file.record.max_version < expiry_lsn;
+        if self.options.reverse {
+            let files = run.files[..=index].iter().rev().take_while(is_expired);
+            (files.map(|file| file.get_first_key()))
+                .take_while(|&key| limit_key.is_none_or(|limit_key| key > limit_key))
+                .last()
+        } else {
+            let files = run.files[index..].iter().take_while(is_expired);
+            (files.map(|file| file.get_last_key()))
+                .take_while(|&key| limit_key.is_none_or(|limit_key| key < limit_key))
+                .last()
+        }
+    }
+
+    /// Moves on to the first entry at or after `key`, or in reverse before it. Returns whether there is one.
+    pub fn seek(&mut self, layers: &'a [Layer], key: &'a [u8]) -> Result<bool, ReadError> {
         let mut options = self.options;
         match options.reverse {
-            true => options.range.upper = Some(&fragment.from),
-            false => options.range.lower = &fragment.before,
+            true => options.range.upper = Some(key),
+            false => options.range.lower = key,
         }
         let source = run_to_completion(Self::open(layers, self.layer_index, &options))?;
         Ok(source.map(|source| *self = source).is_some())

@@ -18,6 +18,8 @@ use crate::read::tombstone_spans::SpanFinder;
 
 /// The number of deleted entries after which a scan in [`IoMode::CacheOnly`] returns `WouldBlock`.
 const MAX_CACHE_ONLY_SKIP_COUNT: u64 = 2048;
+/// The most deleted entries between two searches for expired files.
+const EXPIRED_FILE_SEARCH_INTERVAL: u64 = 256;
 
 /// The position of an iterator in the range tombstones of one layer.
 struct FragmentCursor<'a> {
@@ -224,6 +226,27 @@ impl<'a> MergingIterator<'a> {
             } if self.skip_count > MAX_CACHE_ONLY_SKIP_COUNT => Err(ReadError::WouldBlock),
             _ => Ok(()),
         }
+    }
+
+    /// Now and then, moves the current source past its files whose entries are all below
+    /// `expiry_lsn`. It stops before the key of any other source, which may be an operand that needs
+    /// its expired base. So the iterator must have all its sources.
+    pub fn skip_expired_files(&mut self, expiry_lsn: u64) -> Result<(), ReadError> {
+        let count = self.skip_count;
+        let is_due = count.is_power_of_two() || count.is_multiple_of(EXPIRED_FILE_SEARCH_INTERVAL);
+        let Some((&current, others)) = self.order.split_last().filter(|_| is_due) else {
+            return Ok(());
+        };
+        let limit_key = others.last().map(|&next| self.sources[next].get_key());
+        let source = &self.sources[current];
+        if let Some(key) = source.find_expired_boundary(self.layers, expiry_lsn, limit_key) {
+            self.span_finder.end_span();
+            self.order.pop();
+            if self.sources[current].seek(self.layers, key)? {
+                self.enqueue_source(current);
+            }
+        }
+        Ok(())
     }
 
     fn advance_source(&mut self, index: usize) -> Result<(), ReadError> {

@@ -121,16 +121,16 @@ pub(crate) async fn scan_layers<'a>(
         let Some(entry) = iterator.fold_entry(operator, true) else {
             break;
         };
-        match entry
-            .value
-            .into_bytes()
-            .filter(|_| entry.version >= expiry_lsn)
-        {
+        let is_expired = entry.version < expiry_lsn;
+        match entry.value.into_bytes().filter(|_| !is_expired) {
             Some(value) if visit(entry.key, entry.version, value).is_break() => break,
             Some(_) => iterator.span_finder.end_span(),
             None => iterator.count_skipped_entry()?,
         }
         iterator.pass_key()?;
+        if is_expired && unopened.is_empty() {
+            iterator.skip_expired_files(expiry_lsn)?;
+        }
     }
     Ok(iterator.span_finder.take_spans())
 }

@@ -1,6 +1,6 @@
 //! The disk space and the written bytes of tables whose rows expire.
 
-use waybill_store::EntryValue;
+use waybill_store::{EntryValue, IoMode, ScanOptions};
 
 use crate::compaction::{checkpoint_and_compact, scatter_indexes};
 use crate::fixture::*;
@@ -71,6 +71,33 @@ fn expiry_of_a_part_of_one_run_frees_its_space() {
     checkpoint_and_compact(&mut fixture);
     assert!(fixture.file_system.get_used_bytes() < full_bytes / 2);
     fixture.recover(fixture.file_system.simulate_power_loss());
+}
+
+#[test]
+fn scan_passes_expired_files_but_not_the_bases_of_live_operands() {
+    let mut fixture = Fixture::with_table(create_options(), TABLE_OPTIONS);
+    fixture.put_rows(0..20_000);
+    checkpoint_and_compact(&mut fixture);
+    fixture.lsn += 1;
+    let expiry_lsn = fixture.lsn;
+    fixture.write_entry(TABLE, &format_key(7000), EntryValue::Merge(b"+"));
+    fixture.put_rows([13_000]);
+    fixture.expire_rows(TABLE, expiry_lsn);
+    fixture.publish();
+    let view = fixture.store.get_view();
+    let mut expected = list_model_rows(&fixture.model, TABLE);
+    assert_eq!(expected.len(), 2);
+    for is_reverse in [false, true] {
+        // A scan without the disk gives up after 2,048 deleted entries.
+        for mode in [IoMode::Blocking, IoMode::CacheOnly] {
+            let options = ScanOptions {
+                is_reverse,
+                ..ScanOptions::ALL
+            };
+            assert_eq!(scan_rows(&view, TABLE, options, mode).unwrap(), expected);
+        }
+        expected.reverse();
+    }
 }
 
 fn import_operands(fixture: &mut Fixture, indexes: impl IntoIterator<Item = u64>) {
