@@ -12,8 +12,9 @@ use crate::{ServeOptions, ServerError};
 pub const MIN_MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 const MAX_DEFAULT_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
 const MAX_KERNEL_SHARE_BYTES: u64 = 1 << 30;
-/// Enough for 8 TB.
-const MAX_OPEN_TABLE_FILE_COUNT: usize = 65_536;
+/// Enough for 4 TB. On some file systems each open file has a mapping, and this leaves half of the
+/// default `vm.max_map_count` to the heap and the stacks.
+const MAX_OPEN_TABLE_FILE_COUNT: usize = 32_768;
 /// The runtime and the read ring of an I/O thread.
 const DESCRIPTORS_PER_IO_THREAD: usize = 8;
 /// The socket of a peer, and the file that is sent to it.
@@ -168,6 +169,16 @@ mod tests {
     fn resident_memory_includes_a_touched_allocation() {
         let allocation = std::hint::black_box(vec![1_u8; 32 << 20]);
         assert!(read_resident_bytes().unwrap() >= allocation.len() as u64);
+    }
+
+    #[test]
+    fn open_table_files_leave_mappings_for_the_heap() {
+        const DEFAULT_MAX_MAP_COUNT: usize = 65_530;
+        let plan = DescriptorPlan::divide_limit(1 << 20, 10_000, 8).unwrap();
+        assert!(
+            plan.table_file_count + 30_000 < DEFAULT_MAX_MAP_COUNT,
+            "{plan:?}"
+        );
     }
 
     #[test]
