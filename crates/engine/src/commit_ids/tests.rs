@@ -204,6 +204,29 @@ fn memory_stays_within_the_budget_and_files_expire() {
 }
 
 #[test]
+fn full_generations_are_released_although_ids_are_rare() {
+    // The smallest generation of this budget has over 300 rows.
+    let mut fixture = Fixture::create(1 << 30);
+    let mut all_locators = Vec::new();
+    for id in 0..30 {
+        fixture.commit([id], index::MAX_LSN_OFFSET + 1);
+        let generations = fixture.ids.generations.load();
+        let locators = generations.last().unwrap().locators.as_ref();
+        all_locators.push(Arc::downgrade(locators.unwrap()));
+        drop(generations);
+        fixture
+            .ids
+            .set_expiry_lsn(fixture.commits[id as usize / 2].0);
+        fixture.maintain(true);
+    }
+    all_locators.retain(|locators| locators.strong_count() > 0);
+    let resident_count = all_locators.len();
+    assert!(resident_count <= 2, "resident_count={resident_count}");
+    fixture.take_checkpoint();
+    fixture.restart_after_power_loss(1 << 30).check_ids(0);
+}
+
+#[test]
 fn ids_of_format_version_1_are_found_until_they_expire() {
     let mut fixture = Fixture::create(50_000);
     let options = TableOptions {

@@ -27,6 +27,9 @@ const MIN_GENERATION_DIVISOR: usize = 256;
 /// A full generation gets one row stored for this many new ids. That spreads its writes over the
 /// first eighth of the next one.
 const IDS_PER_STORED_ROW: usize = IDS_PER_SEGMENT / 2 / 8;
+/// A generation also ends by its range of LSNs, and then too few ids may follow to store it. Each write
+/// adds up to this many rows while several are full, which is more than the smallest generation has.
+const MAX_OVERDUE_ROW_COUNT: usize = 1024;
 
 /// The only writer of the ids.
 pub(crate) struct CommitIdWriter {
@@ -114,6 +117,12 @@ impl CommitIdWriter {
             });
         }
         for _ in 0..records.len().div_ceil(IDS_PER_STORED_ROW) {
+            self.store_generation_row(&mut rows, commit_lsn);
+        }
+        for _ in 0..MAX_OVERDUE_ROW_COUNT {
+            if self.full_generations.len() <= 1 {
+                break;
+            }
             self.store_generation_row(&mut rows, commit_lsn);
         }
         rows.write_to(writer, commit_lsn);
