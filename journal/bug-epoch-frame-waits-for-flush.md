@@ -22,5 +22,7 @@ take 5/6 of the limit, and names both remedies: free space, or a higher limit. T
 **Still open.** The refusal breaks the promise that a node restarts on a full disk. At first the manual was weakened to match, and no expected failure remained.
 An independent reader (a model) objected. The promise is restored, and `disk_space::node_starts_within_the_memory_limit_although_no_flush_fits` is the expected failure.
 
-An independent tester (a model) also started a node just below 5/6. Four clients that scanned pages of 9 MiB then took it to between 504 and 548 MiB of 512,
-because the memtables stay while the disk is full. A threshold of 2/3 was not tried: it would refuse more starts. This excess has no test.
+**Reads after such a start.** An independent tester (a model) started a node just below 5/6. Four clients that scanned pages of 9 MiB then took it to between 504 and 548 MiB of 512,
+because the memtables stay while the disk is full. A threshold of 2/3 would have refused more starts. Instead, large reads are now [charged before they allocate](bug-mixed-load-exceeds-memory-limit.md),
+and that load peaked at 476 to 487 MiB in three runs. The cost is that most of those scans get `TRYAGAIN` until space is freed; smaller pages work.
+The test is `memory::scans_after_a_start_on_a_full_disk_keep_the_memory_limit`, which measured 543 MiB without the fix.

@@ -15,9 +15,22 @@ The first load now peaks at 412 and 428 MiB, and the second at 473 to 483 MiB in
 
 **Tests.** `limits::long_reply_leaves_no_copies_in_memory`, and the server's `wide_permits_fit_the_budget`.
 
-**Limit.** This is a measured margin, not a bound. The maxima of all uses, including the memtables that snapshots pin, still add up to more than 512 MiB.
-Under a limit of 1 GiB, the second load still peaked at 1,036 MiB once, and at 943 and 958 MiB in two other runs. We found no deterministic trigger, so this has no test.
-Half the permits there gave 928 to 974 MiB in three runs, which proves no gain. It completed a third of the scans, and each run lost snapshots to memory pressure, so we left it out.
-
 **Cost.** Below 1 GiB, at most 8 blocking reads run at a time, and one that has loaded 36 MiB of large rows keeps other wide reads waiting. In the second load,
 on an overloaded machine, 3 of 28 paged scans ran out of retries with `TRYAGAIN`; none of 19 had before.
+
+## The remainder at 1 GiB
+
+**Symptom.** Under a limit of 1 GiB, the second load still peaked at 1,036 MiB once. Half the permits proved no gain there, and completed a third of the scans.
+A developer (a model) then found a reliable trigger: fill the caches, and let 48 clients scan rows of 4 MB at the same moment. The node peaked at 1,187 MiB, and a cgroup of 1,060 MiB killed it.
+
+**Cause.** Each use had a budget, but their sum relied on the governor, which shrinks the caches every 20 ms. Thirty-two threads fill the headroom faster.
+
+**Fix.** A read charges each large block, and each 256 KiB of its reply, before it allocates. The charge succeeds if the resident memory and all open charges leave a third of the headroom.
+Otherwise the read waits for the governor or for other reads, and gets `TRYAGAIN` after 2 s. A large request without room takes the overdraft, so only one is received at a time.
+In the same cgroup, the burst peaks at 977 MiB. With 16 of the clients committing 12 MB each, it peaked at 986 MiB outside a cgroup.
+
+**Test.** `memory::burst_of_large_scans_beside_full_caches_keeps_the_memory_limit`, which measured 1,117 MiB without the fix.
+
+**Cost.** Each charge reads `/proc/self/statm`. A waiting read keeps its permit, so other blocking reads can queue behind it.
+
+**Limit.** Memtables, merges, feed pages, small replies and the request with the overdraft are not charged. They have their own budgets, and the free third of the headroom.

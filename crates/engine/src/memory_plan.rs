@@ -56,6 +56,12 @@ impl MemoryPlan {
         self.limit_bytes - self.get_headroom_bytes()
     }
 
+    /// Returns the resident memory up to which large reads and requests may allocate. The rest of the
+    /// headroom is for the allocations that nothing charges.
+    pub fn get_admission_bytes(self) -> u64 {
+        self.limit_bytes - self.get_headroom_bytes() / 3
+    }
+
     /// Returns the limit on the memtables of a recovery that cannot flush. It has no caches or
     /// connections yet.
     pub(crate) fn get_recovery_memtable_bytes(self) -> u64 {

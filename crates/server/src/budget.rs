@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use waybill_protocol::{Error, ErrorCode};
 
+use crate::process_memory::ProcessMemory;
 use crate::waiter_count::WaiterCount;
 
 /// Usage is rounded down to this, so that small changes do not write to the shared counter.
@@ -142,11 +143,23 @@ impl Reservation {
         fits
     }
 
-    /// Waits until the budget holds `size_bytes` for a request, or else returns the permit with
-    /// which that request may grow to any size.
-    pub async fn reserve_request(&mut self, size_bytes: usize) -> Option<OwnedSemaphorePermit> {
+    /// Returns whether the process has room for all reservations if this one has `size_bytes`. Most of
+    /// what a request reserves is allocated only when it is executed.
+    fn fits_process(&self, size_bytes: usize, process_memory: &Arc<ProcessMemory>) -> bool {
+        let total_bytes = self.budget.get_used_bytes() - self.size_bytes + size_bytes;
+        size_bytes <= *MEDIUM_RESERVATION_BYTES.end()
+            || process_memory.try_charge(total_bytes).is_some()
+    }
+
+    /// Waits until the budget and the process hold `size_bytes` for a request, or else returns the
+    /// permit with which that request may grow to any size.
+    pub async fn reserve_request(
+        &mut self,
+        size_bytes: usize,
+        process_memory: &Arc<ProcessMemory>,
+    ) -> Option<OwnedSemaphorePermit> {
         let mut permit = pin!(self.budget.overdraft.clone().acquire_owned());
-        while !self.try_resize(size_bytes) {
+        while !(self.fits_process(size_bytes, process_memory) && self.try_resize(size_bytes)) {
             let wait = timeout(POLL_INTERVAL, &mut permit);
             if let Ok(result) = self.budget.request_waiters.count_wait(wait).await {
                 self.resize(size_bytes);

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::signal::unix::Signal;
 use tokio::sync::{Semaphore, oneshot};
-use waybill_engine::Database;
+use waybill_engine::{Database, MemoryPlan};
 use waybill_net::{Connector, create_timeout_error};
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
@@ -19,8 +19,9 @@ use crate::clients::Clients;
 use crate::cold_reads::ColdReader;
 use crate::deletion_log::DeletionLog;
 use crate::import_pacing::ImportPacer;
+use crate::process_memory::ProcessMemory;
 use crate::read::{BlockingReads, ReadAdmission};
-use crate::resources::ResourceLimits;
+use crate::resources::{MIN_MEMORY_LIMIT_BYTES, ResourceLimits};
 use crate::security::Security;
 use crate::slow_log::SlowLog;
 use crate::snapshots::Snapshots;
@@ -37,6 +38,7 @@ pub struct ServerContext {
     pub options: ServeOptions,
     security: ArcSwap<Security>,
     pub limits: ResourceLimits,
+    pub process_memory: Arc<ProcessMemory>,
     pub budget: Arc<MemoryBudget>,
     /// The writes that outlive their connection, for example while they wait for a quorum.
     pub abandoned_write_budget: Arc<MemoryBudget>,
@@ -68,8 +70,12 @@ impl ServerContext {
         options: ServeOptions,
         security: Security,
         limits: ResourceLimits,
-        budget_bytes: usize,
+        memory_plan: MemoryPlan,
     ) -> Self {
+        let budget_bytes = memory_plan.get_connection_bytes() as usize;
+        // Only tests have a limit below the minimum, and it need not be kept.
+        let kept_plan = MemoryPlan::new(limits.memory_bytes.max(MIN_MEMORY_LIMIT_BYTES));
+        let process_memory = ProcessMemory::new(kept_plan.get_admission_bytes());
         Self {
             cold_reader: ColdReader::start(options.get_io_thread_count()),
             read_admission: ReadAdmission::new(),
@@ -92,7 +98,9 @@ impl ServerContext {
             blocking_reads: BlockingReads::new(
                 budget_bytes,
                 limits.descriptors.blocking_thread_count,
+                process_memory.clone(),
             ),
+            process_memory,
             start_time: Instant::now(),
             run_id: rand::random(),
         }

@@ -24,6 +24,7 @@ mod listener;
 mod memory_governor;
 mod options;
 mod output_buffer;
+mod process_memory;
 mod read;
 mod reply_queue;
 mod resources;
@@ -143,7 +144,6 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
     let memory_plan = node_options.database.get_memory_plan();
     memory_governor::prepare_process(memory_plan);
     options.advertise = Some(node_options.advertise_address.clone());
-    let budget_bytes = memory_plan.get_connection_bytes() as usize;
     let node = Node::start(Arc::new(OsFileSystem), node_options)?;
     let scheme = if options.security.tls_cert.is_some() {
         "https"
@@ -155,7 +155,7 @@ pub fn run_server(mut options: ServeOptions, release_free_heap: fn()) -> Result<
         options,
         security,
         limits,
-        budget_bytes,
+        memory_plan,
     ));
     // Before the line that scripts wait for, after which they may close the pipe.
     let http_line = http_listener.as_ref().map_or(String::new(), |listener| {

@@ -22,6 +22,7 @@ use crate::input_buffer::{
     InputBuffer, MAX_MEDIUM_INPUT_BYTES, estimate_input_memory, is_large_input,
 };
 use crate::io_threads::with_current_thread;
+use crate::process_memory::ProcessMemory;
 use crate::reply_queue::ReplyQueue;
 use crate::watchdog::{Blocker, Watchdog};
 
@@ -51,6 +52,7 @@ pub struct Transport {
     input_capacity: usize,
     /// What a TLS stream has received since it last returned plain text.
     tls_input_bytes: usize,
+    process_memory: Arc<ProcessMemory>,
     input_reservation: Reservation,
     reply_reservation: Reservation,
     /// Lets the current request exceed the memory budget.
@@ -80,6 +82,7 @@ impl Transport {
             thread_index,
             input_capacity: 0,
             tls_input_bytes: 0,
+            process_memory: context.process_memory.clone(),
             input_reservation: Reservation::new(context.budget.clone()),
             reply_reservation: Reservation::new(context.budget.clone()),
             overdraft_permit: None,
@@ -193,7 +196,8 @@ impl Transport {
         let empty = Reservation::new(self.input_reservation.get_budget().clone());
         let mut reservation = std::mem::replace(&mut self.input_reservation, empty);
         self.input_capacity = 0;
-        let admission = reservation.reserve_request(size_bytes);
+        let process_memory = self.process_memory.clone();
+        let admission = reservation.reserve_request(size_bytes, &process_memory);
         self.overdraft_permit = self.wait_for(admission).await?;
         self.input_reservation = reservation;
         Ok(())

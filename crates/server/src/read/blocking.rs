@@ -10,7 +10,9 @@ use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_protocol::{Error, ErrorCode};
 use waybill_vfs::observe_large_reads;
 
+use super::memory::ReadMemory;
 use crate::io_threads::{Cancellation, run_cancellable};
+use crate::process_memory::ProcessMemory;
 use crate::waiter_count::WaiterCount;
 
 /// What a read may load in large blocks without a wide permit: one row of the maximum size.
@@ -31,6 +33,7 @@ pub struct BlockingReads {
     /// A read that holds this many wide permits may load any number of blocks.
     max_wide_count: usize,
     wide_waiters: Arc<WaiterCount>,
+    process_memory: Arc<ProcessMemory>,
 }
 
 /// Tells a running read whether it may continue.
@@ -40,11 +43,16 @@ pub struct ReadLimit {
     wide_waiters: Arc<WaiterCount>,
     /// The total length of the large blocks that the read has requested.
     requested_bytes: Rc<Cell<usize>>,
+    pub(super) memory: Rc<ReadMemory>,
     start_time: Instant,
 }
 
 impl BlockingReads {
-    pub fn new(budget_bytes: usize, blocking_thread_count: usize) -> Self {
+    pub fn new(
+        budget_bytes: usize,
+        blocking_thread_count: usize,
+        process_memory: Arc<ProcessMemory>,
+    ) -> Self {
         let mut row_count = budget_bytes.div_ceil(MAX_ROW_BYTES);
         let mut wide_count = row_count.next_multiple_of(MAX_WIDE_PERMIT_COUNT);
         if row_count < MAX_WIDE_PERMIT_COUNT {
@@ -58,6 +66,7 @@ impl BlockingReads {
             wide_permits: Arc::new(Semaphore::new(wide_count)),
             max_wide_count: wide_count.min(MAX_WIDE_PERMIT_COUNT),
             wide_waiters: Arc::default(),
+            process_memory,
         }
     }
 
@@ -81,20 +90,24 @@ impl BlockingReads {
             let mut wide_permit = wide_permit.expect("wide_permits is never closed");
             let (permits, wide_waiters) = (self.permits.clone(), self.wide_waiters.clone());
             let permit = permits.clone().acquire_owned().await;
+            let process_memory = self.process_memory.clone();
             let attempt = run_cancellable(move |cancellation| {
                 let _permit = permit;
                 let requested_bytes = Rc::new(Cell::new(0));
+                let memory = Rc::new(ReadMemory::new(process_memory));
                 let limit = ReadLimit {
                     cancellation,
                     permits,
                     wide_waiters,
                     requested_bytes: requested_bytes.clone(),
+                    memory: memory.clone(),
                     start_time: Instant::now(),
                 };
                 let admit_large_read = move |length| {
                     requested_bytes.set(requested_bytes.get() + length);
                     let permit_count = count_wide_permits(requested_bytes.get());
                     try_grow_permit(&mut wide_permit, permit_count.min(max_wide_count))
+                        && memory.charge_block(length).is_ok()
                 };
                 let output = observe_large_reads(admit_large_read, || read(&mut state, &limit));
                 (state, output, limit.requested_bytes.get())
@@ -176,7 +189,11 @@ mod tests {
     #[test]
     fn waiter_holds_no_permit_can_be_cancelled_and_ends_a_long_holder() {
         let threads = IoThreads::start(1, 8).unwrap();
-        let reads = Arc::new(BlockingReads::new(4 * MAX_ROW_BYTES, 8));
+        let reads = Arc::new(BlockingReads::new(
+            4 * MAX_ROW_BYTES,
+            8,
+            ProcessMemory::new(u64::MAX),
+        ));
         let (sender, receiver) = mpsc::channel();
         let spawn_read = |read: fn(&mut mpsc::Sender<()>, &ReadLimit) -> Option<()>| {
             let (reads, sender) = (reads.clone(), sender.clone());
@@ -209,7 +226,7 @@ mod tests {
     #[test]
     fn wide_permits_fit_the_budget() {
         for budget_bytes in [64 << 20, 96 << 20, 128 << 20, 512 << 20] {
-            let reads = BlockingReads::new(budget_bytes, 64);
+            let reads = BlockingReads::new(budget_bytes, 64, ProcessMemory::new(u64::MAX));
             assert!(reads.wide_permits.available_permits() * MAX_ROW_BYTES <= budget_bytes);
         }
     }

@@ -7,6 +7,7 @@ mod admission;
 mod blocking;
 mod deferred;
 mod group;
+mod memory;
 mod query;
 mod rows;
 
@@ -25,6 +26,7 @@ pub use self::deferred::DeferredRead;
 use self::group::{Group, StartedRead};
 pub use self::rows::{write_columns, write_value};
 use crate::budget::{Reservation, SMALL_BUFFER_BYTES};
+use crate::counters;
 
 /// An I/O thread abandons a read whose reply exceeds this, or that has more arguments.
 pub const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
@@ -108,7 +110,7 @@ fn try_write_read_reply(view: &View, queries: Arguments<'_>, writer: &mut ReplyW
 }
 
 /// Returns the encoded reply, whose memory `reservation` accounts for, or `None` if a large block
-/// was refused. Blocks on the disk.
+/// needs more wide permits. Blocks on the disk.
 fn write_read_reply(
     view: &View,
     queries: Arguments<'_>,
@@ -124,7 +126,8 @@ fn write_read_reply(
             return Err(Error::invalid(message).into());
         }
         limit.check_read()?;
-        Ok(reservation.reserve_reply(length)?)
+        reservation.reserve_reply(length)?;
+        Ok(limit.memory.charge_reply(length)?)
     };
     let mut output = Vec::new();
     let mut group = Group::new(view, IoMode::Blocking, version, 0);
@@ -132,7 +135,7 @@ fn write_read_reply(
     group.look_up(|_| {});
     let mut writer = ReplyWriter::new(&mut output, version);
     if !read.write_reply(&mut group, &mut writer, check_length) {
-        return None;
+        counters::write_error(&mut writer, &limit.memory.check_charges().err()?);
     }
     if output.len() < output.capacity() / 2 || output.capacity() > MAX_REPLY_BYTES {
         output.shrink_to_fit();

@@ -15,6 +15,7 @@ mod format_fixtures;
 mod harness;
 mod limits;
 mod load_commands;
+mod memory;
 mod monitoring;
 mod outdated_disks;
 mod protocol;

@@ -1,0 +1,120 @@
+//! Large reads on a node whose memory is already in use.
+
+use std::sync::Barrier;
+
+use waybill_faultfs::{Fault, Operation, generate_filler};
+
+use crate::harness::{Node, assert_contains, wait_until};
+
+const MIB: u64 = 1 << 20;
+
+/// Sends each of `requests` on its own connection, all at once and three times. Returns the number of
+/// complete replies. The others must be `TRYAGAIN`.
+fn run_read_bursts(node: &Node, requests: &[String]) -> usize {
+    let barrier = Barrier::new(requests.len());
+    let run_client = |request: &str| {
+        let mut client = node.connect();
+        let reply_starts = [(); 3].map(|()| {
+            barrier.wait();
+            String::from_iter(client.execute(request).chars().take(100))
+        });
+        let errors = reply_starts.iter().filter(|start| !start.starts_with('['));
+        let error_count = errors
+            .inspect(|error| assert_contains(error, "TRYAGAIN"))
+            .count();
+        reply_starts.len() - error_count
+    };
+    std::thread::scope(|scope| {
+        let clients = Vec::from_iter(
+            requests
+                .iter()
+                .map(|request| scope.spawn(|| run_client(request))),
+        );
+        clients
+            .into_iter()
+            .map(|client| client.join().unwrap())
+            .sum()
+    })
+}
+
+#[test]
+fn burst_of_large_scans_beside_full_caches_keeps_the_memory_limit() {
+    let primary = Node::create_primary("--memory-limit 1GiB --log-retention 64MiB");
+    let mut client = primary.connect();
+    for index in 0..8 {
+        let value = generate_filler(&index.to_string(), 4_000_000);
+        client.execute_for_number(&format!("COMMIT - PUT t large/{index} 1 s {value}"));
+    }
+    let value = "x".repeat(2000);
+    let join_keys = |group_index: usize, prefix: &str, suffix: &str| {
+        String::from_iter(
+            (0..100).map(|index| format!(" {prefix} t {group_index}/{index}{suffix}")),
+        )
+    };
+    for group_indexes in Vec::from_iter(0..4500).chunks(20) {
+        let puts = group_indexes
+            .iter()
+            .map(|&index| join_keys(index, "PUT", &format!(" 1 s {value}")));
+        client.execute_for_number(&format!("COMMIT -{}", String::from_iter(puts)));
+    }
+    client.execute_for_number("DB.CHECKPOINT");
+    for group_index in (0..4500).cycle().take(5 * 4500) {
+        client.execute(&format!("READ{}", join_keys(group_index, "GET", "")));
+        if primary.get_peak_memory_bytes() >= 880 * MIB {
+            break;
+        }
+    }
+
+    let scans = (0..48).map(|index| format!("READ SCAN t PREFIX large/ LIMIT {}", 1 + index % 8));
+    assert!(run_read_bursts(&primary, &Vec::from_iter(scans)) > 0);
+
+    let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
+    assert!(peak_mib <= 1024, "peak_mib={peak_mib}");
+    wait_until("the largest scan succeeds", || {
+        client.execute("READ SCAN t PREFIX large/ LIMIT 8").len() > 32_000_000
+    });
+}
+
+#[test]
+fn scans_after_a_start_on_a_full_disk_keep_the_memory_limit() {
+    let Some(mut primary) = Node::create_faulty_primary("--memory-limit 512MiB") else {
+        return;
+    };
+    let mut client = primary.connect();
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    for part_index in 0..340 {
+        client.add_import_part(import_id, part_index, 1000);
+    }
+    // No checkpoint may follow the commit.
+    let file_system = primary.disk.get_file_system();
+    file_system.inject_fault(Fault::new(Operation::Rename, "/store/").with_failure_count(u64::MAX));
+    client.execute_for_number(&format!("COMMIT - IMPORT {import_id} 340"));
+    primary.kill();
+    let file_system = primary.disk.get_file_system();
+    // Another program takes the space of the spilled files and of the spare segments.
+    let mut files = file_system.list_files();
+    files.retain(|path, _| {
+        let path = path.to_str().unwrap();
+        !path.contains("/store/") && !path.contains("/spare")
+    });
+    file_system.set_capacity(Some(files.values().sum::<u64>() + 8 * MIB));
+    primary.start();
+    let start_mib = primary.get_peak_memory_bytes() / MIB;
+    assert!(
+        start_mib > 340,
+        "the rows were flushed: start_mib={start_mib}"
+    );
+
+    let scan = "READ SCAN t PREFIX import/ LIMIT 40000".to_owned();
+    run_read_bursts(&primary, &vec![scan; 4]);
+
+    let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
+    assert!(peak_mib <= 512, "peak_mib={peak_mib}");
+    let mut client = primary.connect();
+    wait_until("a scan of 1 MB succeeds", || {
+        client
+            .execute("READ SCAN t PREFIX import/7- LIMIT 1000")
+            .len()
+            > 1_000_000
+    });
+}
