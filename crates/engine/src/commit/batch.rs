@@ -172,6 +172,17 @@ impl CommitBatch {
         self.commits.len()
     }
 
+    /// Returns the rows and the ids of the commits from `first_index` on.
+    pub(super) fn iter_slots_from(&self, first_index: usize) -> impl Iterator<Item = &RowSlot> {
+        self.commits[first_index..].iter().flat_map(|commit| {
+            let rows = match &commit.body {
+                Ok(CommitBody::Transaction(transaction)) => &self.rows[transaction.rows.clone()],
+                _ => &[],
+            };
+            rows.iter().chain(commit.id.as_ref().map(|id| &id.row))
+        })
+    }
+
     /// Returns the memory that the commits occupy.
     pub(super) fn get_size_bytes(&self) -> usize {
         self.arena.len()

@@ -117,6 +117,17 @@ impl RecentRows {
         }
     }
 
+    /// Inserts the last write of each row of `newer` whose hash `is_selected`.
+    pub fn insert_selected(&mut self, newer: &Self, is_selected: impl Fn(u32) -> bool) {
+        for &bucket in &newer.buckets {
+            if let Some(offset) = bucket.get_offset().filter(|_| is_selected(bucket.hash)) {
+                let (table, key, write) = newer.decode_record(offset);
+                let hash = bucket.hash;
+                self.insert_write(RowKey { hash, table, key }, write);
+            }
+        }
+    }
+
     /// Keeps the memory that a burst needs, because page faults would slow the sequencer just when
     /// it is behind. Releases what a large commit left beyond `retained_bytes`.
     pub fn clear(&mut self, retained_bytes: usize) {
@@ -153,15 +164,19 @@ impl RecentRows {
     /// Returns the record at `offset` if it is a write of `row`.
     #[inline]
     fn decode_write(&self, offset: usize, row: RowKey<'_>) -> Option<RowWrite<'_>> {
+        let (table, key, write) = self.decode_record(offset);
+        (table == row.table && key == row.key).then_some(write)
+    }
+
+    #[inline]
+    fn decode_record(&self, offset: usize) -> (TableId, &[u8], RowWrite<'_>) {
         let (mut header, rest) = self.records[offset..].split_at(HEADER_BYTES);
         let (commit_lsn, version) = (header.get_u64_le(), header.get_u64_le());
         let table = header.get_u32_le();
         let (key, rest) = rest.split_at(header.get_u32_le() as usize);
         let value = &rest[..header.get_u32_le() as usize];
-        (table == row.table && key == row.key).then_some(RowWrite {
-            commit_lsn,
-            image: (version != DELETED_VERSION).then_some((version, value)),
-        })
+        let image = (version != DELETED_VERSION).then_some((version, value));
+        (table, key, RowWrite { commit_lsn, image })
     }
 
     #[cold]

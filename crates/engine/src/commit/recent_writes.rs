@@ -2,6 +2,7 @@
 //!
 //! Invariant: every write of a commit above `floor_lsn` is retained, whether or not it is applied.
 //! A row prefetched at or above `floor_lsn` can therefore be brought up to date exactly.
+//! The batch of the backlog's turn can load for longer, so older writes of its rows are retained too.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use rangemap::RangeMap;
 use waybill_protocol::Error;
+use waybill_protocol::limits::MAX_ROW_BYTES;
 use waybill_store::{EntryValue, FoldedEntry, IoMode, StagedView, TableId};
 use waybill_wal::Lsn;
 
@@ -114,6 +116,33 @@ impl Generation {
     }
 }
 
+/// What the batch of the backlog's turn needs of the generations that were dropped during that turn.
+struct TurnWrites {
+    /// The floor at the start of the turn.
+    floor_lsn: Lsn,
+    /// The hashes of the batch's rows and ids, sorted.
+    row_hashes: Vec<u32>,
+    generation: Generation,
+}
+
+impl TurnWrites {
+    fn add_generation(&mut self, dropped: &Generation, budget_bytes: usize) {
+        let retained = &mut self.generation;
+        let is_selected = |hash| self.row_hashes.binary_search(&hash).is_ok();
+        retained.rows.insert_selected(&dropped.rows, is_selected);
+        let ranges = dropped.deleted_ranges.iter();
+        (retained.deleted_ranges).extend(ranges.map(|(range, &lsn)| (range.clone(), lsn)));
+        retained.deleted_range_bytes += dropped.deleted_range_bytes;
+        retained.imports.extend_from_slice(&dropped.imports);
+        retained.last_lsn = dropped.last_lsn;
+        if retained.get_size_bytes() > budget_bytes {
+            // The copy omits the superseded writes.
+            let rows = std::mem::take(&mut retained.rows);
+            retained.rows.insert_selected(&rows, |_| true);
+        }
+    }
+}
+
 #[inline]
 fn create_row_key<'a>(slot: &RowSlot, key: &'a [u8]) -> RowKey<'a> {
     RowKey {
@@ -153,6 +182,8 @@ fn fold_imported_row(
 pub struct RecentWrites {
     current: Generation,
     previous: Generation,
+    /// `None` between turns, and once it has exceeded the budget.
+    turn: Option<TurnWrites>,
     floor_lsn: Lsn,
     /// The last commit that can affect rows without naming them: a range delete, an import, or a
     /// change of the catalog.
@@ -173,6 +204,7 @@ impl RecentWrites {
         Self {
             current: create_generation(),
             previous: create_generation(),
+            turn: None,
             expiry_lsns: ExpiryLsns::default(),
             floor_lsn,
             bulk_change_lsn: floor_lsn,
@@ -184,6 +216,33 @@ impl RecentWrites {
     /// Returns whether all writes after `prefetch_lsn` are retained.
     pub fn can_reconcile(&self, prefetch_lsn: Lsn) -> bool {
         prefetch_lsn >= self.floor_lsn
+    }
+
+    /// Retains the writes of `slots` until [`Self::end_turn`]. It must precede their load.
+    pub fn begin_turn<'a>(&mut self, slots: impl Iterator<Item = &'a RowSlot>) {
+        let mut row_hashes = Vec::from_iter(slots.map(|slot| slot.hash));
+        row_hashes.sort_unstable();
+        self.turn = Some(TurnWrites {
+            floor_lsn: self.floor_lsn,
+            row_hashes,
+            generation: Generation::default(),
+        });
+    }
+
+    /// As [`Self::can_reconcile`], but only for the slots of [`Self::begin_turn`].
+    pub fn can_reconcile_turn(&self, prefetch_lsn: Lsn) -> bool {
+        prefetch_lsn >= (self.turn.as_ref()).map_or(self.floor_lsn, |turn| turn.floor_lsn)
+    }
+
+    pub fn end_turn(&mut self) {
+        self.turn = None;
+    }
+
+    /// Newest first.
+    #[inline]
+    fn iter_generations(&self) -> impl Iterator<Item = &Generation> {
+        let retained = self.turn.as_ref().map(|turn| &turn.generation);
+        [&self.current, &self.previous].into_iter().chain(retained)
     }
 
     /// Starts loading what the lookups and writes of `slots` will read, so that the misses overlap.
@@ -212,8 +271,7 @@ impl RecentWrites {
     #[inline]
     pub fn has_row_write(&self, slot: &RowSlot, arena: &[u8], prefetch_lsn: Lsn) -> bool {
         let key = slot.key.get_bytes(arena);
-        [&self.current, &self.previous]
-            .into_iter()
+        self.iter_generations()
             .any(|generation| generation.find_row_write(slot, key, prefetch_lsn).is_some())
     }
 
@@ -233,7 +291,7 @@ impl RecentWrites {
             fold_imported_row(import, &self.expiry_lsns, slot.table, key, &mut imported)?;
         }
         let mut image = slot.get_prefetched_image(arena);
-        for generation in [&self.current, &self.previous] {
+        for generation in self.iter_generations() {
             if let Some(newer) = generation.find_row(slot, key, prefetch_lsn, &mut imported)? {
                 image = newer;
                 break;
@@ -321,6 +379,11 @@ impl RecentWrites {
             return;
         }
         self.retired_pin = None;
+        let turn_budget_bytes = self.budget_bytes + MAX_ROW_BYTES;
+        if let Some(turn) = &mut self.turn {
+            turn.add_generation(&self.previous, turn_budget_bytes);
+        }
+        (self.turn).take_if(|turn| turn.generation.get_size_bytes() > turn_budget_bytes);
         self.floor_lsn = self.previous.last_lsn;
         std::mem::swap(&mut self.current, &mut self.previous);
         self.current.clear(self.budget_bytes / 8);

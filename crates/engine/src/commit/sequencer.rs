@@ -137,7 +137,12 @@ impl Sequencer {
 
     /// Returns the batch that the load stage must prepare for the next turn, if one can begin.
     pub fn take_load_request(&mut self, applied_lsn: Lsn) -> Option<LoadRequest> {
-        self.backlog.begin_turn(applied_lsn)
+        let request = self.backlog.begin_turn(applied_lsn)?;
+        if let WriteRequest::Commits(batch) = &request.submission.request {
+            let first_index = request.submission.outcomes.len();
+            (self.recent_writes).begin_turn(batch.iter_slots_from(first_index));
+        }
+        Some(request)
     }
 
     /// Appends a frame that belongs to no transaction.
@@ -286,6 +291,7 @@ impl Sequencer {
         let client_id = batch.client_id;
         let unfinished = self.sequence_submission(input, submission, completions);
         let lsn = self.builder.get_last().lsn;
+        self.recent_writes.end_turn();
         self.backlog.end_turn(client_id, unfinished, lsn);
     }
 
@@ -390,7 +396,8 @@ impl Sequencer {
         prefetch_lsn: Lsn,
         commit: &Commit,
     ) -> Result<Outcome, Error> {
-        if !self.recent_writes.can_reconcile(prefetch_lsn) {
+        // Every batch but that of the turn has just passed `can_reconcile`.
+        if !self.recent_writes.can_reconcile_turn(prefetch_lsn) {
             return Err(Error::new(
                 ErrorCode::TryAgain,
                 "reading the rows of the commit took too long under the current load",

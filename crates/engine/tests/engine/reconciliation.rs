@@ -73,9 +73,7 @@ fn prefetch_older_than_retained_writes_is_repeated() {
     assert_eq!(primary.list_rows()[0], "a=11");
 }
 
-/// Open bug: `journal/bug-large-commit-starves.md`.
 #[test]
-#[should_panic(expected = "TRYAGAIN reading the rows of the commit took too long")]
 fn large_commit_succeeds_beside_updates_of_an_unrelated_large_row() {
     let primary = Primary::create_with_options(DatabaseOptions {
         memory_limit_bytes: 16 << 20,
@@ -108,6 +106,49 @@ fn large_commit_succeeds_beside_updates_of_an_unrelated_large_row() {
             reply.parse::<u64>().is_ok(),
             "attempt_index={attempt_index}: {reply}"
         );
+    }
+}
+
+#[test]
+fn large_commit_sees_the_writes_of_its_rows_during_its_load() {
+    let other_stages = Vec::from_iter(Stage::ALL.into_iter().filter(|&stage| stage != Stage::Load));
+    let put = format!("PUT t hot 1 s {}", "x".repeat(600_000));
+    let mut operations = Vec::from_iter((0..200_000).map(|index| format!("INCR t k{index} n 1")));
+    operations.push("INCR t a n 1 INCR t b n 1 INCR t c n 1 INCR t d n 1".to_owned());
+    for _ in 0..5 {
+        let primary = Primary::create_with_options(DatabaseOptions {
+            memory_limit_bytes: 16 << 20,
+            ..DatabaseOptions::default()
+        });
+        primary.commit(&format!(
+            "COMMIT - {put} PUT t a 1 n 100 PUT t b 1 n 100 PUT t d 1 n 100"
+        ));
+        let import_id = primary.stage_import("PUT t c 1 n 500");
+        let write = format!("IMPORT {import_id} 1 PUT t a 1 n 10 DELETERANGE t b c");
+        let update = "INCR t hot n 1";
+        let mut pending = primary.submit_batch(1, &[update, update, &operations.join(" ")]);
+        while primary.run_stages(&other_stages) {}
+        let mut pending_writes = std::thread::scope(|scope| {
+            let load = scope.spawn(|| primary.run_stages(&[Stage::Load]));
+            // The earlier commits give the load time to begin, and the later ones exceed the budget.
+            let commits = [&put, &put, &write, &put, &put, &put, &put, &put];
+            let pending_writes = commits.map(|commit| {
+                let pending = primary.submit_batch(2, &[commit]);
+                while primary.run_stages(&other_stages) {}
+                pending
+            });
+            load.join().unwrap();
+            pending_writes
+        });
+        primary.run_until_idle();
+
+        let large_lsn: u64 = pending.poll_replies().unwrap()[2].parse().unwrap();
+        let write_lsn: u64 = pending_writes[2].poll_reply().unwrap().parse().unwrap();
+        let expected: &[&str] = match write_lsn < large_lsn {
+            true => &["a=11", "b=1", "c=501", "d=101"],
+            false => &["a=10", "c=500", "d=101"],
+        };
+        assert_eq!(primary.list_rows()[..expected.len()], *expected);
     }
 }
 
