@@ -18,5 +18,16 @@ Decoding each block, encoding it again and comparing was rejected: it would tie 
 
 **Cost.** In `sstable_benchmark`, uniform reads with a small cache took 0.3 to 1.7 µs more than the former 4.8 to 7.7 µs (one run, on a busy machine). A cached block is not validated again.
 
-**Still open.** A table file does not interpret its values, so a forged row or operand in a valid block still aborts the node. Checking those needs the catalog, and makes
-the folding of operands fallible on every read path; it was not built. `engine::row_with_a_valid_checksum_and_an_invalid_length_is_reported_as_corrupt` is an expected failure.
+## Forged rows
+
+A table file does not interpret its values, so a forged row or operand in a valid block still aborted the node. We first believed that a check must make the folding of operands fallible on every read path.
+
+**Fix.** The validation of a block also passes each value to a validator, which the engine builds from the catalog of the checkpoint. It checks the encoding, the order, indexes and types of the columns,
+and the trailer. Nothing after it needs to fail. Every file from a backup, a seed or an earlier process is opened with that checkpoint.
+
+**Tests.** `forged_rows` in the engine, and `row_validator::tests::accepted_operands_fold_into_accepted_values`.
+
+**Cost.** An uncached read of such a file decompresses and decodes every row of its block. This was not measured.
+
+**Limits.** A restore or a seed accepts the file, and the first read or scrub of the block reports it. The files that a process has written itself are trusted until it restarts:
+whoever can change them can also kill it. The hidden tables of commit ids have no validator.

@@ -35,6 +35,7 @@ mod quorum_gate;
 mod recovery;
 mod replay;
 mod rewind;
+mod row_validator;
 mod runtime;
 mod stage;
 mod write_load;

@@ -17,6 +17,7 @@ use crate::exhausted_disk::is_out_of_space;
 use crate::format::operand::RowMerger;
 use crate::quorum_gate::QuorumGate;
 use crate::replay::{CheckpointMetadata, Replayer};
+use crate::row_validator::create_row_validators;
 use crate::{Catalog, DatabaseOptions, release_reserve_file};
 
 /// The subdirectory of a data directory that holds the log.
@@ -72,13 +73,15 @@ pub(crate) fn recover(
     let metadata = CheckpointMetadata::decode(&checkpoint, &store_directory)?;
     let (checkpoint_lsn, replay_after) = (metadata.state.position.lsn, metadata.replay_after);
     let catalog = metadata.state.catalog.clone();
+    let mut store_options = options.get_store_options();
+    store_options.value_validators = create_row_validators(&catalog);
     let (store, writer) = Store::open(
         file_system,
         &store_directory,
         checkpoint,
         catalog,
         &RowMerger,
-        options.get_store_options(),
+        store_options,
     )?;
     let id_writer = CommitIdWriter::open(
         &store,

@@ -46,6 +46,7 @@ pub use cursor::Cursor;
 pub use filter::{FilterLine, HashedKey};
 pub use key_prefix::KeyPrefix;
 pub use sstable::{Sstable, StoredValue};
+pub use validation::ValueValidator;
 
 /// The maximum length of a key.
 pub const MAX_KEY_BYTES: usize = 4096;

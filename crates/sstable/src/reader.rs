@@ -1,6 +1,7 @@
 //! Reads and verifies the extents of one file, directly or through the evicting cache.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use crate::block::{KeyBuffer, version_1};
 use crate::descriptor::Descriptor;
 use crate::extent::{self, Extent};
 use crate::footer::Footer;
-use crate::validation::{require, validate_extent};
+use crate::validation::{ValueValidator, require, validate_extent};
 use crate::{IoMode, ReadError};
 
 /// Copying and verifying more would occupy a latency-critical thread, even from the page cache.
@@ -20,6 +21,7 @@ const MAX_CACHE_ONLY_BYTES: usize = 128 << 10;
 pub struct ExtentReader {
     pub footer: Footer,
     pub descriptor: Descriptor,
+    pub value_validator: Option<Arc<dyn ValueValidator>>,
     /// One bit per page, set once the extent that starts there has been admitted to the cache. It
     /// tells which extents to remove from it on drop.
     admitted_pages: Box<[AtomicU64]>,
@@ -31,6 +33,7 @@ impl ExtentReader {
         Self {
             footer,
             descriptor,
+            value_validator: None,
             admitted_pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         }
     }
@@ -108,6 +111,7 @@ impl ExtentReader {
             &bytes,
             first_page,
             (&self.footer, &self.descriptor.info),
+            self.value_validator.as_deref(),
             last_key,
         )
         .map_err(create_error)?;

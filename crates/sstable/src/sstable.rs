@@ -20,7 +20,7 @@ use crate::index::Candidates;
 use crate::reader::ExtentReader;
 use crate::section::Section;
 use crate::window::ReadWindow;
-use crate::{BlockCache, FilterLine, HashedKey, IoMode, ReadError, SstableInfo};
+use crate::{BlockCache, FilterLine, HashedKey, IoMode, ReadError, SstableInfo, ValueValidator};
 use waybill_prefetch::interleave::{run_to_completion, yield_after_prefetch};
 
 /// The header and the restarts of an index block with short separators.
@@ -77,6 +77,12 @@ impl Sstable {
             index: Section::new(footer.layout.get_index_pages()),
             reader: ExtentReader::new(descriptor, footer),
         })
+    }
+
+    /// Makes a block with a value that `validator` rejects corrupt. It must precede the first read.
+    pub fn with_value_validator(mut self, validator: Option<Arc<dyn ValueValidator>>) -> Self {
+        self.reader.value_validator = validator;
+        self
     }
 
     /// Starts reading the footer of a file that is about to be opened, so that the reads of many

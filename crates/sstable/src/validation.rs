@@ -1,10 +1,20 @@
 //! Checks what a checksum cannot show: that the writer of a file has followed the format.
 
+use std::fmt::Debug;
+
+use waybill_entry::EntryValue;
+
 use crate::SstableInfo;
 use crate::block::{Block, KeyBuffer, Record};
 use crate::compression::are_codes_valid;
 use crate::extent::{self, Extent};
 use crate::footer::{Footer, Layout, get_footer_range};
+
+/// Knows the format of the values of a file.
+pub trait ValueValidator: Debug + Send + Sync {
+    /// Returns whether every reader of `value` can decode it.
+    fn is_valid(&self, value: EntryValue<&[u8]>) -> bool;
+}
 
 /// The error is the rule that is broken.
 pub type Validity<T = ()> = Result<T, &'static str>;
@@ -50,6 +60,7 @@ pub fn validate_extent(
     bytes: &[u8],
     first_page: u32,
     (footer, info): (&Footer, &SstableInfo),
+    value_validator: Option<&dyn ValueValidator>,
     last_key: &mut KeyBuffer,
 ) -> Validity {
     if footer.layout.get_filter_pages().contains(&first_page) {
@@ -66,12 +77,23 @@ pub fn validate_extent(
     if first_page >= footer.layout.data_page_count {
         return block.validate(last_key, |record| validate_child(record, first_page));
     }
+    let mut decompressed = Vec::new();
     block.validate(last_key, |record| {
+        let mut value = &bytes[record.get_value_range()];
         require(
-            !record.is_compressed()
-                || (footer.symbol_table.is_some()
-                    && are_codes_valid(&bytes[record.get_value_range()])),
+            !record.is_compressed() || (footer.symbol_table.is_some() && are_codes_valid(value)),
             "a compressed value is invalid",
+        )?;
+        let Some(validator) = value_validator else {
+            return Ok(());
+        };
+        if record.is_compressed() {
+            footer.decompress_value(value, &mut decompressed);
+            value = &decompressed;
+        }
+        require(
+            validator.is_valid(record.get_kind().map(|()| value)),
+            "a row has an invalid encoding",
         )
     })?;
     require(

@@ -46,7 +46,7 @@ pub use waybill_memtable::{
 pub use waybill_prefetch::interleave::{
     run_interleaved, run_to_completion, run_to_completion as run_alone,
 };
-pub use waybill_sstable::{IoMode, KeyPrefix, ReadError};
+pub use waybill_sstable::{IoMode, KeyPrefix, ReadError, ValueValidator};
 pub use write::publication::Publication;
 pub use write::staging::{StagedView, Staging};
 pub use write::{RowWrite, StoreWriter};

@@ -1,7 +1,12 @@
 //! Configuration of a store and of its tables.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use waybill_sstable::{DEFAULT_DESCRIPTOR_LIMIT, KeyPrefix};
+use waybill_sstable::{DEFAULT_DESCRIPTOR_LIMIT, KeyPrefix, ValueValidator};
+
+use crate::TableId;
 
 const MIB: u64 = 1 << 20;
 /// Bounds the time of a step with very small items, each of which syncs a file.
@@ -50,6 +55,8 @@ pub struct StoreOptions {
     /// The number of consecutive deleted entries that a scan reports to
     /// [`StoreWriter::coalesce_tombstones`](crate::StoreWriter::coalesce_tombstones).
     pub min_tombstone_span_length: u64,
+    /// Check the values in the files that the store is opened with. It trusts those that it writes.
+    pub value_validators: BTreeMap<TableId, Arc<dyn ValueValidator>>,
 }
 
 impl StoreOptions {
@@ -69,6 +76,7 @@ impl StoreOptions {
             merge_ratio: 7.5,
             max_run_count: 64,
             min_tombstone_span_length: 48,
+            value_validators: BTreeMap::new(),
         }
     }
 

@@ -140,7 +140,8 @@ impl<S> Store<S> {
         directory.read_footers_ahead(&Vec::from_iter(checkpoint.manifest.iter_files()));
         let mut tables = DurableTables::new();
         for (&id, table) in &checkpoint.manifest.tables {
-            let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record);
+            let validator = options.value_validators.get(&id);
+            let open_run = |record: &Arc<RunRecord>| Run::open(&directory, record, validator);
             let runs = table.runs.iter().map(open_run).collect::<Result<_>>()?;
             let table = DurableTable {
                 options: table.options,

@@ -4,7 +4,7 @@
 use super::{Decoder, FormatError, append_bytes, append_varint};
 
 /// The index of the [trailer](super::trailer), which follows all columns.
-pub(super) const TRAILER_INDEX: usize = 8191;
+pub(crate) const TRAILER_INDEX: usize = 8191;
 const VALID_ROW_REASON: &str = "the engine encoded this checksummed row";
 
 /// The value of a non-null column. Values of one type are ordered as `cmp` defines.
@@ -18,7 +18,7 @@ pub enum Value<'a> {
 
 impl Value<'_> {
     #[inline]
-    pub(super) fn is_bytes(self) -> bool {
+    pub(crate) fn is_bytes(self) -> bool {
         matches!(self, Self::Bytes(_))
     }
 }
@@ -58,7 +58,9 @@ pub(super) fn append_column_tag(row: &mut Vec<u8>, index: usize, is_bytes: bool)
 }
 
 #[inline(always)]
-fn take_column<'a>(decoder: &mut Decoder<'a>) -> Result<(usize, Value<'a>), FormatError> {
+pub(crate) fn take_column<'a>(
+    decoder: &mut Decoder<'a>,
+) -> Result<(usize, Value<'a>), FormatError> {
     let tag = decoder.take_varint()?;
     Ok(((tag >> 1) as usize, take_value(decoder, tag & 1 == 1)?))
 }

@@ -43,6 +43,21 @@ pub fn split_trailer(row: &[u8]) -> (&[u8], Lineage<'_>) {
     (columns, lineage)
 }
 
+/// Returns whether `trailer` is empty, or has a version and ascending indexes below `column_count`.
+pub(crate) fn is_valid_trailer(trailer: &[u8], column_count: usize) -> bool {
+    let (mut decoder, mut min_index) = (Decoder(trailer), 0);
+    if decoder.take_varint().is_err() {
+        return trailer.is_empty();
+    }
+    while !decoder.0.is_empty() {
+        match decoder.take_varint() {
+            Ok(index) if (min_index..column_count as u64).contains(&index) => min_index = index + 1,
+            _ => return false,
+        }
+    }
+    true
+}
+
 /// Appends the trailer of a row that results from the cumulative `patch`.
 #[inline]
 pub(super) fn append_patched_trailer(row: &mut Vec<u8>, base_version: Lsn, patch: &[u8]) {

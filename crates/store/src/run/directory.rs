@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use parking_lot::Mutex;
-use waybill_sstable::{BlockCache, KeyPrefix, Sstable, SstableBuilder};
+use waybill_sstable::{BlockCache, KeyPrefix, Sstable, SstableBuilder, ValueValidator};
 use waybill_vfs::{IoContext, OpenMode, SharedFileSystem};
 
 use crate::Result;
@@ -173,9 +173,11 @@ impl Directory {
         &self,
         record: Arc<FileRecord>,
         mut guard: FileGuard,
+        validator: Option<Arc<dyn ValueValidator>>,
     ) -> Result<Arc<TableFile>> {
         let path = self.get_file_path(record.number);
         let sstable = Sstable::open(&self.file_system, &path, record.info.clone(), &self.cache)?;
+        let sstable = sstable.with_value_validator(validator);
         Ok(Arc::new(TableFile {
             record,
             sstable: guard.sstable.insert(Arc::new(sstable)).clone(),

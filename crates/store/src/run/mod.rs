@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use waybill_sstable::{ReadError, StoredValue};
+use waybill_sstable::{ReadError, StoredValue, ValueValidator};
 use waybill_vfs::StorageError;
 
 use crate::key::{AbbreviatedKey, LookupKey, abbreviate_key};
@@ -98,12 +98,23 @@ impl Run {
         })
     }
 
-    pub fn open(directory: &Directory, record: &RunRecord) -> Result<Arc<Self>> {
-        let open_file = |file: &Arc<FileRecord>| {
-            directory.open_file(file.clone(), directory.create_guard(file.number))
+    pub fn open(
+        directory: &Directory,
+        record: &RunRecord,
+        validator: Option<&Arc<dyn ValueValidator>>,
+    ) -> Result<Arc<Self>> {
+        let open_file = |file: &Arc<FileRecord>, validator| {
+            directory.open_file(file.clone(), directory.create_guard(file.number), validator)
         };
-        let files = record.files.iter().map(open_file).collect::<Result<_>>()?;
-        let tombstone_file = record.range_tombstone_file.as_ref().map(open_file);
+        let files = record
+            .files
+            .iter()
+            .map(|file| open_file(file, validator.cloned()));
+        let files = files.collect::<Result<_>>()?;
+        let tombstone_file = record
+            .range_tombstone_file
+            .as_ref()
+            .map(|file| open_file(file, None));
         let tombstone_file = tombstone_file.transpose()?;
         let tombstones = match &tombstone_file {
             Some(file) => {

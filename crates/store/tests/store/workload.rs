@@ -170,6 +170,7 @@ impl Workload {
             merge_ratio: random.random_range(1.2..5.0),
             max_run_count: random.random_range(2..20),
             min_tombstone_span_length: 2 + seed % 5,
+            value_validators: Default::default(),
             descriptor_limit: StoreOptions::default().descriptor_limit,
         };
         Self {
