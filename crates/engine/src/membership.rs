@@ -69,6 +69,13 @@ impl Membership {
         self.sync_follower_count > 0
     }
 
+    /// Returns whether `other` has the same node ids as voters, and the same `sync_follower_count`.
+    pub fn has_same_quorums(&self, other: &Self) -> bool {
+        let [node_ids, other_ids] =
+            [self, other].map(|membership| membership.voters.iter().map(|peer| peer.node_id));
+        node_ids.eq(other_ids) && self.sync_follower_count == other.sync_follower_count
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&(self, &self.process_ids)).expect("a membership is serializable")
     }

@@ -61,6 +61,7 @@ impl QuorumGate {
             if !matches!(frame.kind, FrameKind::Epoch | FrameKind::Membership) {
                 continue;
             }
+            let previous_term = self.get_last_term();
             let membership = match Payload::decode(&frame) {
                 Ok(Payload::Epoch { header, membership }) => {
                     let epoch = Epoch::new(&header, frame.lsn, previous_lsn);
@@ -71,20 +72,36 @@ impl QuorumGate {
                 _ => continue,
             };
             if let Ok(logged) = LoggedMembership::decode(frame.lsn, membership) {
-                self.record_membership(logged, previous_lsn);
+                let is_same_term = self.get_last_term() == previous_term;
+                self.record_membership(logged, previous_lsn, is_same_term);
             }
         }
     }
 
-    fn record_membership(&mut self, logged: Option<LoggedMembership>, previous_lsn: Lsn) {
+    fn get_last_term(&self) -> Option<u64> {
+        self.epochs.last().map(|epoch| epoch.term)
+    }
+
+    fn record_membership(
+        &mut self,
+        logged: Option<LoggedMembership>,
+        previous_lsn: Lsn,
+        is_same_term: bool,
+    ) {
         let was_open = self.is_open();
         if was_open {
             self.advance(previous_lsn);
         }
         let memberships = Arc::make_mut(&mut self.memberships);
         // An asynchronous primary decides alone, and an LSN jump starts a new history. In neither
-        // case do the earlier members have a say.
-        if was_open || (logged.as_ref()).is_none_or(|logged| logged.lsn > previous_lsn + 1) {
+        // case do the earlier members have a say, unless the jump keeps the term and the quorums.
+        let starts_history = |logged: &LoggedMembership| {
+            let is_unchanged = is_same_term
+                && (memberships.last())
+                    .is_some_and(|last| last.membership.has_same_quorums(&logged.membership));
+            logged.lsn > previous_lsn + 1 && !is_unchanged
+        };
+        if was_open || logged.as_ref().is_none_or(starts_history) {
             memberships.clear();
         }
         memberships.extend(logged);

@@ -106,6 +106,7 @@ pub(crate) fn open_directory(
     restrict_access(file_system, directory);
     let is_outdated = is_copy || record.may_be_outdated;
     record.may_be_outdated = is_outdated && !options.trust_copied_directory;
+    record.is_trusted_copy |= is_outdated && options.trust_copied_directory;
     let starts_as_primary =
         record.role == Role::Primary && (!is_follower || record.upstream_address.is_some());
     if is_outdated && options.trust_copied_directory && starts_as_primary {

@@ -8,11 +8,12 @@
 //! have moved or the operator points it at its successor. It asks that node for its term.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_engine::{Database, Membership};
+use waybill_engine::{Database, LoggedMembership, Membership};
 
-use crate::failover::format_loss_advice;
+use crate::failover::{format_loss_advice, has_committing_set};
 use crate::node_file::NodeRecord;
 use crate::node_state::Phase;
 use crate::protocol::{CloseReason, FollowerSet, MemberState, Process, find_epoch_end};
@@ -47,9 +48,9 @@ pub(crate) struct StartupCheck {
     pending_refusal: Option<(Peer, CloseReason)>,
     /// Only with a trusted directory.
     deadline: Option<Duration>,
-    /// The membership of which k voters must report even after `deadline`. An LSN jump that cannot
-    /// commit would make this log outrank those of the voters that are ahead of it.
-    required_membership: Option<Membership>,
+    /// The memberships of which a committing set must report even after `deadline`. An LSN jump that
+    /// cannot commit would make this log outrank those of the voters that are ahead of it.
+    required_memberships: Option<Arc<Vec<LoggedMembership>>>,
 }
 
 impl StartupCheck {
@@ -128,10 +129,10 @@ impl StartupCheck {
             && self.list_awaited_members().is_empty()
             && ((has_member_report && self.retired_ids.is_empty())
                 || now >= self.earliest_end_time);
-        let has_required_reports = self.required_membership.as_ref().is_none_or(|membership| {
-            let voters = membership.voters.iter();
-            let reported = voters.filter(|voter| self.reports.contains_key(&voter.node_id));
-            reported.count() >= membership.sync_follower_count
+        let has_required_reports = (self.required_memberships.as_ref()).is_none_or(|memberships| {
+            has_committing_set(memberships, |node_id| {
+                node_id == self.node_id || self.reports.contains_key(&node_id)
+            })
         });
         let is_overridden =
             has_required_reports && self.deadline.is_some_and(|deadline| now >= deadline);
@@ -141,8 +142,8 @@ impl StartupCheck {
     }
 
     pub fn describe_wait(&self) -> String {
-        let advice = match (self.deadline, &self.required_membership) {
-            (Some(_), Some(membership)) if membership.sync_follower_count > 0 => {
+        let advice = match (self.deadline, &self.required_memberships) {
+            (Some(_), Some(_)) => {
                 "if most voters are lost, run `waybill promote --accept-data-loss --without-majority`"
             }
             _ => OVERRIDE_ADVICE,
@@ -266,9 +267,7 @@ impl NodeState {
             new_upstream: self.get_new_upstream(&record).map(str::to_owned),
             pending_refusal: None,
             deadline: self.process.is_trusted.then_some(deadline),
-            required_membership: membership
-                .filter(|_| self.needs_jump_without_election())
-                .cloned(),
+            required_memberships: (self.needs_jump_without_election()).then(|| memberships.clone()),
         }
     }
 

@@ -117,6 +117,7 @@ impl Supervisor {
         if now >= self.next_file_check_at {
             self.next_file_check_at = now + FILE_CHECK_INTERVAL;
             self.node.restore_deleted_node_file();
+            self.node.confirm_trusted_copy(now);
         }
         if let Some(call) = self.survey.take_call() {
             return Ok(SupervisorStep::StartCall(call));

@@ -50,8 +50,6 @@ pub(crate) struct Leader {
     /// A change of voters that waits for the previous one to settle, and its deadline.
     deferred_command: Option<(AdminCommand, AdminReply, Duration)>,
     handover: Handover,
-    /// Whether a second epoch frame, which jumps, must follow the commit of the first one.
-    has_deferred_jump: bool,
     /// Why no epoch can start, if its jump would exceed the limit of LSNs.
     jump_error: Option<String>,
 }
@@ -145,7 +143,6 @@ impl Leader {
             absent_followers: AbsentFollowers::default(),
             pending: None,
             deferred_command: None,
-            has_deferred_jump: false,
             jump_error: None,
         }
     }
@@ -203,7 +200,6 @@ impl Leader {
         {
             self.resume_term(now, reports);
         }
-        self.log_deferred_jump(now);
         // This precedes each write of the node file, which a stalled disk would block.
         self.handover.sync_monitor.record_positions(
             now,
@@ -288,14 +284,19 @@ impl Leader {
             return (self.node)
                 .update_shared(|shared| shared.phase = Phase::WaitingForQuorum { is_readable });
         }
-        let membership = (self.node).create_epoch_membership(&self.database, reports, true);
-        // A jump retires the earlier memberships. If they differ, their quorums must first commit an
-        // epoch frame, as they may have elected a successor.
-        self.has_deferred_jump = self.tracker.is_none()
-            && self.node.needs_jump_without_election()
-            && (self.database.get_memberships().iter())
-                .any(|logged| !has_same_quorums(&logged.membership, &membership));
-        let jump_lsn = jump_lsn.filter(|_| !self.has_deferred_jump);
+        let create_membership = |is_restart| {
+            (self.node).create_epoch_membership(&self.database, reports.clone(), is_restart)
+        };
+        let (mut membership, mut change) = (create_membership(true), None);
+        // A jump to other quorums retires the earlier memberships, which may have elected a successor.
+        let logged = self.node.create_membership(&self.database);
+        if self.node.needs_jump_without_election() && !membership.has_same_quorums(&logged) {
+            change = Some(membership);
+            membership = Membership {
+                voters: logged.voters,
+                ..create_membership(false)
+            };
+        }
         let id = self.node.shared.lock().random.random();
         let epoch = EpochStart {
             id,
@@ -304,18 +305,8 @@ impl Leader {
             membership: Some(membership),
         };
         self.start_epoch(now, &epoch, None);
-    }
-
-    /// Starts the epoch with the deferred jump, once the earlier memberships are retired.
-    fn log_deferred_jump(&mut self, now: Duration) {
-        if self.has_deferred_jump
-            && let Some(tracker) = &self.tracker
-            && self.database.get_memberships()[0].lsn >= tracker.first_lsn
-            && tracker.is_membership_committed()
-            && self.can_log_membership()
-        {
-            tracker.close();
-            self.resume_term(now, Vec::new());
+        if let (Some(tracker), Some(membership)) = (&self.tracker, change) {
+            log_membership(tracker, &membership);
         }
     }
 
@@ -589,7 +580,7 @@ impl Leader {
         // Each start and each repeated command logs a membership that adds no condition.
         let memberships = self.database.get_memberships();
         let distinct_memberships = memberships
-            .chunk_by(|earlier, later| has_same_quorums(&earlier.membership, &later.membership));
+            .chunk_by(|earlier, later| earlier.membership.has_same_quorums(&later.membership));
         !self.handover.is_paused()
             && self.node.shared.lock().halt.is_none()
             && distinct_memberships.count() <= MAX_UNCOMMITTED_MEMBERSHIPS
@@ -650,10 +641,7 @@ impl Leader {
         if matches!(self.node.shared.lock().phase, Phase::Serving) {
             return true;
         }
-        if self.database.get_applied_lsn() < tracker.first_lsn
-            || self.handover.is_paused()
-            || self.has_deferred_jump
-        {
+        if self.database.get_applied_lsn() < tracker.first_lsn || self.handover.is_paused() {
             return false;
         }
         self.node.set_resumption(None);
@@ -663,6 +651,7 @@ impl Leader {
         (self.node).try_update_record(|record| {
             record.may_be_outdated = self.node.shared.lock().halt.is_some();
             record.has_refused_service &= record.may_be_outdated;
+            record.is_trusted_copy = false;
         });
         self.node.update_shared(|shared| {
             if shared.halt.is_none() {
@@ -702,12 +691,6 @@ impl Leader {
             let _ = pending.reply.send(result);
         }
     }
-}
-
-fn has_same_quorums(earlier: &Membership, later: &Membership) -> bool {
-    let [earlier_ids, later_ids] =
-        [earlier, later].map(|membership| membership.voters.iter().map(|peer| peer.node_id));
-    earlier_ids.eq(later_ids) && earlier.sync_follower_count == later.sync_follower_count
 }
 
 fn log_membership(tracker: &QuorumTracker, membership: &Membership) -> Lsn {

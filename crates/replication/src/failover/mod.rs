@@ -43,7 +43,7 @@ pub(crate) use follower_set::announce_followers;
 pub(crate) use leader::{Leader, LeaderStep};
 pub(crate) use lease::LEASE_DURATION;
 pub(crate) use lost_members::format_loss_advice;
-pub(crate) use quorum::{Standing, find_standing};
+pub(crate) use quorum::{Standing, find_standing, has_committing_set};
 pub(crate) use rejoin::Rejoin;
 pub use survey::{Call, CallId};
 pub(crate) use survey::{StartedCall, Survey};

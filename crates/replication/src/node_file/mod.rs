@@ -26,7 +26,12 @@ pub(crate) const MAX_RESERVE_USE_COUNT: u64 = RESERVE_DIVISOR / 2;
 
 const FORMAT: SealedFormat = SealedFormat {
     magic: *b"WBNODEFL",
+    version: 4,
+};
+/// Ends before [`NodeRecord::is_trusted_copy`].
+const FORMAT_VERSION_3: SealedFormat = SealedFormat {
     version: 3,
+    ..FORMAT
 };
 /// Ends before [`NodeRecord::voter_sets`].
 const FORMAT_VERSION_2: SealedFormat = SealedFormat {
@@ -108,6 +113,9 @@ pub(crate) struct NodeRecord {
     /// promote a node without it. Stored after the other fields.
     #[serde(skip)]
     pub voter_sets: (u64, Vec<Vec<Peer>>),
+    /// See [`MemberState::is_trusted_copy`](crate::protocol::MemberState::is_trusted_copy). Stored last.
+    #[serde(skip)]
+    pub is_trusted_copy: bool,
 }
 
 impl NodeRecord {
@@ -133,6 +141,7 @@ impl NodeRecord {
             original_address: None,
             is_clone: false,
             voter_sets: Default::default(),
+            is_trusted_copy: false,
         }
     }
 
@@ -215,15 +224,14 @@ impl NodeRecord {
                 let bytes = FORMAT_VERSION_2.read_file(file_system, &path)?;
                 bytes.map(|bytes| postcard::from_bytes(&bytes))
             }
+            Err(StorageError::UnsupportedFormat { version: 3, .. }) => {
+                let bytes = FORMAT_VERSION_3.read_file(file_system, &path)?;
+                bytes.map(|bytes| Ok(Self::decode_version_3(&bytes)?.0))
+            }
             result => result?.map(|bytes| {
-                let (identity, record, voter_sets) = postcard::from_bytes(&bytes)?;
-                Ok((
-                    identity,
-                    Self {
-                        voter_sets,
-                        ..record
-                    },
-                ))
+                let ((identity, mut record), rest) = Self::decode_version_3(&bytes)?;
+                record.is_trusted_copy = postcard::from_bytes(rest)?;
+                Ok((identity, record))
             }),
         };
         let Some(decoded) = decoded else {
@@ -235,6 +243,16 @@ impl NodeRecord {
             .get_file_identity(&path)
             .context("access", &path)?;
         Ok(Some((record, identity != recorded_identity)))
+    }
+
+    /// Returns the recorded file identity and the record, and the rest of `bytes`.
+    fn decode_version_3(bytes: &[u8]) -> postcard::Result<((u128, Self), &[u8])> {
+        let ((identity, record, voter_sets), rest) = postcard::take_from_bytes(bytes)?;
+        let record = Self {
+            voter_sets,
+            ..record
+        };
+        Ok(((identity, record), rest))
     }
 
     /// Durably and atomically replaces the record in `directory`.
@@ -250,7 +268,7 @@ impl NodeRecord {
             .open(&temporary_path, OpenMode::Create)
             .and_then(|_| file_system.get_file_identity(&temporary_path))
             .context("create", &temporary_path)?;
-        let bytes = postcard::to_stdvec(&(identity, self, &self.voter_sets))
+        let bytes = postcard::to_stdvec(&(identity, self, &self.voter_sets, self.is_trusted_copy))
             .expect("a record is serializable");
         FORMAT.write_file(file_system, &path, &bytes)
     }

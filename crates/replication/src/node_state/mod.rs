@@ -226,6 +226,15 @@ impl NodeState {
             || (is_trusted && shared.get_applied_lsn() >= shared.recovered_lsn)
     }
 
+    /// Clears `is_trusted_copy` once the node holds all that was acknowledged before its start.
+    pub(crate) fn confirm_trusted_copy(&self, now: Duration) {
+        if self.get_record().is_trusted_copy
+            && self.get_lag(now) <= now.saturating_sub(self.opened_at)
+        {
+            self.try_update_record(|record| record.is_trusted_copy = false);
+        }
+    }
+
     /// Ends the catch-up of a follower.
     pub(crate) fn start_serving(&self) {
         self.update_shared(|shared| shared.phase = Phase::Serving);

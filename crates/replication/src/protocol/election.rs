@@ -135,6 +135,10 @@ pub struct MemberState {
     /// majority could then promote a node without it. Its log may name only the last one.
     #[serde(deserialize_with = "decode_trailing_field")]
     pub voter_sets: Vec<Vec<Peer>>,
+    /// Whether it runs on a copy that the operator has declared current, and that no primary has
+    /// confirmed since.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    pub is_trusted_copy: bool,
 }
 
 fn decode_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

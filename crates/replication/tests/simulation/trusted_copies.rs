@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use waybill_replication::State;
+use waybill_replication::{AdminCommand, State};
 use waybill_wal::Lsn;
 
 use crate::cluster::{Cluster, PRIMARY};
@@ -11,7 +11,11 @@ use crate::failover::{PROMOTE, create_cluster};
 use crate::support::format_put;
 
 fn count_jumps(cluster: &Cluster) -> usize {
-    let epochs = cluster.get_database(PRIMARY).get_epochs();
+    count_jumps_of(cluster, PRIMARY)
+}
+
+fn count_jumps_of(cluster: &Cluster, index: usize) -> usize {
+    let epochs = cluster.get_database(index).get_epochs();
     (epochs.iter())
         .filter(|epoch| epoch.first_lsn > epoch.previous_lsn + 1)
         .count()
@@ -120,9 +124,7 @@ fn trusted_copy_that_has_reached_no_voter_outranks_none_in_a_later_election() {
     assert!(database.get_applied_lsn() > lsn);
 }
 
-/// See `journal/bug-trusted-copy-reuses-lsns.md`.
 #[test]
-#[should_panic(expected = "the epoch frame has reused the LSN")]
 fn trusted_copy_that_changes_k_reuses_no_lsn() {
     let mut cluster = create_cluster(2, 1);
     cluster.crash_node(1);
@@ -136,4 +138,92 @@ fn trusted_copy_that_changes_k_reuses_no_lsn() {
     cluster.wait_for_state(PRIMARY, State::Serving);
     let result = (cluster.get_database(PRIMARY)).check_lsn_is_in_history(lost_lsn);
     assert!(result.is_err(), "the epoch frame has reused the LSN");
+}
+
+#[test]
+fn trusted_copy_with_a_pending_change_reuses_no_lsn_and_needs_both_quorums() {
+    let mut cluster = create_cluster(2, 1);
+    (1..=2).for_each(|index| cluster.set_reachable(index, false));
+    let command = AdminCommand::SetSyncFollowerCount(0);
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.crash_node(1);
+    let copy = cluster.machines[PRIMARY].disk.copy_disk();
+    cluster.set_reachable(2, true);
+    cluster.wait_for_convergence(2);
+    let lost_lsn = commit_later_row(&mut cluster);
+    cluster.crash_node(2);
+    cluster.machines[PRIMARY].options.trust_copied_directory = true;
+    cluster.restart_node(PRIMARY, Some(copy));
+    cluster.assert_node_waits(PRIMARY, "--without-majority");
+    assert_eq!(count_jumps(&cluster), 0);
+
+    // It reports its position, but opens no stream.
+    cluster.machines[1].is_listening = true;
+    cluster.start_node(1).unwrap();
+    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+    assert_eq!(count_jumps(&cluster), 1);
+    cluster.restart_node(PRIMARY, None);
+    cluster.assert_node_waits(PRIMARY, "commits wait for more voters");
+
+    cluster.set_reachable(1, true);
+    cluster.wait_for_state(PRIMARY, State::Serving);
+    let result = (cluster.get_database(PRIMARY)).check_lsn_is_in_history(lost_lsn);
+    assert!(result.is_err(), "the epoch frame has reused the LSN");
+}
+
+#[test]
+fn election_that_relies_on_trusted_copies_jumps_once() {
+    // (the copies, the voters that keep running but miss the commit)
+    for (copied, others) in [(&[1, 2][..], &[][..]), (&[1], &[2]), (&[PRIMARY, 1], &[2])] {
+        let mut cluster = create_cluster(2, 1);
+        let copies: Vec<_> = (cluster.machines.iter())
+            .map(|machine| machine.disk.copy_disk())
+            .collect();
+        (others.iter()).for_each(|&index| cluster.set_reachable(index, false));
+        let lost_lsn = commit_later_row(&mut cluster);
+        (copied.iter().chain(&[PRIMARY])).for_each(|&index| cluster.crash_node(index));
+        for &index in copied {
+            cluster.machines[index].options.trust_copied_directory = true;
+            cluster.restart_node(index, Some(copies[index].clone()));
+            if index == PRIMARY {
+                // Only its node file then shows that it is a copy.
+                cluster.machines[index].options.trust_copied_directory = false;
+                cluster.restart_node(index, None);
+            }
+        }
+        (others.iter()).for_each(|&index| cluster.set_reachable(index, true));
+        let primary = cluster.wait_for_primary();
+        let result = (cluster.get_database(primary)).check_lsn_is_in_history(lost_lsn);
+        assert!(result.is_err(), "{copied:?} have reused the LSN");
+
+        cluster.run_for(Duration::from_secs(3));
+        for &index in copied.iter().chain(others) {
+            cluster.machines[index].options.trust_copied_directory = false;
+            cluster.restart_node(index, None);
+        }
+        let primary = cluster.wait_for_primary();
+        assert_eq!(count_jumps_of(&cluster, primary), 1);
+    }
+}
+
+#[test]
+fn trusted_copy_of_a_follower_causes_no_jump_if_the_other_disks_suffice() {
+    for is_switchover in [false, true] {
+        let mut cluster = create_cluster(2, 1);
+        if !is_switchover {
+            (0..3).for_each(|index| cluster.crash_node(index));
+        }
+        let copy = cluster.machines[1].disk.copy_disk();
+        cluster.machines[1].options.trust_copied_directory = true;
+        cluster.restart_node(1, Some(copy));
+        if is_switchover {
+            cluster.crash_node(2);
+            cluster.run_admin_command(1, PROMOTE).unwrap();
+        } else {
+            cluster.start_node(PRIMARY).unwrap();
+            cluster.start_node(2).unwrap();
+        }
+        let primary = cluster.wait_for_primary();
+        assert_eq!(count_jumps_of(&cluster, primary), 0);
+    }
 }

@@ -174,7 +174,8 @@ impl Campaign {
         let has_lost_frames = (supporters.iter())
             .any(|state| state.is_resuming && was_asynchronous(state))
             || (self.node.get_record().resumption == Some(Resumption::LostFrames)
-                && !lost_ids.is_empty());
+                && !lost_ids.is_empty())
+            || support.relies_on_trusted_copies();
         let jump_lsn = match proof {
             Proof::Lossless if !(has_lost_frames || lacks_known_commits) => None,
             Proof::Exclusive => Some(self.node.choose_unique_jump_lsn(highest_lsn)),

@@ -175,6 +175,20 @@ pub fn find_quorum_value<T: Ord + Copy>(
     Some(limit.unwrap_or(value).min(value))
 }
 
+/// Returns whether the voters that satisfy `is_present` could commit with confirmed processes.
+pub fn has_committing_set(
+    memberships: &[LoggedMembership],
+    is_present: impl Fn(NodeId) -> bool,
+) -> bool {
+    let process = Process {
+        id: ProcessId(0),
+        is_trusted: true,
+    };
+    let voters = (memberships.iter()).flat_map(|logged| &logged.membership.voters);
+    let values = (voters.filter(|peer| is_present(peer.node_id))).map(|peer| (peer, process, ()));
+    find_quorum_value(memberships, values.collect(), &[]).is_some()
+}
+
 /// The nodes that have voted, or would vote, for a candidate.
 pub struct Support<'a> {
     /// The memberships in the candidate's log.
@@ -211,6 +225,35 @@ impl Support<'_> {
                 Standing::Absent | Standing::Replaced | Standing::Lost => false,
             };
         has_quorum && self.list_missing_earlier_voters().is_empty()
+    }
+
+    /// Returns whether a lossless proof rests on the operator's trust in copied disks. Clients may
+    /// then know LSNs that the originals have used since.
+    pub fn relies_on_trusted_copies(&self) -> bool {
+        let is_current_primary = |state: &&MemberState| {
+            state.role == ReportedRole::Primary && state.is_serving && !state.is_trusted_copy
+        };
+        let (copies, mut supporters): (Vec<&MemberState>, Vec<_>) =
+            (self.supporters.iter()).partition(|state| state.is_trusted_copy);
+        let untrusted = match copies[..] {
+            [] => return false,
+            _ if self.supporters.iter().any(is_current_primary) => return false,
+            // A quorum allows for one old disk.
+            [copy] => Some(MemberState {
+                process: Process {
+                    is_trusted: false,
+                    ..copy.process
+                },
+                ..copy.clone()
+            }),
+            _ => None,
+        };
+        supporters.extend(&untrusted);
+        !Support {
+            supporters: &supporters,
+            ..*self
+        }
+        .is_lossless()
     }
 
     /// Returns the voters that may have promoted a node without any supporter, as they need not know

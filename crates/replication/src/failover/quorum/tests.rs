@@ -63,6 +63,7 @@ fn create_state(index: u64) -> MemberState {
         applied_lsn: 0,
         repaired_end: None,
         voter_sets: Vec::new(),
+        is_trusted_copy: false,
         is_serving: true,
         has_live_primary: false,
         declines_role: false,
