@@ -35,7 +35,7 @@ struct Answer {
 
 struct VoterChange {
     lsn: Lsn,
-    /// Without those that are declared lost. A removed or replaced one may not know the change.
+    /// A removed or replaced one may not know the change. See [`Lease::remove_lost_voters`].
     earlier_voters: Vec<Peer>,
 }
 
@@ -78,10 +78,15 @@ impl Lease {
         }
     }
 
-    /// Stops waiting until `lost_ids` hold a change.
+    /// Stops waiting until `lost_ids` hold a change. They may have voted before their loss, so they
+    /// stay in a set as far as the others make up half of it.
     pub fn remove_lost_voters(&mut self, lost_ids: &[NodeId]) {
         for change in &mut self.changes {
-            (change.earlier_voters).retain(|voter| !lost_ids.contains(&voter.node_id));
+            let (mut lost, mut voters): (Vec<Peer>, Vec<Peer>) = (change.earlier_voters.drain(..))
+                .partition(|voter| lost_ids.contains(&voter.node_id));
+            lost.truncate(voters.len());
+            voters.append(&mut lost);
+            change.earlier_voters = voters;
         }
         self.remove_settled_changes();
     }

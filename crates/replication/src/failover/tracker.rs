@@ -159,7 +159,7 @@ impl QuorumTracker {
     pub fn record_lost_voters(&self, node_ids: &[NodeId]) {
         if let Some(progress) = &mut *self.progress.lock() {
             progress.lost_ids.extend(node_ids);
-            progress.lease.remove_lost_voters(node_ids);
+            progress.lease.remove_lost_voters(&progress.lost_ids);
         }
     }
 
@@ -247,9 +247,12 @@ impl QuorumTracker {
     /// Returns the earlier voters that have been silent for `timeout`, and keep a change unsettled.
     pub fn list_blocking_voters(&self, now: Duration, timeout: Duration) -> Vec<Peer> {
         let (progress, min_time) = (self.progress.lock(), now.saturating_sub(timeout));
-        (progress.iter())
-            .flat_map(|progress| progress.lease.list_blocking_voters(min_time.into()))
-            .collect()
+        let Some(progress) = &*progress else {
+            return Vec::new();
+        };
+        let mut voters = progress.lease.list_blocking_voters(min_time.into());
+        voters.retain(|voter| !progress.lost_ids.contains(&voter.node_id));
+        voters
     }
 
     /// Returns whether a follower has changed since the last refresh.

@@ -209,3 +209,26 @@ fn primary_halts_if_one_of_its_voters_leads_the_same_term() {
     assert!(error.contains("also the primary of term 2"), "{error}");
     assert!(cluster.get_node(2).get_writable().is_ok());
 }
+
+/// The lost voter may have voted for the absent one.
+#[test]
+fn lost_voter_does_not_reduce_the_answers_that_the_lease_needs() {
+    let mut cluster = create_cluster(3, 0);
+    (2..4).for_each(|index| cluster.set_reachable(index, false));
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, 3);
+    let get_lag = |cluster: &Cluster| {
+        (cluster.get_node(PRIMARY)).get_lag(cluster.machines[PRIMARY].get_time())
+    };
+    for _ in 0..2 {
+        cluster.run_for(SETTLING_TIME);
+        assert!(get_lag(&cluster) > SETTLING_TIME);
+        let progress = cluster.get_status(PRIMARY).progress.unwrap();
+        assert!(progress.contains("(absent: 2"), "{progress}");
+        cluster.restart_node(PRIMARY, None);
+        cluster.wait_for_state(PRIMARY, State::Serving);
+    }
+
+    cluster.set_reachable(2, true);
+    cluster.wait_until(|cluster| get_lag(cluster).is_zero());
+}
