@@ -136,6 +136,13 @@ impl FailureDetector {
             |state: &MemberState| state.role != ReportedRole::Follower && state.term >= own.term;
         self.ids_without_primary = (!answers.iter().any(is_primary))
             .then(|| answers.iter().map(|state| state.peer.node_id).collect());
+        if let (None, Some(address)) = (primary, follower.get_temporary_seed_source())
+            && (!self.node.get_lost_ids().is_empty()
+                || (answers.iter())
+                    .any(|state| state.log > own.log && state.peer.address != address))
+        {
+            follower.abandon_stalled_seed(now);
+        }
         match primary {
             Some(primary) => {
                 self.primary_missing_since = None;

@@ -24,6 +24,8 @@ use crate::{
 const DISK_ERROR_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Each copy that fails doubles that pause up to this one, because it loads the upstream's disk.
 const MAX_SEED_RETRY_DELAY: Duration = Duration::from_secs(40);
+/// A seed keeps its source through an outage this long, as another source may share no file.
+const SEED_SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval of polls while the database finishes appends, before a connection attempt.
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +36,8 @@ pub(crate) struct Follower {
     selector: UpstreamSelector,
     link: Link,
     seed: Option<Seed>,
+    /// When any upstream that had accepted this node last sent something, or else the node's start.
+    last_contact_at: Duration,
     /// Whether the target is the source of a failed promotion, which the follower leaves after `seed`.
     is_completing_seed: bool,
     /// The pause after the next copy that fails on the follower's disk or link.
@@ -62,6 +66,7 @@ impl Follower {
     pub fn new(node: Arc<NodeState>) -> Self {
         Self {
             selector: UpstreamSelector::new(node.options.timings),
+            last_contact_at: node.opened_at,
             node,
             link: Link::Disconnected,
             seed: None,
@@ -128,6 +133,33 @@ impl Follower {
         self.seed.is_some()
     }
 
+    /// Ends a seed that still needs its source, if that has been absent for [`SEED_SOURCE_TIMEOUT`].
+    /// Returns whether it does. The old database stays, as after a restart.
+    pub fn abandon_stalled_seed(&mut self, now: Duration) -> bool {
+        let is_stalled = self.seed.as_ref().is_some_and(Seed::is_copying)
+            && now >= self.last_contact_at + SEED_SOURCE_TIMEOUT;
+        if is_stalled {
+            self.close_link(None);
+            self.fail_seed();
+        }
+        is_stalled
+    }
+
+    /// Returns the alternatives to the preferred upstream, primary first. A node without a membership
+    /// cannot search for the successor of its primary, so it also tries the other followers.
+    fn list_fallbacks(&self, now: Duration) -> Vec<Peer> {
+        let record = self.node.get_record();
+        let mut fallbacks = record.fallbacks.clone();
+        if self.node.get_memberships().is_empty()
+            && record.follows_primary
+            && now >= self.last_contact_at + SEED_SOURCE_TIMEOUT
+        {
+            let peers = record.followers.peers.iter();
+            fallbacks.extend(peers.filter(|peer| peer.node_id != record.node_id).cloned());
+        }
+        fallbacks
+    }
+
     pub fn is_streaming_from_primary(&self) -> bool {
         matches!(self.get_upstream(), Some((_, Role::Primary)))
             && self.selector.is_on_preferred_upstream()
@@ -170,8 +202,8 @@ impl Follower {
         if let Link::Connected(receiver) = &mut self.link {
             let result = receiver.poll(now, &mut self.seed);
             if receiver.is_accepted() {
-                self.selector
-                    .record_contact(receiver.get_last_received_time());
+                self.last_contact_at = receiver.get_last_received_time();
+                self.selector.record_contact(self.last_contact_at);
             }
             match result {
                 Ok(receiver_deadline) => deadline = receiver_deadline,
@@ -210,9 +242,8 @@ impl Follower {
                 deadline = self.selector.get_next_attempt_time();
             }
             Link::Disconnected => {
-                let address = self
-                    .selector
-                    .start_attempt(now, &self.node.get_record().fallbacks);
+                let fallbacks = self.list_fallbacks(now);
+                let address = self.selector.start_attempt(now, &fallbacks);
                 self.link = Link::Connecting(address.clone());
                 return Ok(SupervisorStep::Connect(address));
             }

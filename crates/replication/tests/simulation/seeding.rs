@@ -6,10 +6,13 @@ use waybill_engine::Outcome;
 use waybill_replication::protocol::{
     Channel, CloseReason, FollowerSet, Hello, Message, PROTOCOL_VERSIONS, Process, Purpose,
 };
-use waybill_replication::{NodeId, Peer, ProcessId, Sender, State, Unavailable};
+use waybill_replication::{
+    AdminCommand, NodeId, Peer, ProcessId, PromoteOptions, Sender, State, Unavailable,
+};
 use waybill_store::{Checkpoint, IoMode};
 
 use crate::cluster::{Cluster, PRIMARY};
+use crate::failover::{FORCE_PROMOTE, create_cluster, has_same_data};
 use crate::machine::transfer_output;
 use crate::support::{format_put, get_digest};
 
@@ -409,4 +412,102 @@ fn seed_from_a_replaced_database_ends_without_a_report_of_damage() {
         matches!(answer, Message::Close(CloseReason::Transient(_))),
         "{answer:?}"
     );
+}
+
+/// Lets `index` start a seed, crashes its source during the copy, and returns that source.
+fn crash_seed_source(cluster: &mut Cluster, index: usize) -> usize {
+    cluster.machines[index].link.bytes_per_tick = Some(500);
+    cluster.wait_for_state(index, State::Reseeding);
+    cluster.run_for(Duration::from_millis(50));
+    let address = cluster.get_status(index).upstream_address.unwrap();
+    let source = address.parse().unwrap();
+    cluster.crash_node(source);
+    cluster.machines[index].link.bytes_per_tick = None;
+    source
+}
+
+#[test]
+fn first_seed_ends_although_the_primary_is_replaced() {
+    // Without a checkpoint, the seed ends before the first frame arrives.
+    for has_checkpoint in [true, false] {
+        let mut cluster = create_cluster(2, 1);
+        cluster.log_command(&format!("COMMIT - {}", format_put("large", 100_000)));
+        cluster.run_for(Duration::from_secs(1));
+        if has_checkpoint {
+            cluster.take_checkpoint(PRIMARY);
+        }
+        let follower = cluster.start_follower(PRIMARY);
+        crash_seed_source(&mut cluster, follower);
+        let is_copying = cluster.get_status(follower).state == State::Reseeding;
+        assert_eq!(is_copying, has_checkpoint);
+        let primary = cluster.wait_for_primary();
+        cluster.wait_until(|cluster| {
+            cluster.get_status(follower).upstream_address == Some(primary.to_string())
+                && has_same_data(cluster, follower, primary)
+        });
+    }
+}
+
+#[test]
+fn promotion_abandons_a_seed_whose_source_is_lost() {
+    let (mut cluster, follower) = create_cluster_with_follower_behind_retention(200, 1000);
+    cluster.start_node(follower).unwrap();
+    crash_seed_source(&mut cluster, follower);
+    (cluster.run_admin_command(follower, FORCE_PROMOTE)).unwrap_err();
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(cluster.get_status(follower).state, State::Reseeding);
+    cluster.run_admin_command(follower, FORCE_PROMOTE).unwrap();
+    assert_eq!(cluster.wait_for_primary(), follower);
+}
+
+#[test]
+fn old_disk_of_a_primary_leaves_a_lost_seed_source() {
+    for follower_count in [1, 2] {
+        let mut cluster = create_cluster(follower_count, 0);
+        let snapshot = cluster.machines[PRIMARY].disk.clone_disk();
+        cluster.commit_rows("missed", 200, 1000);
+        for index in 1..=follower_count {
+            cluster.wait_for_convergence(index);
+            cluster.take_checkpoint(index);
+        }
+        let expected_digest = get_digest(&cluster.get_database(PRIMARY));
+        cluster.restart_node(PRIMARY, Some(snapshot));
+        let source = crash_seed_source(&mut cluster, PRIMARY);
+        cluster.run_for(Duration::from_secs(15));
+        // The copy is kept while no other source exists.
+        let is_seeding = cluster.get_status(PRIMARY).state == State::Reseeding;
+        assert_eq!(is_seeding, follower_count == 1);
+
+        cluster.declare_lost(PRIMARY, source);
+        assert_eq!(cluster.wait_for_primary(), PRIMARY);
+        let has_all_rows = get_digest(&cluster.get_database(PRIMARY)) == expected_digest;
+        assert_eq!(has_all_rows, follower_count == 2);
+    }
+}
+
+#[test]
+fn repeated_promotions_abandon_the_seed_of_the_first_one() {
+    let (candidate, source) = (1, 2);
+    let mut cluster = create_cluster(2, 0);
+    cluster.crash_node(candidate);
+    cluster.commit_rows("missed", 200, 1000);
+    cluster.wait_for_convergence(source);
+    cluster.take_checkpoint(source);
+    cluster.crash_node(PRIMARY);
+    // A source that does not serve leaves the fetch to the promotion.
+    cluster.restart_node(source, None);
+    cluster.start_node(candidate).unwrap();
+    cluster.machines[candidate].link.bytes_per_tick = Some(500);
+    (cluster.run_admin_command(candidate, FORCE_PROMOTE)).unwrap_err();
+    assert_eq!(crash_seed_source(&mut cluster, candidate), source);
+
+    let command = AdminCommand::Promote(PromoteOptions {
+        accepts_data_loss: true,
+        ignores_majority: true,
+    });
+    let is_promoted = (0..15).any(|_| {
+        cluster.run_for(Duration::from_secs(1));
+        (cluster.run_admin_command(candidate, command.clone())).is_ok()
+    });
+    assert!(is_promoted);
 }

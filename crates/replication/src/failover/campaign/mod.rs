@@ -191,6 +191,11 @@ impl Campaign {
         follower: &mut Follower,
         survey: &mut Survey,
     ) -> Result<Option<EpochStart>, AttemptError> {
+        if self.node.get_database().is_some() && follower.abandon_stalled_seed(now) {
+            return Err(AttemptError::Transient(
+                "this node is discarding a checkpoint whose source is absent".into(),
+            ));
+        }
         let database = self.node.get_database().filter(|_| !follower.is_seeding());
         let Some(database) = database else {
             return Err(AttemptError::Final(
