@@ -118,7 +118,8 @@ checks apply as before: the history only grows, and all nodes converge on it.
 | `VoterChange` | Over half of the earlier voting followers were lost before the primary had stored their acknowledgement of a change | The voters stay, and the primary's lag grows | The same, at the progress timeout of 120 s | 1 | Under 0.1 |
 | `Candidate` | With k = 0 and no primary, a node has voted for a lost candidate in a term without frames | No frame commits | `promote --accept-data-loss`, at that timeout | 1 | Under 0.1 |
 
-At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost. All forced promotions together
+At that timeout, a run also forces a promotion if no declaration can restore a quorum, or if an asynchronous primary is lost. It first asserts
+that no commit was acknowledged for 60 s, and that synchronous voters advise the step. All forced promotions together
 may occur in 5 of 100 seeds. The limits apply to the seeds of `tests/seeds.rs`.
 
 Two seeds of `old-disks` led to the last two rows. Both are historical, and `waits/tests.rs` has their histories.
@@ -129,7 +130,11 @@ Two seeds of `old-disks` led to the last two rows. Both are historical, and `wai
   `primary_that_has_voted_for_a_lost_candidate_waits_for_a_forced_promotion` tests the advice.
 
 An independent reader (a model) found the first versions too loose. They had no limit and asserted no wait. A voter counted as holding a change only after
-a convergence, and a cluster that paused for 3 s had every named node declared lost.
+a convergence, and a cluster that paused for 3 s had every named node declared lost. Two planted bugs now fail `waits/tests.rs`: a change that never settles
+(`Progress`), and one that settles after 20 s of silence (`RequiredWait`).
+
+Three first guesses of the preconditions were wrong, each in one seed. A follower's log can keep a membership that its primary has retired. After an uncommitted
+fall of k to 0, a promotion needs the voters of the synchronous memberships too. A primary refuses a second declaration while it logs the first.
 
 ## Planted bugs
 

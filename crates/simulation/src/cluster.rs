@@ -99,6 +99,7 @@ impl Cluster {
             if self.world.get_time() >= deadline && forced_promotion.is_none() {
                 let has_lost_candidate = waits.end_wait(self, WaitKind::Candidate).is_some();
                 if has_lost_candidate || self.awaits_lost_node() {
+                    self.check_override_wait(PROGRESS_TIMEOUT / 2)?;
                     let description = self.describe_nodes();
                     (self.world).record_event(WAITS_FOR_LOST_NODES, format_args!("{description}"));
                     waits = Waits::new(self.world.get_time());

@@ -156,6 +156,27 @@ impl Waits {
     }
 }
 
+impl Cluster {
+    /// Checks, before a forced promotion, that no commit was acknowledged within `duration`, and
+    /// that synchronous voters advise it. Followers of a lost asynchronous primary report no wait.
+    pub(crate) fn check_override_wait(&self, duration: Duration) -> Result {
+        let [earlier_lsn, lsn] = [self.world.get_time() - duration, Duration::MAX]
+            .map(|time| self.world.model.get_acknowledged_lsn(time));
+        let statuses: Vec<_> = (self.machines.iter().filter_map(Machine::get_status)).collect();
+        let is_advised = (statuses.iter().flat_map(|status| &status.progress))
+            .any(|progress| progress.contains("promote --accept-data-loss"));
+        let is_synchronous = (statuses.iter().flat_map(|status| &status.membership))
+            .all(|membership| membership.is_synchronous());
+        ensure!(
+            earlier_lsn == lsn && (is_advised || !is_synchronous),
+            RequiredWait,
+            "the cluster needs a forced promotion, but commits or does not advise it; {}",
+            self.describe_nodes()
+        );
+        Ok(())
+    }
+}
+
 impl Wait {
     /// Returns whether the cluster has done nothing that a wait of `kind` forbids.
     fn is_kept(&self, kind: WaitKind, cluster: &Cluster, statuses: &[NodeStatus]) -> bool {
