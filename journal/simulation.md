@@ -114,7 +114,7 @@ checks apply as before: the history only grows, and all nodes converge on it.
 | `Quorum` | The remaining synchronous voters can neither elect a primary nor replace a voter | No frame commits | `member remove --lost`, 2 s | 60 | 35 |
 | `Restart` | The newest set of a restarted primary has a lost follower | The same | The same | 45 | 18 |
 | `Promotion` | With k = 0 and no primary, a candidate or the last primary has restarted, and a voter or one of its followers is lost | The same | The same | 5 | 0.5 |
-| `NewFollower` | All announced followers are lost | No follower streams | The same | 10 | 2 |
+| `NewFollower` | With k = 0 or one voter, all announced followers are lost | No follower streams | The same | 10 | 2 |
 | `VoterChange` | Over half of the earlier voting followers were lost before the primary had stored their acknowledgement of a change | The voters stay, and the primary's lag grows | The same, at the progress timeout of 120 s | 1 | Under 0.1 |
 | `Candidate` | With k = 0 and no primary, a node has voted for a lost candidate in a term without frames | No frame commits | `promote --accept-data-loss`, at that timeout | 1 | Under 0.1 |
 
@@ -133,7 +133,7 @@ An independent reader (a model) found the first versions too loose. They had no 
 a convergence, and a cluster that paused for 3 s had every named node declared lost. Two planted bugs now fail `waits/tests.rs`: a change that never settles
 (`Progress`), and one that settles after 20 s of silence (`RequiredWait`).
 
-Three first guesses of the preconditions were wrong, each in one seed. A follower's log can keep a membership that its primary has retired. After an uncommitted
+Four first guesses of the preconditions were wrong. A synchronous primary admits a follower that no other has recorded. A follower's log can keep a membership that its primary has retired. After an uncommitted
 fall of k to 0, a promotion needs the voters of the synchronous memberships too. A primary refuses a second declaration while it logs the first.
 
 ## Planted bugs

@@ -258,6 +258,7 @@ impl Cluster {
                     status.role,
                     status.term,
                     status.state,
+                    status.upstream_address,
                     status.progress,
                     status.last_error,
                 )

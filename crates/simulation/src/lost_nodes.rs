@@ -110,6 +110,10 @@ impl Nodes {
     }
 }
 
+fn has_elections(membership: &Membership) -> bool {
+    membership.is_synchronous() && membership.voters.len() > 1
+}
+
 fn get_election_size(membership: &Membership) -> usize {
     let voter_count = membership.voters.len();
     (voter_count / 2 + 1).max(voter_count.saturating_sub(membership.sync_follower_count))
@@ -127,7 +131,7 @@ impl Cluster {
         let database = self.find_newest_database(&nodes);
         let memberships = database.map_or_else(Arc::default, |it| it.get_memberships());
         for membership in memberships.iter().map(|logged| &logged.membership) {
-            if membership.is_synchronous() && membership.voters.len() > 1 {
+            if has_elections(membership) {
                 // To replace a voter, a primary needs a follower, and a voter of each election.
                 let required_count = match has_primary {
                     true => (membership.voters.len() + 1 - get_election_size(membership)).max(2),
@@ -151,13 +155,16 @@ impl Cluster {
                 continue;
             };
             let database = machine.get_database();
-            let memberships = database.map(|database| database.get_memberships());
-            let has_started_epoch = (memberships.unwrap_or_default().iter()).any(|logged| {
+            let memberships = database.map_or_else(Arc::default, |it| it.get_memberships());
+            // An old disk of such a primary must be elected, so it can overlook no follower.
+            let needs_votes = (memberships.iter()).any(|logged| has_elections(&logged.membership));
+            let has_started_epoch = memberships.iter().any(|logged| {
                 logged.membership.process_ids.get(&state.peer.node_id) == Some(&state.process.id)
             });
             if !has_started_epoch {
                 add_wait(WaitKind::Restart, nodes.list_lost_ids(&set.peers));
-            } else if !set.unannounced_ids.is_empty()
+            } else if !needs_votes
+                && !set.unannounced_ids.is_empty()
                 && set.list_announced().all(|peer| nodes.is_lost(peer))
             {
                 add_wait(
