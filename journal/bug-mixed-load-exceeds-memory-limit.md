@@ -26,8 +26,10 @@ A developer (a model) then found a reliable trigger: fill the caches, and let 48
 **Cause.** Each use had a budget, but their sum relied on the governor, which shrinks the caches every 20 ms. Thirty-two threads fill the headroom faster.
 
 **Fix.** A read charges each large block, and each 256 KiB of its reply, before it allocates. The charge succeeds if the resident memory and all open charges leave a third of the headroom.
-Otherwise the read waits for the governor or for other reads, and gets `TRYAGAIN` after 2 s. A large request without room takes the overdraft, so only one is received at a time.
+Otherwise the read waits for the governor or for other reads, and gets `TRYAGAIN` after 0.1 s. A large request without room takes the overdraft, so only one is received at a time.
 In the same cgroup, the burst peaks at 977 MiB. With 16 of the clients committing 12 MB each, it peaked at 986 MiB outside a cgroup.
+
+**What failed.** A first version waited 2 s. The views of the waiting reads kept flushed memtables alive, which prolonged the shortage: the second load then took 769 MiB of 512.
 
 **Test.** `memory::burst_of_large_scans_beside_full_caches_keeps_the_memory_limit`, which measured 1,117 MiB without the fix.
 

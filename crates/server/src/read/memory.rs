@@ -9,8 +9,9 @@ use waybill_protocol::{Error, ErrorCode};
 
 use crate::process_memory::{Charge, ProcessMemory};
 
-/// How long a read waits for the caches to shrink, or for other reads to end.
-const CHARGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a read waits for the caches to shrink, or for other reads to end. It is short, because the
+/// views of this read and of those behind it keep flushed memtables in memory.
+const CHARGE_TIMEOUT: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A reply is charged each time that it has grown by this much.
 const REPLY_STEP_BYTES: usize = 256 << 10;
