@@ -122,6 +122,15 @@ impl NodeState {
         candidates.flatten().cloned().collect()
     }
 
+    /// Returns the configured upstream, unless that node streams from this one. It may have no
+    /// `--follow` itself, and an old disk that names no current address.
+    pub(super) fn find_absent_upstream(&self) -> Option<String> {
+        let address = self.options.follow.as_ref()?;
+        let node_id = self.get_record().upstream_id;
+        let is_upstream = |peer: &Peer| peer.address == *address || Some(peer.node_id) == node_id;
+        (!self.list_descendants().iter().any(is_upstream)).then(|| address.clone())
+    }
+
     /// Makes this node the original at its address, once the log names it there.
     pub(super) fn adopt_logged_address(&self) {
         let peer = self.get_peer();

@@ -453,7 +453,9 @@ impl Leader {
         peers.extend(self.node.get_record().get_voter_sets().concat());
         let node_id = self.node.get_record().node_id;
         peers.retain(|peer| peer.node_id != node_id && !is_live(&self.followers, peer.node_id));
-        self.node.list_addresses(peers)
+        let mut addresses = self.node.list_addresses(peers);
+        addresses.extend((self.node.find_absent_upstream()).filter(|_| self.tracker.is_some()));
+        addresses
     }
 
     pub fn is_paused(&self) -> bool {

@@ -284,9 +284,12 @@ fn leaf_of_a_lost_relay_follows_the_successor_of_the_primary() {
     cluster.wait_until(|cluster| cluster.get_status(leaf).upstream_address.as_deref() == Some("1"));
 }
 
-/// Rolls the first primary back to before all addresses changed and it lost its role and its vote.
-/// It was absent for long enough to leave the set of followers, unless it is the only one.
-fn roll_back_former_primary(follower_count: usize) -> Cluster {
+/// Long enough to leave the set of followers, unless the node is its only member.
+const DROP_TIME: Duration = Duration::from_secs(3);
+
+/// Changes all addresses, and takes the role and the vote of the first primary. Returns its disk
+/// from before that.
+fn demote_moved_primary(follower_count: usize) -> (Cluster, FaultFileSystem) {
     let mut cluster = create_cluster(follower_count, 0);
     let backup = cluster.machines[PRIMARY].disk.clone_disk();
     change_addresses(&mut cluster, format_new_address);
@@ -297,22 +300,37 @@ fn roll_back_former_primary(follower_count: usize) -> Cluster {
     let command = AdminCommand::RemoveVoter(format_new_address(PRIMARY));
     cluster.run_admin_command(PROMOTED, command).unwrap();
     cluster.run_for(Duration::from_secs(2));
-    cluster.crash_node(PRIMARY);
-    cluster.run_for(Duration::from_secs(3));
-    cluster.restart_node(PRIMARY, Some(backup));
-    cluster
+    (cluster, backup)
 }
 
 #[test]
 fn former_primary_without_a_vote_rejoins_on_a_disk_from_before_an_address_change() {
-    let mut cluster = roll_back_former_primary(1);
-    cluster.run_for(Duration::from_secs(10));
-    assert!(has_same_data(&cluster, PRIMARY, PROMOTED));
+    for follower_count in [1, 2] {
+        for downtime in [Duration::ZERO, DROP_TIME] {
+            let (mut cluster, backup) = demote_moved_primary(follower_count);
+            cluster.crash_node(PRIMARY);
+            cluster.run_for(downtime);
+            cluster.restart_node(PRIMARY, Some(backup));
+            cluster.run_for(Duration::from_secs(10));
+            assert!(
+                has_same_data(&cluster, PRIMARY, PROMOTED),
+                "follower_count={follower_count}, downtime={downtime:?}"
+            );
+        }
+    }
 }
 
 #[test]
 fn old_disk_that_no_node_knows_waits_for_the_address_of_the_primary() {
-    let mut cluster = roll_back_former_primary(2);
+    let (mut cluster, backup) = demote_moved_primary(2);
+    cluster.crash_node(PRIMARY);
+    cluster.run_for(DROP_TIME);
+    for (index, upstream_index) in [(PROMOTED, None), (2, Some(PROMOTED))] {
+        cluster.machines[index].options.follow = upstream_index.map(format_new_address);
+        cluster.restart_node(index, None);
+    }
+    cluster.restart_node(PRIMARY, Some(backup));
+    assert_eq!(cluster.wait_for_primary(), PROMOTED);
     cluster.assert_node_waits(PRIMARY, "restart this one with --follow");
 
     cluster.machines[PRIMARY].options.follow = Some(format_new_address(PROMOTED));
