@@ -312,11 +312,16 @@ impl FailureDetector {
                 }
             });
         }
-        if is_new {
-            self.node
-                .update_shared(|shared| shared.ancestors = vec![primary.peer.clone()]);
-        }
         follower.follow_preferred_upstream(now);
+        if is_new {
+            // Only the ancestors of an open stream reveal a cycle, and its upstream does not repeat them.
+            let is_streaming = follower.get_contact_time().is_some();
+            self.node.update_shared(|shared| {
+                (shared.ancestors)
+                    .retain(|peer| is_streaming && peer.node_id != primary.peer.node_id);
+                shared.ancestors.insert(0, primary.peer.clone());
+            });
+        }
     }
 
     /// Returns whether the node has no alternative to its configured upstream, which may itself be

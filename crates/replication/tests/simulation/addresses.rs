@@ -215,6 +215,52 @@ fn followers_that_name_each_other_fall_back_to_the_primary() {
 }
 
 #[test]
+fn leaf_that_finds_a_new_primary_still_refuses_its_own_relay() {
+    let mut cluster = create_cluster(1, 0);
+    let relay = cluster.add_machine(FaultFileSystem::with_seed(7), Some(PRIMARY));
+    cluster.machines[relay].options.declines_vote = true;
+    cluster.start_node(relay).unwrap();
+    cluster.wait_for_convergence(relay);
+    let leaf = cluster.add_follower(relay);
+    // The relay names the leaf, so it streams from the primary only as its fallback.
+    cluster.machines[leaf].is_frozen = true;
+    cluster.machines[leaf].is_listening = false;
+    cluster.machines[relay].options.follow = Some(leaf.to_string());
+    cluster.restart_node(relay, None);
+    cluster.wait_for_convergence(relay);
+    cluster.machines[leaf].is_frozen = false;
+    let has_follower = |cluster: &Cluster, index| !cluster.get_status(index).followers.is_empty();
+    cluster.wait_until(|cluster| has_follower(cluster, relay));
+    cluster.run_for(Duration::from_millis(300));
+
+    // The leaf finds the new primary in a survey, while its stream from the relay stays open.
+    cluster.machines[relay].is_frozen = true;
+    cluster.machines[relay].is_listening = false;
+    cluster.run_admin_command(PROMOTED, PROMOTE).unwrap();
+    cluster.wait_until(|cluster| cluster.get_status(leaf).primary_address == "1");
+    assert_eq!(
+        cluster.get_status(leaf).upstream_address,
+        Some(relay.to_string())
+    );
+    cluster.crash_node(PRIMARY);
+    cluster.machines[PROMOTED].is_listening = false;
+    cluster.machines[relay].is_frozen = false;
+    cluster.machines[relay].is_listening = true;
+    cluster.machines[leaf].is_listening = true;
+    for _ in 0..2000 {
+        cluster.run_tick();
+        assert!(
+            !(has_follower(&cluster, relay) && has_follower(&cluster, leaf)),
+            "the relay and the leaf stream from each other"
+        );
+    }
+    cluster.machines[PROMOTED].is_listening = true;
+    for index in [relay, leaf] {
+        cluster.wait_until(|cluster| has_same_data(cluster, index, PROMOTED));
+    }
+}
+
+#[test]
 fn voter_on_a_fallback_returns_to_the_primary() {
     let mut cluster = create_cluster(2, 0);
     let voter = 2;
