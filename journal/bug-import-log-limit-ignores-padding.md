@@ -1,6 +1,6 @@
 # An open import pins more disk space than `--import-log-limit`
 
-**Found by:** An independent tester (a model). **Open.**
+**Found by:** An independent tester (a model).
 
 ## Symptom
 
@@ -12,8 +12,14 @@ With `--import-log-limit 2MiB`, an import was still open after 20,000 single sma
 
 ## Fix
 
-None was attempted. Comparing `Log::get_bytes_after` with the limit would abort imports that succeed today: a slow import beside 5,000 small groups per second would reach the default of 32 GiB in under half an hour, whatever its own size. The manual now states what the limit counts.
+The sequencer also compares the disk space of the log after the import's first frame with the limit, as the checkpoint interval does. It allows 512 KiB more, because that measure errs high.
+
+The first answer was to document what the limit counts. That left the default able to pin over a terabyte.
 
 ## Test
 
-The expected failure is `process::import_log_limit_counts_padding`.
+`process::import_log_limit_counts_padding`.
+
+## Cost
+
+A slow import beside 5,000 small groups per second reaches the default of 32 GiB in under half an hour, whatever its own size, and is then aborted. It needs a higher limit.

@@ -15,6 +15,7 @@ use crate::catalog::{Catalog, Table};
 use crate::format::operand::Operand;
 use crate::format::payload::{ChainSummary, MAX_IMPORT_CHUNK_BYTES, Payload};
 use crate::format::record::Record;
+use crate::pipeline::LOG_OFFSET_TOLERANCE_BYTES;
 use crate::replay::MAX_STAGING_BACKLOG_BYTES;
 
 const MAX_OPEN_IMPORT_COUNT: usize = 512;
@@ -452,8 +453,15 @@ impl OpenImports {
             "no part arrived within the import timeout",
             |import| now - import.last_part_time > options.import_timeout,
         );
+        // The limit bounds the length of the frames, and also their space in the log, where each
+        // group is padded to a block.
+        let oldest_kept_id = self.imports.keys().copied().find(|&import_id| {
+            (input.log.get_bytes_after(import_id)).saturating_sub(LOG_OFFSET_TOLERANCE_BYTES)
+                <= options.import_log_limit_bytes
+        });
         self.abort_matching(builder, "it reached the import log limit", |import| {
             log_offset - import.start_offset > options.import_log_limit_bytes
+                || oldest_kept_id.is_none_or(|kept_id| import.summary.first_lsn < kept_id)
         });
         self.abort_matching(builder, "it pins a damaged log segment", |import| {
             import.summary.first_lsn <= input.damaged_end_lsn

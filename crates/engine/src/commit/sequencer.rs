@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use waybill_protocol::{Error, ErrorCode, ExpiryBound, LogMode, Quoted};
 use waybill_store::{Store, TableId};
-use waybill_wal::{BatchBuilder, FrameBatch, LogPosition, Lsn};
+use waybill_wal::{BatchBuilder, FrameBatch, Log, LogPosition, Lsn};
 
 use super::backlog::{Backlog, LoadRequest, TURN_BYTES};
 use super::batch::{Commit, CommitBatch, CommitBody, CommitId, Transaction};
@@ -39,6 +39,7 @@ pub struct SequencerInput<'a> {
     pub disk_refusal: Option<&'static str>,
     /// Recovery would halt at damage if it read the frames through this LSN.
     pub damaged_end_lsn: Lsn,
+    pub log: &'a Log,
     pub store: &'a Store<Catalog>,
     pub reserve_access: ReserveAccess,
     pub import_stager: &'a ImportStager,

@@ -20,7 +20,7 @@ use crate::{Database, DiskLevel, Stage, StepResult, View};
 const APPLY_STEP_BYTES: usize = 256 << 10;
 const _: () = assert!(APPLY_STEP_BYTES >= FRAME_HEADER_BYTES + MAX_PAYLOAD_BYTES);
 /// Exceeds the error of [`waybill_wal::Log::get_bytes_after`].
-const LOG_OFFSET_TOLERANCE_BYTES: u64 = 512 << 10;
+pub(crate) const LOG_OFFSET_TOLERANCE_BYTES: u64 = 512 << 10;
 /// Bounds how far replay runs ahead of the witness.
 const MAX_UNPUBLISHED_STEP_COUNT: usize = 16;
 

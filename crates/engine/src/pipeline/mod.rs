@@ -26,6 +26,7 @@ use waybill_wal::{
 };
 
 use self::apply::Applier;
+pub(crate) use self::apply::LOG_OFFSET_TOLERANCE_BYTES;
 use self::delays::CommitDelays;
 pub(crate) use self::delays::MAX_UNREPORTED_DELAY;
 use self::publish::ReplayedSteps;

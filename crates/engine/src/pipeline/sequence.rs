@@ -76,6 +76,7 @@ impl Database {
             commit_id_expiry_lsn: self.commit_ids.get_expiry_lsn(),
             disk_refusal: self.get_disk_refusal(),
             damaged_end_lsn: self.log_damage.get_end_lsn(),
+            log: &self.log,
             store: &self.store,
             reserve_access: self.get_reserve_access(),
             import_stager: &pipeline.import_stager,

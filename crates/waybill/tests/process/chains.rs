@@ -278,9 +278,7 @@ fn idle_imports_keep_no_buffer_of_their_largest_row() {
     );
 }
 
-/// See journal/bug-import-log-limit-ignores-padding.md.
 #[test]
-#[should_panic(expected = "the import pins more than twice --import-log-limit")]
 fn import_log_limit_counts_padding() {
     const LIMIT_BYTES: u64 = 1 << 20;
     let primary = Node::create_primary("--import-log-limit 1MiB --import-timeout 1h");
