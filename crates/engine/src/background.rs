@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use waybill_store::{CacheUsage, WriteLoad};
+use waybill_store::{CacheUsage, Store, WriteLoad};
 use waybill_vfs::StorageError;
 use waybill_wal::{Log, LogScrubber, Lsn, SpareSpace};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::log_retention::LogAges;
 use crate::write_load::WriteLoadMeter;
-use crate::{Clock, Database, DiskLevel, Stage};
+use crate::{Catalog, Clock, Database, DiskLevel, Stage};
 
 /// The scrub reads 2 TB in about 36 hours.
 const SCRUB_BYTES_PER_SECOND: f64 = 16e6;
@@ -60,9 +60,11 @@ pub(crate) struct Background {
 }
 
 impl Background {
-    pub fn new(log: &Arc<Log>, clock: &dyn Clock) -> Self {
+    pub fn new(log: &Arc<Log>, store: &Store<Catalog>, clock: &dyn Clock) -> Self {
         let now = clock.get_monotonic_time();
         let hash = xxh3_64(&clock.get_unix_time().as_nanos().to_le_bytes());
+        // With a fixed start, a node that restarts before each pass ends would never verify the rest.
+        store.set_scrub_start_index(hash as usize);
         let scrub = Scrub {
             log_scrubber: LogScrubber::new(log),
             is_log_verified: false,

@@ -105,7 +105,7 @@ impl Database {
         let database = Self {
             file_system: file_system.clone(),
             directory: directory.to_owned(),
-            background: Background::new(&log.log, &*clock),
+            background: Background::new(&log.log, &store, &*clock),
             disk_space: DiskSpace::new(),
             exhaustion: Exhaustion::default(),
             log_damage: LogDamage::default(),

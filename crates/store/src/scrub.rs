@@ -11,11 +11,13 @@ use crate::{Checkpoint, Result, Store};
 /// Bounds the duration of a length check, because a large store has tens of thousands of files.
 const FILES_PER_CHECK: usize = 32;
 
-/// One pass, by ascending number, over the files that exist at its start. With later files too, it
-/// would never end under steady writes.
+/// One pass over the files that exist at its start. With later files too, it would never end under
+/// steady writes.
 #[derive(Default)]
 pub(crate) struct ScrubPass {
     remaining_files: Option<vec::IntoIter<Weak<TableFile>>>,
+    /// A pass begins at this index, modulo the file count, and wraps around.
+    pub start_index: usize,
     /// Whether the verification of a file has failed in this pass.
     pub has_failure: bool,
 }
@@ -26,17 +28,19 @@ impl ScrubPass {
         let mut files = self
             .remaining_files
             .take()
-            .unwrap_or_else(|| list_files(checkpoint).into_iter());
+            .unwrap_or_else(|| list_files(checkpoint, self.start_index).into_iter());
         let file = files.find_map(|file| file.upgrade())?;
         self.remaining_files = Some(files);
         Some(file)
     }
 }
 
-fn list_files(checkpoint: &Checkpoint) -> Vec<Weak<TableFile>> {
+fn list_files(checkpoint: &Checkpoint, start_index: usize) -> Vec<Weak<TableFile>> {
     let runs = checkpoint.tables.values().flat_map(|table| &table.runs);
     let mut files = Vec::from_iter(runs.flat_map(|run| run.iter_files()));
     files.sort_by_key(|file| file.record.number);
+    let start_index = start_index % files.len().max(1);
+    files.rotate_left(start_index);
     files.into_iter().map(Arc::downgrade).collect()
 }
 

@@ -284,6 +284,11 @@ impl<S> Store<S> {
         }
     }
 
+    /// Makes each later scrub pass begin at the file with `index`, modulo the file count.
+    pub fn set_scrub_start_index(&self, index: usize) {
+        self.scrub_pass.lock().start_index = index;
+    }
+
     /// Verifies the next file of the durable checkpoint and returns its length. Returns `None` at
     /// the end of a pass; the next call begins another. After an error, it continues with the next
     /// file. A pass without an error resumes the merges that corruption has stopped.

@@ -127,3 +127,25 @@ fn file_check_reports_a_truncated_table_file() {
     assert!(error.contains(path.to_str().unwrap()), "{error}");
     assert!(primary.database.get_corruption().is_some());
 }
+
+#[test]
+fn scrub_reaches_the_last_file_although_each_start_ends_before_a_whole_pass() {
+    let mut primary = create_primary_with_tables(30);
+    let path = list_table_files(&primary).pop().unwrap();
+    primary.disk.flip_bit(path, 8);
+
+    for _ in 0..50 {
+        primary = primary.restart_after_power_loss();
+        assert!(primary.database.get_corruption().is_none());
+        // Each start adds a segment, which the scrub verifies before the files.
+        let paths = primary.disk.list_files().into_keys();
+        let segment_paths = paths.filter(|path| path.extension() == Some("wal".as_ref()));
+        for _ in 0..segment_paths.count() + 10 {
+            primary.clock.advance(1);
+            if primary.database.run_stage(Stage::Scrub).is_err() {
+                return;
+            }
+        }
+    }
+    panic!("no start has verified the last file");
+}
