@@ -63,7 +63,12 @@ pub fn plan_enrollment(
                     && (standing != Standing::Replaced
                         || can_replace_voter(current, followers, cascaded))
                 {
-                    set_voter(&mut next, peer, followers);
+                    if standing == Standing::Replaced && !can_swap_voter(&next, false) {
+                        next.voters.remove(index);
+                        (next.removed_ids).retain(|&node_id| node_id != peer.node_id);
+                    } else {
+                        set_voter(&mut next, peer, followers);
+                    }
                 }
             }
             None if current.removed_ids.contains(&peer.node_id) => {}
@@ -114,6 +119,15 @@ fn can_replace_voter(
         true => membership.voters.len() > 2,
         false => 2 * connected_count + 1 >= membership.voters.len(),
     }
+}
+
+/// Returns whether one frame may replace a voter. Otherwise the new one enrolls after the removal:
+/// majorities of an odd number of asynchronous followers need not intersect across a replacement.
+fn can_swap_voter(membership: &Membership, has_pending_rise: bool) -> bool {
+    let follower_count = membership.voters.len() - 1;
+    (membership.is_synchronous() && !has_pending_rise)
+        || follower_count.is_multiple_of(2)
+        || follower_count == 1
 }
 
 /// Returns the membership with the present addresses of `descendants`, if a voter among them has
@@ -224,7 +238,10 @@ pub fn plan_command(
                 matches!(standing, Some((index, Standing::Replaced)) if current.voters[index].node_id == node_id)
             };
             let mut ready_followers = followers.iter().filter(|follower| follower.is_ready);
-            if is_loss && let Some(follower) = ready_followers.find(is_replacement) {
+            if is_loss
+                && can_swap_voter(current, has_pending_rise)
+                && let Some(follower) = ready_followers.find(is_replacement)
+            {
                 set_voter(&mut next, &follower.peer, followers);
             }
             next.voters.retain(|voter| voter.node_id != node_id);

@@ -535,7 +535,7 @@ impl Leader {
             tracker.has_pending_rise(),
         )?;
         let removed_id = membership.removed_ids.last().copied();
-        match command {
+        let must_wait = match command {
             AdminCommand::RemoveVoter(name) if self.could_elect_old_disk(removed_id) => {
                 return Err(format!(
                     "{name} would not learn of its removal, and could elect an old disk of this \
@@ -548,18 +548,20 @@ impl Leader {
                 });
                 result.map_err(|error| error.to_string())?;
                 tracker.record_lost_voters(removed_id.as_slice());
+                // It may have voted before its loss.
+                tracker.allows_disjoint_majorities(&membership)
             }
-            _ if membership.voters != current.voters && self.has_unsettled_change() => {
-                let reason = self.describe_blocked_change(now).unwrap_or_else(|| {
-                    "fewer than half of the earlier voting followers hold it; try again, or run \
-                     `waybill member remove --lost` for those whose disks never run again"
-                        .to_owned()
-                });
-                return Err(format!(
-                    "the previous change of voters is pending: {reason}"
-                ));
-            }
-            _ => {}
+            _ => self.has_unsettled_change(),
+        };
+        if must_wait && membership.voters != current.voters {
+            let reason = self.describe_blocked_change(now).unwrap_or_else(|| {
+                "fewer than half of the earlier voting followers hold it; try again, or run \
+                 `waybill member remove --lost` for those whose disks never run again"
+                    .to_owned()
+            });
+            return Err(format!(
+                "the previous change of voters is pending: {reason}"
+            ));
         }
         Ok(LoggedChange {
             term: tracker.term,

@@ -124,6 +124,20 @@ impl Lease {
         self.changes.is_empty()
     }
 
+    /// Returns whether a majority of the followers of `membership` can be disjoint from one of an
+    /// earlier set.
+    pub fn allows_disjoint_majorities(&self, membership: &Membership) -> bool {
+        let voters = list_voting_followers(membership);
+        self.changes.iter().any(|change| {
+            let is_common = |peer: &&Peer| membership.find_voter(peer.node_id).is_some();
+            let common_count = change.earlier_voters.iter().filter(is_common).count();
+            let count_required = |set: &[Peer]| {
+                (set.len() / 2 + 1).saturating_sub(set.len().saturating_sub(common_count))
+            };
+            count_required(&change.earlier_voters) + count_required(&voters) <= common_count
+        })
+    }
+
     /// Returns the earlier voters that have not answered since `min_time`, and without which a
     /// change cannot settle.
     pub fn list_blocking_voters(&self, min_time: Timestamp) -> Vec<Peer> {

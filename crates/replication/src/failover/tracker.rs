@@ -216,6 +216,13 @@ impl QuorumTracker {
         self.has_unsettled_rise()
     }
 
+    /// See [`Lease::allows_disjoint_majorities`].
+    pub fn allows_disjoint_majorities(&self, membership: &Membership) -> bool {
+        (self.progress.lock().as_ref()).is_some_and(|progress| {
+            self.needs_lease(progress) && progress.lease.allows_disjoint_majorities(membership)
+        })
+    }
+
     /// Returns whether commits wait until half of the voting followers hold a rise of k from 0.
     pub fn has_pending_rise(&self) -> bool {
         (self.progress.lock().as_ref())

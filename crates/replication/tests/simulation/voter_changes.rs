@@ -232,3 +232,46 @@ fn lost_voter_does_not_reduce_the_answers_that_the_lease_needs() {
     cluster.set_reachable(2, true);
     cluster.wait_until(|cluster| get_lag(cluster).is_zero());
 }
+
+/// Voters 2 and 3 of four may have promoted a node before voter 3 was lost or moved.
+#[test]
+fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
+    // (the address of the new node, whether the operator declares voter 3 lost)
+    for (address, is_lost) in [("3", false), ("3", true), ("4", true)] {
+        let mut cluster = create_cluster(3, 0);
+        let spare = cluster.start_follower(PRIMARY);
+        cluster.machines[spare].options.declines_vote = true;
+        cluster.restart_node(spare, None);
+        cluster.wait_for_convergence(spare);
+        cluster.crash_node(3);
+        cluster.machines[3].options.advertise_address = "moved".to_owned();
+        cluster.machines[2].is_frozen = true;
+        if is_lost {
+            cluster.run_for(SETTLING_TIME);
+        }
+        cluster.machines[spare].options.advertise_address = address.to_owned();
+        offer_vote(&mut cluster, spare);
+        cluster.set_reachable(2, false);
+        cluster.machines[2].is_frozen = false;
+        let command = AdminCommand::RemoveLostNode("3".to_owned());
+        if is_lost {
+            let result = cluster.run_admin_command(PRIMARY, command.clone());
+            assert_eq!(result.is_ok(), address == "3", "{result:?}");
+        }
+        cluster.crash_node(PRIMARY);
+        let result = cluster.run_admin_command(1, FORCE_PROMOTE);
+        assert!(result.is_err(), "{address}, {is_lost}: {result:?}");
+
+        cluster.set_reachable(2, true);
+        cluster.start_node(PRIMARY).unwrap();
+        cluster.wait_for_state(PRIMARY, State::Serving);
+        cluster.run_for(SETTLING_TIME);
+        if address != "3" {
+            cluster.run_admin_command(PRIMARY, command).unwrap();
+        }
+        let memberships = cluster.get_database(PRIMARY).get_memberships();
+        let voters = &memberships.last().unwrap().membership.voters;
+        let node_ids = [PRIMARY, 1, 2, spare].map(|index| cluster.get_status(index).node_id);
+        assert!(voters.iter().map(|peer| peer.node_id).eq(node_ids));
+    }
+}
