@@ -15,4 +15,5 @@
   - A primary halts if a node that it surveys is another primary of its term. That still follows a misuse of `--without-majority`.
 - **Tests:** `voter_changes.rs` of the replication crate.
 - **Cost:** a primary with a low or slow disk stays, and a promotion that needs its vote is refused, until the earlier voters return or are declared lost.
+- **Regression:** `progress` did not name a removed voter for which an election waited. An independent tester (a model) found that.
 - **Wrong guess:** that making enrollment wait left a follower unenrolled for good. The test had crashed a voter that the commit needed, because a rise of k names no process of an absent voter. It now asserts that wait, and starts the voter.

@@ -515,6 +515,16 @@ fn is_last_candidate_present(support: &Support<'_>) -> bool {
 
 /// Returns for whom a synchronous cluster without a working primary waits.
 fn describe_wait(own: &MemberState, survey: &Survey, support: &Support<'_>) -> String {
+    let earlier_voters = support.list_missing_earlier_voters();
+    if !earlier_voters.is_empty() {
+        let addresses: Vec<&str> = earlier_voters.iter().map(|peer| &*peer.address).collect();
+        return format!(
+            "waiting for earlier voters, which may have promoted another node without knowing the \
+             last change of voters (absent: {}){}",
+            survey.describe_addresses(&addresses),
+            advise_loss_of_silent_members(earlier_voters, survey)
+        );
+    }
     let states = survey.get_answers().iter().chain([own]);
     let answers = states.map(|state| (&state.peer, state.process));
     format!(

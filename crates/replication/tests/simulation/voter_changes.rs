@@ -275,3 +275,22 @@ fn replacement_of_a_voter_makes_no_majority_without_the_earlier_ones() {
         assert!(voters.iter().map(|peer| peer.node_id).eq(node_ids));
     }
 }
+
+#[test]
+fn election_names_the_removed_voter_for_which_it_waits() {
+    let (removed, lost) = (1, 2);
+    let mut cluster = create_cluster(3, 0);
+    (removed..=lost).for_each(|index| cluster.crash_node(index));
+    cluster.run_for(SETTLING_TIME);
+    let command = AdminCommand::RemoveVoter(removed.to_string());
+    cluster.run_admin_command(PRIMARY, command).unwrap();
+    let command = AdminCommand::SetSyncFollowerCount(1);
+    cluster.run_admin_command(PRIMARY, command).unwrap_err();
+    cluster.restart_node(PRIMARY, None);
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_lost(PRIMARY, lost);
+    cluster.assert_node_waits(PRIMARY, &format!("change of voters (absent: {removed}"));
+
+    cluster.declare_lost(PRIMARY, removed);
+    assert_eq!(cluster.wait_for_primary(), PRIMARY);
+}
