@@ -165,6 +165,11 @@ impl Database {
         }
         if !was_low {
             tracing::warn!(available_bytes, "the disk is almost full");
+            // The first frame after a start needs a new segment, and the checkpoint below can take
+            // all free space.
+            if let Err(error) = self.log.reserve_segment() {
+                tracing::warn!(%error, "cannot reserve a log segment");
+            }
         }
         let now = self.clock.get_monotonic_time();
         let applied_lsn = self.get_applied_lsn();

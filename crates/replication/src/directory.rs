@@ -21,6 +21,7 @@ pub(crate) const SEED_STORE_DIRECTORY: &str = "store.seed";
 pub(crate) const SEED_LOG_DIRECTORY: &str = "wal.seed";
 /// If it exists, a switch keeps the old files in it, and then gives it a permanent name.
 pub(crate) const SEED_DAMAGED_DIRECTORY: &str = "damaged.seed";
+pub(crate) const DAMAGED_DIRECTORY_PREFIX: &str = "damaged-";
 pub(crate) const SPOOL_DIRECTORY: &str = "spool";
 
 /// Each directory of the database, and the directory of a seed that replaces it. They are
@@ -207,7 +208,7 @@ pub(crate) fn find_damaged_directory(
     let names = file_system
         .list_directory(directory)
         .context("list", directory)?;
-    let mut candidates = (1..).map(|number| format!("damaged-{number}"));
+    let mut candidates = (1..).map(|number| format!("{DAMAGED_DIRECTORY_PREFIX}{number}"));
     let name = candidates.find(|name| !names.contains(name));
     Ok(directory.join(name.expect("the directory has finitely many entries")))
 }

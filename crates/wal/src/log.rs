@@ -40,6 +40,7 @@ pub struct Log {
     pub(crate) truncated_segments: Mutex<VecDeque<Arc<Segment>>>,
     spares: SparePool,
     written_bytes: AtomicU64,
+    legacy_end: Option<LogPosition>,
 }
 
 #[derive(Debug)]
@@ -114,7 +115,11 @@ impl Log {
         spares: SparePool,
     ) -> Self {
         let last_segment = segments.last().expect("a log has a segment");
+        let legacy_end = (segments.iter().rposition(|segment| segment.is_legacy)).map(|index| {
+            (segments.get(index + 1)).map_or(end.position, |next| next.header.previous)
+        });
         Self {
+            legacy_end,
             file_system: file_system.clone(),
             directory: directory.to_owned(),
             database_id: last_segment.header.database_id,
@@ -232,6 +237,11 @@ impl Log {
         self.written_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns the end of the segments of format version 1 or 2, if the log had any when it was opened.
+    pub fn get_legacy_end(&self) -> Option<LogPosition> {
+        self.legacy_end
+    }
+
     /// Returns the position of `lsn` if it is the start or a retained durable frame. May read the
     /// disk.
     pub fn find_position(self: &Arc<Self>, lsn: Lsn) -> Result<Option<LogPosition>> {
@@ -249,6 +259,14 @@ impl Log {
     /// Without spares, the writer creates segments itself. A failed step can be repeated.
     pub fn prepare_segment(&self, space: SpareSpace) -> Result<bool> {
         self.spares.prepare(self.choose_segment_bytes(), space)
+    }
+
+    /// If no spare segment is ready, creates the one that the writer would create on this disk.
+    pub fn reserve_segment(&self) -> Result<()> {
+        if self.get_spare_bytes() == 0 {
+            self.spares.add(self.take_spare()?);
+        }
+        Ok(())
     }
 
     /// Returns the total length of the spare segments.

@@ -93,6 +93,10 @@ impl SegmentHeader {
 
     /// Reads and verifies the header of the segment `file`, which is open at `path`.
     pub fn read(file: &dyn File, path: &Path) -> Result<Self> {
+        Ok(Self::read_with_version(file, path)?.0)
+    }
+
+    fn read_with_version(file: &dyn File, path: &Path) -> Result<(Self, u32)> {
         let length = file.get_length().context("access", path)?;
         if length < BLOCK_BYTES {
             let problem = format!("the file has only {length} bytes");
@@ -103,7 +107,7 @@ impl SegmentHeader {
         if let Some(unreadable) = read_or_zero_blocks(file, block, 0).context("read", path)? {
             return Err(build_header_error(path, &unreadable.to_string()));
         }
-        let (_, mut input) =
+        let (version, mut input) =
             FORMAT
                 .unseal_any_version(block, path)
                 .map_err(|error| match error {
@@ -122,7 +126,7 @@ impl SegmentHeader {
             let problem = format!("it continues the log after {}", header.previous);
             return Err(build_header_error(path, &problem));
         }
-        Ok(header)
+        Ok((header, version))
     }
 }
 
@@ -148,6 +152,8 @@ pub(crate) struct Location {
 pub(crate) struct Segment {
     pub path: PathBuf,
     pub header: SegmentHeader,
+    /// Whether the file had format version 1 or 2 when the log was opened.
+    pub is_legacy: bool,
     /// The total length of the earlier segments since the log was opened. Byte distances between
     /// frames are differences of `base_offset + offset`.
     pub base_offset: u64,
@@ -166,6 +172,7 @@ impl Segment {
         Self {
             path,
             header,
+            is_legacy: false,
             base_offset,
             file_identity: Mutex::default(),
             index: Mutex::new(vec![start]),
@@ -184,7 +191,7 @@ impl Segment {
             let file = file_system
                 .open(&path, OpenMode::ReadDirect)
                 .context("open", &path)?;
-            let header = SegmentHeader::read(&*file, &path)?;
+            let (header, version) = SegmentHeader::read_with_version(&*file, &path)?;
             if header.database_id != database_id {
                 let found_id = header.database_id;
                 let problem = format!("it belongs to database {found_id}, expected {database_id}");
@@ -193,6 +200,7 @@ impl Segment {
             let length = file.get_length().context("access", &path)?;
             let file_identity = file_system.get_file_identity(&path);
             segments.push(Self {
+                is_legacy: version < 3,
                 file_identity: file_identity.context("access", &path)?.into(),
                 ..Self::new(path, header, base_offset)
             });

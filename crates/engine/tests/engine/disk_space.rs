@@ -340,6 +340,24 @@ fn restarted_primary_applies_its_epoch_frame_although_no_flush_fits() {
     assert_eq!(database.get_applied_lsn(), epoch_lsn);
 }
 
+#[test]
+fn first_frame_after_a_start_has_a_segment_although_the_disk_fills_again() {
+    let (primary, disk) = crash_with_open_import(60);
+    let database = primary.open_follower(&disk);
+    database.run_stage(Stage::CheckDisk).unwrap();
+    drop(database.run_stage(Stage::Maintain));
+    leave_free_bytes(&disk, 0);
+
+    let epoch_lsn = database.append_epoch(&waybill_engine::EpochStart {
+        id: 7,
+        term: 1,
+        ..Default::default()
+    });
+    database.run_stage(Stage::Write).unwrap();
+    database.run_stage(Stage::Witness).unwrap();
+    assert_eq!(database.get_log().get_durable_position().lsn, epoch_lsn);
+}
+
 /// Runs all stages for `duration_s`. Background steps fail while the disk is full.
 fn run_failing_stages(primary: &Primary, duration_s: usize) {
     for _ in 0..duration_s {

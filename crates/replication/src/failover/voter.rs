@@ -12,7 +12,6 @@ use super::LEASE_DURATION;
 use crate::node_file::Resumption;
 use crate::node_state::Phase;
 use crate::protocol::{Ballot, FollowerSet, LogRank, MemberState, ReportedRole, Vote};
-use crate::repaired_end::read_repaired_end;
 use crate::{NodeState, ProcessId, Role};
 
 /// The minimum jump of a promotion that may discard commits. A lost primary would need a month at
@@ -193,7 +192,7 @@ impl NodeState {
         let candidate_id = ballot.candidate.node_id;
         let is_own = ballot.process_id == self.process.id;
         if ballot.jump_lsn.is_some() {
-            let end = read_repaired_end(&*self.file_system, &self.options.data_directory)?;
+            let end = self.find_repaired_end()?;
             self.shared.lock().repaired_end = end;
         }
         let mut is_granted = false;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use waybill_faultfs::{Fault, Operation};
-use waybill_vfs::{OsFileSystem, SharedFileSystem};
+use waybill_vfs::{OsFileSystem, SealedFormat, SharedFileSystem};
 use waybill_wal::{BatchBuilder, FrameKind, LogScanner};
 
 use crate::failover::{NO_ELECTION, start_cluster};
@@ -463,9 +463,30 @@ fn oldest_segment_of_truncated_log_is_fetched_without_its_header() {
     assert_eq!(primary.connect().get_digest(), digest);
 }
 
-fn restart_without_witness(survivor: &mut Node) {
+fn repair_without_witness(survivor: &Node) {
     fs::remove_file(&survivor.disk.list_files("wal", "witness")[0]).unwrap();
     run_repair(survivor, survivor, "--accept-data-loss").expect_status(0);
+}
+
+/// The `repair` of format version 2 writes segments of that version, and no `repaired-end`.
+fn restart_after_legacy_repair(survivor: &mut Node) {
+    repair_without_witness(survivor);
+    fs::remove_file(survivor.disk.get_data_directory().join("repaired-end")).unwrap();
+    let [legacy, current] = [2, 3].map(|version| SealedFormat {
+        magic: *b"WBSEGMNT",
+        version,
+    });
+    for path in survivor.disk.list_files("wal", ".wal") {
+        let bytes = fs::read(&path).unwrap();
+        let header = legacy.seal(current.unseal(&bytes[..4096], &path).unwrap());
+        overwrite_bytes(&path, 0, &header);
+    }
+    survivor.spawn();
+    survivor.wait_for_info("role", "follower");
+}
+
+fn restart_without_witness(survivor: &mut Node) {
+    repair_without_witness(survivor);
     survivor.spawn();
     survivor.wait_for_info("role", "follower");
 }
@@ -489,19 +510,47 @@ fn assert_forced_promotion_keeps_row(survivor: &Node) {
 
 #[test]
 fn forced_promotion_keeps_the_frames_of_a_log_that_was_repaired_without_witness() {
+    check_repaired_survivor(restart_without_witness);
+}
+
+fn check_repaired_survivor(restart_repaired_node: fn(&mut Node)) {
     for survivor_index in 0..2 {
         let mut nodes = start_cluster::<3>(1, NO_ELECTION);
         nodes[0].connect().put_rows("a/", 1);
         nodes[1].assert_same_data(&nodes[0]);
         nodes.iter_mut().for_each(Node::kill);
         let survivor = &mut nodes[survivor_index];
-        restart_without_witness(survivor);
+        restart_repaired_node(survivor);
         assert_forced_promotion_keeps_row(survivor);
     }
 }
 
 #[test]
 fn forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_witness() {
+    check_repaired_supporter(restart_without_witness);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_supporter_that_an_earlier_release_repaired() {
+    check_repaired_supporter(restart_after_legacy_repair);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_of_a_log_that_an_earlier_release_repaired() {
+    check_repaired_survivor(restart_after_legacy_repair);
+}
+
+/// Open bug: `journal/bug-promotion-after-witness-repair.md`.
+#[test]
+#[should_panic(expected = "[a/00000 ")]
+fn forced_promotion_keeps_the_frames_of_a_legacy_repair_whose_old_files_are_deleted() {
+    check_repaired_survivor(|survivor| {
+        restart_after_legacy_repair(survivor);
+        fs::remove_dir_all(survivor.disk.get_data_directory().join("damaged-1")).unwrap();
+    });
+}
+
+fn check_repaired_supporter(restart_repaired_node: fn(&mut Node)) {
     for repaired_index in 0..2 {
         let mut nodes = start_cluster::<5>(1, NO_ELECTION);
         nodes[2].assert_same_data(&nodes[0]);
@@ -511,7 +560,7 @@ fn forced_promotion_keeps_the_frames_of_a_supporter_that_was_repaired_without_wi
         for index in [0, 1, 3, 4] {
             nodes[index].kill();
         }
-        restart_without_witness(&mut nodes[repaired_index]);
+        restart_repaired_node(&mut nodes[repaired_index]);
         nodes[2].spawn();
         nodes[2].wait_for_info("state", "catching_up");
         wait_until("the repaired log is open", || {
