@@ -14,7 +14,7 @@ The node had the right state in memory, but a report of damage did not lead to a
 
 If the scrub, a sender or a feed reports a segment that recovery reads, the node closes it, aborts the imports that need it, and takes a checkpoint past it. A primary withholds all replies to writes until that checkpoint is durable, and a stop waits for it for up to 20 s. The damage stays in `last_error`, and still stops every stream that reads it. `crates/engine/src/log_damage.rs` has the steps.
 
-Recovery also reads the header of each older segment, so no checkpoint helps against damage there. The node writes such a header again from memory.
+Recovery also reads the header of each older segment, so no checkpoint helps against damage there. The node writes such a header again from memory. If that fails, it truncates the log through that segment.
 
 Replies are withheld, not refused: the commits in flight need that anyway, and on a full disk a drop must still apply so that the checkpoint fits.
 
@@ -22,6 +22,7 @@ Replies are withheld, not refused: the commits in flight need that anyway, and o
 
 - A checkpoint at the report does not help in the open segment, because recovery verifies the whole segment in which replay starts.
 - The first fix waited until the segment was full and no import was open, and acknowledged commits meanwhile.
+- The second retried an unwritable header forever, which blocked all commits, and let a stopping follower wait after its stream was closed. An independent tester (a model) found both.
 
 ## Followers
 
@@ -31,8 +32,10 @@ If it restarts before then, it halts and does not vote, as if its disk had faile
 
 ## Test
 
-`log_damage::*` in the engine. `commits_survive_reported_damage_in_open_segment` and `stop_waits_for_the_checkpoint_past_reported_damage` with processes.
+`log_damage::*` in the engine. `commits_survive_reported_damage_in_open_segment`, `stop_waits_for_the_checkpoint_past_reported_damage` and `stopping_follower_receives_the_end_of_an_import_that_pins_damaged_log` with processes.
 
 ## Cost
 
-Per damaged segment, writes pause for one checkpoint, and the imports that need it must run again. If the checkpoint cannot be written, writes time out, and `health` names the cause. A crash before the checkpoint still halts the next start, as any damage in needed log does.
+Per damaged segment, writes pause for one checkpoint, and the imports that need it must run again. If the checkpoint cannot be written, writes time out, and `health` names the cause; the primary does not resign for that. A crash before the checkpoint still halts the next start, as any damage in needed log does.
+
+The node acts only on damage that it has found. The scrub reads the padding after the last frame, and the header of an empty last segment, only in the first pass after the next frame.

@@ -148,7 +148,7 @@ impl Database {
         let plan = self.options.get_memory_plan();
         (self.store).set_checkpoint_bytes(plan.get_memtable_bytes(self.get_checkpoint_scale()));
         let required_after = self.background.checkpoint.borrow().replay_after_lsn;
-        // A header that cannot be rewritten must not stop the truncation that removes it.
+        // A header that cannot be repaired must not stop the truncation that removes it.
         let damage_result = self.handle_log_damage(required_after);
         let retention_bytes: u64 =
             self.choose_retention_bytes(&mut self.background.log_ages.lock(), required_after);

@@ -6,7 +6,8 @@
 //! 1. The write stage closes the segment.
 //! 2. A primary aborts the imports that began before the end of that segment.
 //! 3. Maintenance schedules a checkpoint, once recovery from it would start after that end.
-//! 4. Maintenance rewrites a damaged header, because recovery reads those of all segments.
+//! 4. Maintenance rewrites a damaged header, because recovery reads those of all segments. If that
+//!    fails, it truncates the log through the segment.
 //!
 //! A primary withholds its replies from the report until step 4. A synchronous follower stops
 //! appending only during step 3's checkpoint: the earlier steps can need its acknowledgements.
@@ -106,7 +107,7 @@ impl Database {
 
     /// Ends the wait for the segment at `path`, of which recovery reads at most the header.
     fn release_damaged_segment(&self, path: &Path) -> Result<(), StorageError> {
-        self.log.rewrite_damaged_header(path)?;
+        self.log.repair_damaged_header(path)?;
         self.log_damage.paths.lock().remove(path);
         tracing::info!(path = %path.display(), "a restart no longer halts at this segment");
         self.send_completions();

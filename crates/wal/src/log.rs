@@ -198,13 +198,27 @@ impl Log {
         Ok(self.find_damaged_header(path)?.is_some())
     }
 
-    /// Background step: writes the header again if [`Self::has_damaged_header`]. A failed step can be
-    /// repeated.
-    pub fn rewrite_damaged_header(&self, path: &Path) -> Result<()> {
-        let _truncation = self.truncated_segments.lock();
+    /// Background step: writes the header again if [`Self::has_damaged_header`]. If that fails, it
+    /// truncates the log through that segment, so the caller must need none of those frames. A failed
+    /// step can be repeated.
+    pub fn repair_damaged_header(&self, path: &Path) -> Result<()> {
+        let truncation = self.truncated_segments.lock();
         let Some(header) = self.find_damaged_header(path)? else {
             return Ok(());
         };
+        let Err(error) = self.write_header(path, &header) else {
+            return Ok(());
+        };
+        let end = (self.state.lock()).find_next_segment_start(header.previous.lsn);
+        let end_lsn = end.ok_or(error)?.lsn;
+        drop(truncation);
+        self.truncate(header.previous.lsn, 0)?;
+        // Recycled, the file would fail the log writer.
+        self.file_system.remove_file(path).context("remove", path)?;
+        self.truncate(end_lsn, 0)
+    }
+
+    fn write_header(&self, path: &Path, header: &SegmentHeader) -> Result<()> {
         let mut buffer = AlignedBuffer::default();
         let block = buffer.get_slice(BLOCK_SIZE_BYTES);
         block.copy_from_slice(&header.encode());

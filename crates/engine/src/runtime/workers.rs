@@ -24,8 +24,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a stop waits for appended frames to be applied.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a stop waits for a checkpoint past damaged log.
-const LOG_DAMAGE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The nice value of threads that no reply waits for.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -85,16 +83,14 @@ impl Workers {
     /// Refuses further writes, lets the accepted ones complete, and joins the threads.
     pub fn stop(self) {
         let database = &self.database;
-        let wait_while = |timeout: Duration, condition: &dyn Fn() -> bool| {
-            let deadline = Instant::now() + timeout;
-            while condition() && !database.has_failed() && Instant::now() < deadline {
-                thread::sleep(Duration::from_millis(1));
-            }
-        };
-        // This precedes the end of the epoch, because only the sequencer can abort an import.
-        wait_while(LOG_DAMAGE_TIMEOUT, &|| database.has_required_log_damage());
         database.end_epoch();
-        wait_while(DRAIN_TIMEOUT, &|| !database.is_drained());
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        while (!database.is_drained() || database.has_required_log_damage())
+            && !database.has_failed()
+            && Instant::now() < deadline
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
         if database.has_required_log_damage() {
             tracing::error!(
                 "stopping without a checkpoint past the damaged log; a restart will halt"

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use waybill_engine::{Database, DatabaseOptions, Stage};
-use waybill_faultfs::FaultFileSystem;
+use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 
 use crate::harness::{Pending, Primary, create_disk};
 
@@ -129,6 +129,23 @@ fn damaged_header_is_rewritten_in_any_segment() {
 
         assert_eq!(commit_and_restart(primary).list_rows().len(), 2);
     }
+}
+
+#[test]
+fn segment_with_an_unwritable_header_is_removed() {
+    let primary = Primary::create();
+    fill_segments(&primary);
+    primary.take_checkpoint();
+    let paths = list_segments(&primary.disk);
+    primary.disk.flip_bit(&paths[1], HEADER_OFFSET * 8);
+    let fault = Fault::new(Operation::Write, paths[1].to_str().unwrap());
+    (primary.disk).inject_fault(fault.with_failure_count(u64::MAX));
+
+    scrub_until_error(&primary, &primary.database);
+
+    let primary = commit_and_restart(primary);
+    assert_eq!(primary.list_rows(), ["a=1", "b=2"]);
+    assert_eq!(list_segments(&primary.disk)[0], paths[2]);
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl Driver {
             }
             tokio::select! {
                 error = self.run_supervisor() => Some(error),
-                () = shutdown_request.notified() => None,
+                () = self.wait_for_shutdown(shutdown_request) => None,
                 never = self.resolve_voters() => match never {},
                 never = self.spare_connections.maintain_connections(&self.state) => match never {},
                 never = watch_primary(&self.state) => match never {},
@@ -65,6 +65,23 @@ impl Driver {
         };
         catch_unwind(AssertUnwindSafe(|| runtime.block_on(supervise)))
             .unwrap_or_else(|_| Some(NodeError::Runtime("the supervisor panicked".to_owned())))
+    }
+
+    /// Waits for `shutdown_request`, and then for the checkpoint past damaged log. That can need a
+    /// follower's stream or a primary's sequencer, so the node runs on meanwhile.
+    async fn wait_for_shutdown(&self, shutdown_request: &Notify) {
+        const LOG_DAMAGE_TIMEOUT: Duration = Duration::from_secs(15);
+        const POLL_INTERVAL: Duration = Duration::from_millis(10);
+        shutdown_request.notified().await;
+        let checkpoint = async {
+            while (self.state.get_database())
+                .is_some_and(|database| database.has_required_log_damage())
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        // The database logs an error if it stops with that damage.
+        let _ = tokio::time::timeout(LOG_DAMAGE_TIMEOUT, checkpoint).await;
     }
 
     /// Keeps the addresses of the voters known, so that an election waits for no name server.

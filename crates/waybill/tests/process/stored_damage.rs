@@ -128,6 +128,32 @@ fn stop_waits_for_the_checkpoint_past_reported_damage() {
 }
 
 #[test]
+fn stopping_follower_receives_the_end_of_an_import_that_pins_damaged_log() {
+    let primary = Node::create_primary("");
+    let mut follower = Node::create_follower_on(
+        Disk::create_plain(),
+        &primary.address,
+        "--scrub-interval 50ms",
+    );
+    let mut client = primary.connect();
+    let import_id = client.execute_for_number("IMPORT.BEGIN");
+    client.add_import_part(import_id, 0, 1);
+    client.put_rows("a", 1);
+    follower.assert_same_data(&primary);
+    let path = follower.disk.list_files("wal", ".wal").pop().unwrap();
+    flip_bit(&path, 4096 + 10);
+    follower.wait_for_info("last_error", path.to_str().unwrap());
+    follower.send_signal(Signal::TERM);
+    follower.wait_for_log_line("server stopping");
+
+    client.execute_for_number(&format!("COMMIT - IMPORT {import_id} 1"));
+
+    assert_eq!(follower.wait_for_exit(), Some(0));
+    follower.start();
+    follower.assert_same_data(&primary);
+}
+
+#[test]
 fn scrub_reports_flipped_bit_in_checkpoint_of_running_follower() {
     let primary = Node::create_primary("");
     let follower = Node::create_follower_on(
