@@ -2,13 +2,14 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::signal::unix::Signal;
 use tokio::sync::{Semaphore, oneshot};
-use waybill_engine::{Database, MemoryPlan};
+use waybill_engine::{Database, MemoryPlan, View};
 use waybill_net::{Connector, create_timeout_error};
 use waybill_protocol::{Error, ErrorCode};
 use waybill_replication::{Node, Unavailable};
@@ -49,6 +50,8 @@ pub struct ServerContext {
     pub read_admission: Arc<ReadAdmission>,
     pub import_pacer: ImportPacer,
     pub snapshots: Snapshots,
+    /// Slow reads of an earlier LSN must end. It is 0 unless memtables take too much memory.
+    min_read_lsn: AtomicU64,
     pub slow_log: SlowLog,
     pub write_stall: WriteStallMonitor,
     pub deletion_log: DeletionLog,
@@ -93,6 +96,7 @@ impl ServerContext {
             clients: Clients::new(limits.descriptors),
             import_pacer: ImportPacer::new(),
             snapshots: Snapshots::default(),
+            min_read_lsn: AtomicU64::new(0),
             feed_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_FEED_PAGE_COUNT)),
             digest_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT)),
             blocking_reads: BlockingReads::new(
@@ -188,7 +192,19 @@ impl ServerContext {
         Err(Error::new(ErrorCode::Loading, message))
     }
 
+    /// Fails if a read that has held `view` since `start_time` must release it.
+    pub fn check_read_view(&self, view: &View, start_time: Instant) -> Result<(), Error> {
+        if view.get_lsn() < self.min_read_lsn.load(Relaxed)
+            && start_time.elapsed() > SNAPSHOT_EXPIRY_INTERVAL
+        {
+            let message = "the node is near --memory-limit, and the read keeps old rows in memory";
+            return Err(Error::new(ErrorCode::TryAgain, message));
+        }
+        Ok(())
+    }
+
     /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.
+    /// Slow reads then end too, as their views do the same.
     pub async fn expire_snapshots(&self) -> Infallible {
         loop {
             tokio::time::sleep(SNAPSHOT_EXPIRY_INTERVAL).await;
@@ -199,6 +215,10 @@ impl ServerContext {
                         > self.limits.memory_bytes / 8 * 3
                 })
             };
+            let min_lsn = (database.as_ref())
+                .filter(|_| self.waiting_read_budget.get_used_bytes() > 0 && is_memory_low())
+                .map_or(0, |database| database.get_applied_lsn());
+            self.min_read_lsn.store(min_lsn, Relaxed);
             self.snapshots.expire(
                 self.options.snapshot_timeout,
                 database.as_ref(),

@@ -57,7 +57,7 @@ impl DeferredRead {
 
     async fn encode_reply(
         self,
-        context: &ServerContext,
+        context: &Arc<ServerContext>,
         misses: CacheMisses,
         mut permit: Option<ReadPermit>,
         [reservation, waiting_reservation]: [Reservation; 2],
@@ -75,19 +75,33 @@ impl DeferredRead {
         };
         // A read that a ring has not completed is a long one, whose latency says nothing about the disk.
         permit.take_if(|_| context.cold_reader.has_rings());
-        let state = (read, reservation, waiting_reservation, permit);
-        let task = context
-            .blocking_reads
-            .run_read(state, |(read, reservation, ..), limit| {
-                let queries = read.queries.get_arguments();
-                let output =
-                    write_read_reply(&read.view, queries, read.version, reservation, limit);
-                if output.is_none() {
-                    reservation.resize(read.queries.get_size_bytes());
-                }
-                output
-            });
-        let ((read, reservation, waiting_reservation, _), output) = task.await;
+        let state = (
+            read,
+            reservation,
+            waiting_reservation,
+            context.clone(),
+            permit,
+        );
+        let task =
+            context
+                .blocking_reads
+                .run_read(state, |(read, reservation, _, context, _), limit| {
+                    let check_view = || context.check_read_view(&read.view, read.start_time);
+                    let queries = read.queries.get_arguments();
+                    let output = write_read_reply(
+                        &read.view,
+                        queries,
+                        read.version,
+                        reservation,
+                        limit,
+                        check_view,
+                    );
+                    if output.is_none() {
+                        reservation.resize(read.queries.get_size_bytes());
+                    }
+                    output
+                });
+        let ((read, reservation, waiting_reservation, ..), output) = task.await;
         (read, (output, [reservation, waiting_reservation]))
     }
 }

@@ -117,6 +117,7 @@ fn write_read_reply(
     version: ProtocolVersion,
     reservation: &mut Reservation,
     limit: &ReadLimit,
+    check_view: impl Fn() -> Result<(), Error>,
 ) -> Option<Vec<u8>> {
     let check_length = |length| {
         if length > MAX_REPLY_BYTES {
@@ -126,6 +127,7 @@ fn write_read_reply(
             return Err(Error::invalid(message).into());
         }
         limit.check_read()?;
+        check_view()?;
         reservation.reserve_reply(length)?;
         Ok(limit.memory.charge_reply(length)?)
     };

@@ -118,3 +118,36 @@ fn scans_after_a_start_on_a_full_disk_keep_the_memory_limit() {
             > 1_000_000
     });
 }
+
+#[test]
+fn queued_reads_beside_large_commits_keep_the_memory_limit() {
+    let primary = Node::create_primary("--memory-limit 512MiB --log-retention 64MiB");
+    let mut client = primary.connect();
+    let send_read = |request: &str| {
+        let mut reader = primary.connect();
+        reader.send(&[request]);
+        reader
+    };
+    // These reads take all permits, because the memtables of the snapshot keep the deleted rows.
+    let deletions = String::from_iter((0..100_000).map(|key| format!(" DELETE t {key}")));
+    client.send(&[&format!("COMMIT -{deletions}"), "SNAPSHOT.OPEN"]);
+    let [_, snapshot] = [(); 2].map(|()| client.receive());
+    let snapshot_id = snapshot.split([' ', ']']).nth(1).unwrap();
+    let long_read = format!(
+        "READ SNAPSHOT {snapshot_id}{}",
+        " SCAN t LIMIT 1".repeat(5000)
+    );
+    let _long_readers = [(); 24].map(|()| send_read(&long_read));
+
+    // Each of these waits with a view of other memtables.
+    let value = generate_filler("value", 3_000_000);
+    let _readers = [(); 40].map(|()| {
+        for key in 0..6 {
+            client.execute_for_number(&format!("COMMIT - PUT t large/{key} 1 s {value}"));
+        }
+        send_read("READ GET t large/0")
+    });
+
+    let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
+    assert!(peak_mib <= 512, "peak_mib={peak_mib}");
+}
