@@ -35,4 +35,15 @@ In the same cgroup, the burst peaks at 977 MiB. With 16 of the clients committin
 
 **Cost.** Each charge reads `/proc/self/statm`. A waiting read keeps its permit, so other blocking reads can queue behind it.
 
-**Limit.** Memtables, merges, feed pages, small replies and the request with the overdraft are not charged. They have their own budgets, and the free third of the headroom.
+## The second load at 512 MiB
+
+On a busier machine, the second load took 568 MiB of 512 without the charges, and 484 to 533 MiB with them, above the limit in two of five runs.
+Snapshots kept up to 200 MiB of memtables, and the commits of 9 MB allocate without a charge.
+
+**What failed.** Delaying the request that has the overdraft by 0.1 s per step left 537 MiB in one of three runs. Keeping two thirds of the headroom free left 524 MiB in one of six.
+
+**Change.** Near the limit, snapshots and [slow reads](bug-queued-reads-keep-memtables.md) end once memtables exceed 1/4 of it instead of 3/8. Six runs then peaked at 483 to 510 MiB.
+In them, a quarter of the scans and exports lost their snapshot, against under a tenth before.
+
+**Still open.** That is a measured margin of 2 MiB, not a bound: memtables, the commit path, merges, feed pages and small replies have their own budgets, but no charge.
+We found no deterministic trigger, so neither this change nor the remainder has a test.

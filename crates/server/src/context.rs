@@ -203,6 +203,17 @@ impl ServerContext {
         Ok(())
     }
 
+    /// Memtables may take 3/8 of the limit, or 1/4 once the process has almost no room left.
+    fn has_excess_memtables(&self, database: &Database) -> bool {
+        let limit_bytes = self.limits.memory_bytes;
+        let has_room = self
+            .process_memory
+            .try_charge(limit_bytes as usize / 32)
+            .is_some();
+        database.get_store_statistics().memtable_bytes
+            > limit_bytes / 8 * if has_room { 3 } else { 2 }
+    }
+
     /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.
     /// Slow reads then end too, as their views do the same.
     pub async fn expire_snapshots(&self) -> Infallible {
@@ -210,10 +221,9 @@ impl ServerContext {
             tokio::time::sleep(SNAPSHOT_EXPIRY_INTERVAL).await;
             let database = self.node.get_database();
             let is_memory_low = || {
-                database.as_ref().is_some_and(|database| {
-                    database.get_store_statistics().memtable_bytes
-                        > self.limits.memory_bytes / 8 * 3
-                })
+                database
+                    .as_ref()
+                    .is_some_and(|database| self.has_excess_memtables(database))
             };
             let min_lsn = (database.as_ref())
                 .filter(|_| self.waiting_read_budget.get_used_bytes() > 0 && is_memory_low())
