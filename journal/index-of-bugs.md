@@ -6,10 +6,11 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Reads kept running after their client had gone](bug-abandoned-reads-keep-running.md)
 - [A node at a member's address answered for that member](bug-address-answers-for-member.md)
 - [An applied commit counted as blocked](bug-applied-commit-counts-as-blocked.md)
-- [An enrollment or a resignation during a change of voters gave one term two primaries](bug-automatic-actions-during-voter-change.md)
+- [An enrollment, a resignation or an election during a change of voters gave one term two primaries](bug-automatic-actions-during-voter-change.md)
 - [A backup exited with 0 although a needed object was damaged](bug-backup-audit-skips-objects.md)
 - [A continuous backup whose first discovery failed never changed nodes](bug-backup-discovers-only-once.md)
 - [A backup gave up its end before the new history had replaced it](bug-backup-end-moves-back.md)
+- [One foreign node ended a continuous backup while the others restarted](bug-backup-exits-on-one-foreign-node.md)
 - [A backup took the uncommitted frames of a former primary for a fork](bug-backup-false-fork.md)
 - [A running backup's lease looked released on S3](bug-backup-lease-looks-released.md)
 - [After an outage, a backup accepted a gap from the first node that answered](bug-backup-needless-gap.md)
@@ -24,7 +25,9 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A burst of cold reads took the log's descriptors](bug-cold-reads-take-descriptors.md)
 - [A comma in a table name gave another table a receipt](bug-comma-in-table-name-gives-false-receipt.md)
 - [A commit hid that the session's earlier commits were discarded](bug-commit-hides-discarded-commits.md)
+- [Generations of commit ids stayed in memory if ids were rare](bug-commit-id-generations-leak.md)
 - [Commits were acknowledged behind reported log damage](bug-commits-behind-reported-log-damage.md)
+- [A damaged segment hid all later log from the scrub](bug-damaged-segment-hides-later-damage.md)
 - [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
 - [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
 - [An abandoned attempt of a schema change undid a later one](bug-delayed-schema-change.md)
@@ -55,9 +58,11 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A new feed got `TRUNCATED` after a large aborted import](bug-feed-truncated-after-aborted-import.md)
 - [A file applied twice under one run id](bug-file-applies-twice.md)
 - [The check for deleted segments raced with a cut of the log](bug-file-check-races-with-cut.md)
+- [A node that had started on a full disk exited at its first frame](bug-first-frame-finds-no-segment.md)
 - [A synchronous primary accepted its first voter without a record](bug-first-voter-is-not-recorded.md)
 - [A follower never connected to a primary that had changed its address](bug-follower-ignores-moved-primary.md)
 - [A follower without a vote keeps the old address of a new primary](bug-follower-keeps-old-address-of-primary.md)
+- [Two followers streamed from each other, and stayed behind without an error](bug-followers-stream-from-each-other.md)
 - [The survivor of two voters waited for the primary that it had deposed](bug-forced-promotion-keeps-lost-primary.md)
 - [A node with later commits blocked a forced promotion](bug-forced-promotion-refused-beside-later-commits.md)
 - [A forced promotion gave the LSNs of discarded commits another meaning](bug-forced-promotion-reuses-lsns.md)
@@ -91,6 +96,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [One long read blocked all reads of large rows](bug-long-read-blocks-large-reads.md)
 - [A waiting node advised `--lost` for a running voter](bug-loss-advised-for-running-voter.md)
 - [After `repair --accept-data-loss`, new commits reused acknowledged LSNs](bug-lossy-repair-reuses-lsns.md)
+- [Declaring a voter lost let a deposed asynchronous primary pass `MAXLAG`](bug-lost-voter-shrinks-lease.md)
 - [One lost witness block made a damaged table file unrepairable](bug-lost-witness-block-prevents-table-repair.md)
 - [Beside an open import, a low disk kept log that it did not need](bug-low-disk-keeps-log.md)
 - [A merge used up the disk reserve, and a range delete then freed nothing](bug-low-disk-merge.md)
@@ -130,6 +136,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Python's check of optional fields stayed on a failed node, and outlived its table](bug-python-schema-check.md)
 - [An exception from a signal handler shifted later replies](bug-python-signal-shifts-replies.md)
 - [Python lost the outcome of a commit if no thread could start](bug-python-thread-limit.md)
+- [Queued reads kept flushed memtables beyond the memory limit](bug-queued-reads-keep-memtables.md)
 - [Range tombstones were outside the memory limit](bug-range-tombstones-exceed-memory.md)
 - [A read lacked what the same client's feed had delivered](bug-read-misses-own-feed.md)
 - [Reads never reached the primary](bug-reads-never-reach-primary.md)
@@ -167,10 +174,13 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The Rust client kept a silently dropped connection](bug-rust-client-keeps-dead-connection.md)
 - [A Rust client that outlived its runtime waited forever](bug-rust-client-outlives-runtime.md)
 - [A repair could take a frame from a damaged payload](bug-salvager-takes-embedded-frame.md)
+- [An export failed behind very many expired rows](bug-scan-steps-over-expired-files.md)
 - [Scans of large rows exceeded the memory limit](bug-scans-of-large-rows-exceed-memory-limit.md)
 - [Under steady writes, a scrub pass never ended](bug-scrub-pass-never-ends.md)
+- [A node that restarted often never scrubbed its last files](bug-scrub-restarts-at-first-file.md)
 - [The scrub read neither the manifest, `node` nor the witness](bug-scrub-skips-small-files.md)
 - [A crash in a second cut restored the frames of the first](bug-second-cut-restores-frames.md)
+- [A seed never left a source that had failed](bug-seed-keeps-lost-source.md)
 - [A re-seed removed frames that were not in `diverged/`](bug-seed-replaces-unsaved-frames.md)
 - [A follower that was killed during the switch to a seed could not start on a full disk](bug-seed-switch-on-full-disk.md)
 - [A follower with a low disk stopped serving for a seed that could not fit](bug-seed-that-cannot-fit.md)
@@ -182,6 +192,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [Slow readers made the node refuse every reply above 16 KiB](bug-slow-readers-refuse-other-replies.md)
 - [A large page on a slow link timed out at every attempt](bug-slow-reply-times-out.md)
 - [Slow votes raised the term without end](bug-slow-votes-raise-terms.md)
+- [Every export failed on a follower with one damaged block](bug-snapshots-prefer-damaged-follower.md)
 - [A stall aborted an import whose client was waiting](bug-stall-aborts-import.md)
 - [Rows did not age while commits stalled](bug-stall-stops-row-age.md)
 - [One stalled client blocked large commits forever](bug-stalled-client-keeps-overdraft.md)
@@ -191,6 +202,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A promoted primary waited for a voter that was gone long ago](bug-successor-waits-for-dropped-voter.md)
 - [Superseded operands never counted as garbage](bug-superseded-operands.md)
 - [A switchover during a change of voters gave one term two primaries](bug-switchover-during-voter-change.md)
+- [Open table files could use up the mappings of the process](bug-table-files-exhaust-mappings.md)
 - [`TABLE.STATS` counted the rows of unsynced commits](bug-table-stats-counts-unsynced-rows.md)
 - [The cursor of an idle table expired while `tail` ran](bug-tail-cursor-expires.md)
 - [`tail` ignored a signal until its first page arrived](bug-tail-ignores-signal-before-first-page.md)
@@ -200,6 +212,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A deposed primary's acknowledgements passed through a moved address](bug-term-of-a-moved-address.md)
 - [Unfinished TLS handshakes exceeded the memory limit](bug-tls-handshakes-exceed-memory-limit.md)
 - [Commits were acknowledged behind a truncated or replaced segment](bug-truncated-segment-goes-unnoticed.md)
+- [A truncated table file went unnoticed until the scrub](bug-truncated-table-file-goes-unnoticed.md)
 - [A trusted copy advised the flag that it already had](bug-trusted-copy-advises-its-flag.md)
 - [A copied primary that started with `--trust-copied-directory` reused LSNs](bug-trusted-copy-reuses-lsns.md)
 - [Updates of an unapplied large row took unbounded memory](bug-unapplied-updates-exceed-memory.md)
@@ -207,6 +220,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [After the upgrade from 0.1.0, the primary waited for a follower that was removed long ago](bug-upgrade-waits-for-removed-follower.md)
 - [A verbatim header did not import back](bug-verbatim-header.md)
 - [`verify` compared the nodes of two databases](bug-verify-compares-two-databases.md)
+- [Replacing one of four asynchronous voters gave one term two primaries](bug-voter-replacement-splits-majority.md)
 - [Two waiting reads stopped all larger requests](bug-waiting-read-keeps-memory.md)
 - [`wal verify` and `wal dump` did not reach the verdict of recovery](bug-wal-verify-differs-from-recovery.md)
 - [A wrong wall clock made `TABLE.EXPIRE AGE` delete young rows](bug-wall-clock-expires-young-rows.md)
