@@ -290,10 +290,15 @@ impl Supervisor {
         // The ballot of a switchover is on its way, and a node that has entered its term cannot vote.
         let awaits_ballot = state.role == ReportedRole::Follower
             && matches!(&self.role_state, RoleState::Lead(leader) if leader.is_paused());
+        let is_starting_twin =
+            self.is_twin(state) && self.node.update_startup_check(|_| ()).is_some();
         if !awaits_ballot {
             self.handle_term(now, &state.peer, state.term);
         }
         let RoleState::Lead(leader) = &mut self.role_state else {
+            if is_starting_twin {
+                self.follower.replace_cloned_node_id();
+            }
             self.node.record_last_answer(state);
             return self.node.advance_quorum_lsn_from_peer(state);
         };
@@ -319,6 +324,8 @@ impl Supervisor {
                 "this disk is a clone of the running primary's"
             );
             self.node.step_down(now);
+            // A vote with the id of the original would let a candidate win without its last commits.
+            self.follower.replace_cloned_node_id();
             (self.node).stage_record(|record| record.primary = Some(state.peer.clone()));
             self.resume_following(now);
         } else if let Some(log) = state.log.filter(|_| !state.has_live_primary)

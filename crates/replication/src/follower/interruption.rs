@@ -126,7 +126,7 @@ impl Follower {
     }
 
     /// Takes a new node id, unless this node is the original and has a database.
-    fn replace_cloned_node_id(&self) {
+    pub fn replace_cloned_node_id(&self) {
         let address = Some(self.node.options.advertise_address.clone());
         let has_database = self.node.get_database().is_some();
         if has_database && self.node.get_record().original_address == address {

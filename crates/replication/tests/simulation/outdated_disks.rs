@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_faultfs::FaultFileSystem;
-use waybill_replication::{AdminCommand, State, Unavailable};
+use waybill_replication::{AdminCommand, Role, State, Unavailable};
 
 use crate::cluster::{Cluster, PRIMARY, create_primary_disk};
 use crate::failover::{FORCE_PROMOTE, PROMOTE, create_cluster, has_same_data};
@@ -167,6 +167,25 @@ fn clone_takes_a_new_node_id_and_no_vote() {
             (status.term, status.membership),
             (expected.term, expected.membership)
         );
+    }
+}
+
+#[test]
+fn clone_that_has_found_its_original_cannot_vote_for_it() {
+    for primary in [PRIMARY, FOLLOWER] {
+        let mut cluster = create_cluster(1, 0);
+        let original_id = cluster.get_status(PRIMARY).node_id;
+        let disk = cluster.machines[PRIMARY].disk.clone_disk();
+        if primary != PRIMARY {
+            cluster.run_admin_command(primary, PROMOTE).unwrap();
+        }
+        let clone = cluster.add_machine(disk, None);
+        cluster.start_node(clone).unwrap();
+        // A vote with the id of the original would let a candidate win without its last commits.
+        cluster.wait_until(|cluster| cluster.get_status(clone).role == Role::Follower);
+        assert_ne!(cluster.get_status(clone).node_id, original_id, "{primary}");
+        cluster.wait_until(|cluster| has_same_data(cluster, clone, primary));
+        assert_eq!(cluster.get_status(PRIMARY).node_id, original_id);
     }
 }
 
