@@ -365,3 +365,12 @@ def test_snapshot_avoids_a_damaged_follower(nodes):
     with Client(list_addresses(nodes)) as client:
         client.open_snapshot().close()
     assert b"SNAPSHOT.OPEN" in nodes[0].commands
+
+
+def test_reads_prefer_a_damaged_follower_to_an_isolated_one():
+    topology = Topology(["damaged:1", "isolated:1"], None)
+    damaged, isolated = topology.nodes
+    damaged.status = Status("own", is_serving=True, is_damaged=True)
+    isolated.status = Status("own", is_serving=True, lag_ms=60_000)
+    topology._database_id = "own"
+    assert topology._get_read_rank(damaged, 0) < topology._get_read_rank(isolated, 0)

@@ -70,8 +70,10 @@ class ReadRank(IntEnum):
 
     FOLLOWER = auto()
     PRIMARY = auto()
+    DAMAGED = auto()
+    """A current follower that reports damage. A snapshot could not leave it when it meets that."""
     DEGRADED = auto()
-    """It answers probes, but is isolated, slow, a damaged follower, or has just failed a read."""
+    """It answers probes, but is isolated, slow, or has recently failed a read."""
     UNRESPONSIVE = auto()
     """Its probe is late. Unlike an unavailable node, it may still answer."""
     UNAVAILABLE = auto()
@@ -331,5 +333,4 @@ class Topology:
             return ReadRank.DEGRADED
         if node.status.is_primary:
             return ReadRank.PRIMARY
-        # A snapshot cannot leave its node when it meets the damage.
-        return ReadRank.DEGRADED if node.status.is_damaged else ReadRank.FOLLOWER
+        return ReadRank.DAMAGED if node.status.is_damaged else ReadRank.FOLLOWER

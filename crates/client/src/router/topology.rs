@@ -78,7 +78,9 @@ pub struct NodeConnection {
 enum ReadRank {
     Follower,
     Primary,
-    /// It answers probes, but is isolated, slow, a damaged follower, or has recently failed a read.
+    /// A current follower that reports damage. A snapshot could not leave it when it meets that.
+    Damaged,
+    /// It answers probes, but is isolated, slow, or has recently failed a read.
     Degraded,
     /// Its probe is late. Unlike an unavailable node, it may still answer.
     Unresponsive,
@@ -609,8 +611,7 @@ impl Topology {
         } else if node.status.is_primary {
             ReadRank::Primary
         } else if node.status.is_damaged {
-            // A snapshot cannot leave its node when it meets the damage.
-            ReadRank::Degraded
+            ReadRank::Damaged
         } else {
             ReadRank::Follower
         }
