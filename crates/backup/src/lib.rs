@@ -51,6 +51,8 @@ use waybill_vfs::StorageError;
 pub struct Sources {
     /// In order of preference. A backup needs at least one.
     pub addresses: Vec<String>,
+    /// The number of addresses, from the first, that the operator has listed.
+    pub listed_count: usize,
     /// The trusted certificates and the admin password.
     pub connector: Connector,
 }

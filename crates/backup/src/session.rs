@@ -143,12 +143,18 @@ impl Backup<'_> {
         self.sources.addresses.len() == 1 || self.has_failed(address, kind)
     }
 
-    /// Returns whether the node at `address` and the others that have refused are a majority.
+    /// Returns whether the node at `address` and the others that have refused are a majority, both
+    /// of all nodes and of the listed ones. Either may include addresses that were given up.
     pub fn is_refused_by_majority(&self, address: &str) -> bool {
-        let addresses = &self.sources.addresses;
-        let refusals = (addresses.iter())
-            .filter(|other| *other == address || self.has_failed(other, FailureKind::Refusal));
-        2 * refusals.count() > addresses.len()
+        let all = &self.sources.addresses[..];
+        [all, &all[..self.sources.listed_count]]
+            .iter()
+            .all(|addresses| {
+                let refusals = (addresses.iter()).filter(|other| {
+                    *other == address || self.has_failed(other, FailureKind::Refusal)
+                });
+                2 * refusals.count() > addresses.len()
+            })
     }
 
     async fn open_session(&mut self, address: &str) -> Result<Session> {
@@ -403,6 +409,7 @@ mod tests {
             archive: Archive::load(Writer::open(&repository).await?.into()).await?,
             sources: Sources {
                 addresses: vec![address.clone()],
+                listed_count: 1,
                 connector: Default::default(),
             },
             options: &BackupOptions {

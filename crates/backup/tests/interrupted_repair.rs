@@ -48,6 +48,7 @@ fn create_damaged_disk(seed: u64) -> FaultFileSystem {
 async fn run_repair(disk: &FaultFileSystem) -> anyhow::Result<RepairReport> {
     let sources = Sources {
         addresses: Vec::new(),
+        listed_count: 0,
         connector: Default::default(),
     };
     let options = RepairOptions {

@@ -155,6 +155,7 @@ impl AddressOptions {
         let nodes = self.discover_database(&connector).await?;
         let (sender, sources) = watch::channel(Sources {
             addresses: self.addresses.clone(),
+            listed_count: self.addresses.len(),
             connector: connector.clone(),
         });
         let mut database_id = append_sources(&sender, &nodes);

@@ -196,3 +196,27 @@ fn continuous_backup_outlasts_an_outage_beside_a_foreign_node() {
     repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
     archiver.stop();
 }
+
+#[test]
+fn continuous_backup_outlasts_an_outage_after_discovered_addresses_are_reused() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let foreign = Node::create_primary("");
+    let proxies = [(); 2].map(|()| Proxy::start(&foreign.address));
+    let followers = proxies.each_ref().map(|proxy| {
+        let arguments = format!("--no-vote --advertise {}", proxy.address);
+        let node = Node::create_follower_on(Disk::create_plain(), &primary.address, &arguments);
+        proxy.set_target(&node.address);
+        node
+    });
+    let _archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
+    repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    drop(followers);
+    (proxies.iter()).for_each(|proxy| proxy.set_target(&foreign.address));
+    primary.kill();
+    for _ in 0..20 {
+        proxies[0].start_recording();
+        wait_until("the backup, which must not exit, asks again", || {
+            proxies[0].has_received("\n")
+        });
+    }
+}
