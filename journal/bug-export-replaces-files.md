@@ -23,7 +23,8 @@ ACL is copied.
 
 That fix still left files of two snapshots, as no system call renames several files. `strace --inject` with SIGKILL at the
 second rename reproduced it. Now all previous files but the first are renamed to temporary names, the first is replaced, and then
-the others get their names, with a sync of the directories after each phase. An error undoes that in reverse order.
+the others get their names, with a sync of the directories after each phase. An error undoes that in reverse order. At first a failed sync stopped
+the undoing too, which a tester showed with an unreadable directory (`previous_files_return_although_their_directory_cannot_be_synced`).
 
 The cost is that these files are absent for two syncs, and after a kill in that time until the next export. An export of one
 file is unchanged. Switching all names through one symbolic link would avoid the absence, but a kill would leave links

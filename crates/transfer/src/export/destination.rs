@@ -101,16 +101,21 @@ impl Replacement {
         if self.is_published {
             fs::remove_file(&self.path)?;
             self.is_published = false;
-            sync_directory(&self.path)?;
+            self.sync_restoration();
         }
         Ok(())
     }
 
+    /// A failure may be what has ended the export, and must not keep the other files absent.
+    fn sync_restoration(&self) {
+        if let Err(error) = sync_directory(&self.path) {
+            tracing::warn!("cannot sync the restored {}: {error}", self.path.display());
+        }
+    }
+
     fn restore_previous(&mut self) -> io::Result<()> {
         match &self.previous {
-            Ok(previous) => {
-                fs::rename(previous, &self.path).and_then(|()| sync_directory(&self.path))
-            }
+            Ok(previous) => fs::rename(previous, &self.path).map(|()| self.sync_restoration()),
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.remove_new_file(),
             Err(error) => Err(io::Error::other(error.to_string())),
         }
@@ -193,7 +198,7 @@ fn rename_files(
     sync_directories(&replacements[other_index..])
 }
 
-/// Undoes [`rename_files`] in reverse order. It stops at an error, or it could mix two exports.
+/// Undoes [`rename_files`] in reverse order. It stops at a failed rename, or it could mix two exports.
 fn restore_files(replacements: &mut [Replacement]) -> Result<()> {
     let describe_file = |path: &Path| format!("cannot restore {}", path.display());
     for replacement in replacements.iter_mut().skip(1) {
@@ -251,6 +256,10 @@ mod tests {
     use rustix::fs::inotify;
 
     use super::*;
+
+    unsafe extern "C" {
+        fn setfsuid(uid: u32) -> i32;
+    }
 
     fn publish_and_get_mode(path: &Path) -> u32 {
         publish_files(vec![Destination::open(path).unwrap().0]).unwrap();
@@ -321,6 +330,31 @@ mod tests {
     fn previous_file_never_exists_beside_a_new_one() {
         for failing_index in [None, Some(0), Some(1), Some(2)] {
             check_intermediate_states(failing_index);
+        }
+    }
+
+    #[test]
+    fn previous_files_return_although_their_directory_cannot_be_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::set_permissions(&directory, Permissions::from_mode(0o333)).unwrap();
+        let paths = ["a", "b", "c"].map(|name| directory.path().join(name));
+        let result = std::thread::scope(|scope| {
+            let publisher = scope.spawn(|| {
+                // Root could read the directory. This changes only the calling thread.
+                // SAFETY: the call has no pointer argument.
+                unsafe { setfsuid(65534) };
+                let destinations = paths.each_ref().map(|path| {
+                    fs::write(path, "previous").unwrap();
+                    Destination::open(path).unwrap().0
+                });
+                publish_files(destinations.into())
+            });
+            publisher.join().unwrap()
+        });
+        fs::set_permissions(&directory, Permissions::from_mode(0o700)).unwrap();
+        result.unwrap_err();
+        for path in paths {
+            assert_eq!(fs::read(path).unwrap(), b"previous");
         }
     }
 
