@@ -41,7 +41,8 @@ The test is `concurrent_imports_of_many_tables_succeed_and_apply_once`.
 The rule for old receipts was at first off with these options, so a corrected rerun said `already imported`.
 
 - With duplicate keys, a superseded line differs from the table too. Such a difference now stays pending until a later line replaces it, as
-  it did without a run id. That costs about 100 bytes per differing row, also for the first import of a pipe.
+  it did without a run id. That costs up to 200 bytes per differing row or merged value. A tester measured 1.6 GB for the first import of a pipe,
+  so it is done only if an old receipt has that table and run id.
 - With `skip`, a row from before the import and an import with other options leave the same row and the same receipt. Both are refused, so a
   right retry of an old import that skipped a differing row fails too, and changes nothing.
 - If every differing row was updated after an old receipt, a retry and a correction leave the same state. The retry must succeed, and a

@@ -8,10 +8,8 @@ use anyhow::Result;
 use waybill_client::{Client, Query, Row, Scan, TableDefinition};
 
 use super::ImportOptions;
-use super::receipt::{EarlierImport, TABLE, build_key_suffix, read_on_primary};
+use super::receipt::{EarlierImport, PAGE_ROW_COUNT, TABLE, build_key_suffix, read_on_primary};
 use crate::job::Job;
-
-const PAGE_ROW_COUNT: usize = 256;
 
 /// The imports by the index of a job and the content hash of its file.
 pub type CombinedReceipts = HashMap<(usize, u128), EarlierImport>;

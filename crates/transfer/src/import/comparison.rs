@@ -101,6 +101,8 @@ struct Difference {
 /// The differences between one file and its table that decide whether a repetition succeeds.
 pub struct Differences<'a> {
     options: &'a ImportOptions,
+    /// Whether a later row of the file can remove a difference that decides the result.
+    tracks_duplicates: bool,
     /// The first one that no later row can supersede.
     first: Option<Difference>,
     /// Those that a later row of the file can supersede, by the hash of their key and part.
@@ -113,9 +115,14 @@ pub struct Differences<'a> {
 }
 
 impl<'a> Differences<'a> {
-    pub fn new(options: &'a ImportOptions) -> Self {
+    /// With a run id, updates matter only for a receipt without a hash of the rows.
+    pub fn new(options: &'a ImportOptions, has_unhashed_receipt: bool) -> Self {
         Self {
             options,
+            // With `--if-exists skip`, the rows of one key are equal.
+            tracks_duplicates: options.allow_duplicate_keys
+                && options.if_exists != IfExists::Skip
+                && (options.run_id.is_none() || has_unhashed_receipt),
             first: None,
             pending: HashMap::new(),
             is_identical: None,
@@ -174,11 +181,8 @@ impl<'a> Differences<'a> {
         let Some((mut difference, name_hashes)) = difference else {
             return;
         };
-        // With `--if-exists skip`, the rows of one key are equal.
-        let can_be_superseded =
-            self.options.allow_duplicate_keys && self.options.if_exists != IfExists::Skip;
         if self.is_update_allowed()
-            && !can_be_superseded
+            && !self.tracks_duplicates
             && let Some(version) = difference.version
         {
             let update = (version, difference.lsn);
@@ -187,7 +191,7 @@ impl<'a> Differences<'a> {
         }
         difference.key =
             (self.pending.len() < MAX_NAMED_DIFFERENCE_COUNT).then(|| digest.key[..].into());
-        if difference.version.is_some() && can_be_superseded {
+        if difference.version.is_some() && self.tracks_duplicates {
             for name_hash in name_hashes {
                 self.pending.insert(
                     xxh3_128_with_seed(&digest.key, name_hash),

@@ -94,6 +94,13 @@ pub async fn import_files(
             *hash = result.transpose().with_context(|| describe_file(job))?;
         }
     }
+    let mut differences = Vec::new();
+    for (index, job) in jobs.iter().enumerate() {
+        let has_unhashed_receipt = options.allow_duplicate_keys
+            && (combined_receipts.keys().any(|key| key.0 == index)
+                || receipt::has_unhashed_receipt(client, job, options).await?);
+        differences.push(Differences::new(options, has_unhashed_receipt));
+    }
     let mut run = ImportRun {
         client,
         options,
@@ -102,7 +109,7 @@ pub async fn import_files(
         earlier_imports: find_earlier_imports(client, &jobs, &hashes, &combined_receipts, options)
             .await?,
         combined_receipts,
-        differences: jobs.iter().map(|_| Differences::new(options)).collect(),
+        differences,
         summaries: vec![InputSummary::default(); jobs.len()],
     };
     // The primary would abort an import that stays idle while files are compared.

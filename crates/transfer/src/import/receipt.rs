@@ -21,6 +21,7 @@ use super::reader::InputSummary;
 use crate::job::Job;
 
 pub const TABLE: &str = "waybill_imports";
+pub const PAGE_ROW_COUNT: usize = 256;
 const ROWS_HASH: &str = "rows_hash";
 const COLUMNS: [(&str, ColumnType); 4] = [
     ("file", Text),
@@ -70,6 +71,32 @@ pub async fn has_earlier_import(client: &Client, jobs: &[Job]) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Returns whether `job`'s table has a receipt of its own without a hash of the rows, for the mode
+/// and the run id of `options`.
+pub async fn has_unhashed_receipt(
+    client: &Client,
+    job: &Job,
+    options: &ImportOptions,
+) -> Result<bool> {
+    let suffix = build_key_suffix(options);
+    let prefix = build_key_prefix(std::slice::from_ref(job));
+    let mut scan = Scan::new(TABLE, PAGE_ROW_COUNT).with_prefix(prefix);
+    loop {
+        let mut reply = read_on_primary(client, &[Query::scan(&scan)]).await?;
+        let rows = reply.take_rows::<Row>(0)?;
+        let mut candidates = rows
+            .iter()
+            .filter(|row| row.key.ends_with(suffix.as_bytes()));
+        if candidates.any(|row| EarlierImport::from_receipt(row).rows_hash.is_none()) {
+            return Ok(true);
+        }
+        match rows.get(PAGE_ROW_COUNT - 1) {
+            Some(last) => scan = scan.start_after(&last.key),
+            None => return Ok(false),
+        }
+    }
 }
 
 /// Returns the import that has applied each job's file, if its hash is known.
