@@ -29,3 +29,6 @@ Only clocks can order a commit and a launch: a commit just before it, and one be
 
 The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, which was an expected failure,
 `tail_starts_between_the_commits_before_and_after_its_launch` and `tail_prints_every_commit_after_its_reported_start`.
+
+A tester showed that the search stopped at an LSN jump, and waited for a dead node to confirm that the log was truncated. It now continues
+behind a jump, and stays within the retained log (`tail_finds_the_commits_since_its_launch_before_a_jump`).

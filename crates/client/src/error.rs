@@ -133,7 +133,7 @@ impl ServerError {
     }
 
     /// If the request named a discarded LSN, returns the one at which the history continues.
-    pub(crate) fn get_lsn_after_discarded(&self) -> Option<Lsn> {
+    pub fn get_lsn_after_discarded(&self) -> Option<Lsn> {
         let (_, reason) = self
             .message
             .strip_prefix("DIVERGED LSN ")?

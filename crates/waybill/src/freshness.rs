@@ -37,8 +37,9 @@ impl ReaderOptions {
     }
 
     /// As [`Self::connect_client`], which can take seconds. Also returns the LSN of the first
-    /// answers, unless none of them is from a node that serves a recent state.
-    pub async fn connect_with_initial_lsn(&self) -> Result<(Client, Option<u64>)> {
+    /// answers, unless none of them is from a node that serves a recent state, and the first LSN
+    /// that any node retains.
+    pub async fn connect_with_initial_lsn(&self) -> Result<(Client, Option<u64>, u64)> {
         let start_time = Instant::now();
         let connector = self.nodes.load_connector()?;
         let nodes = self.nodes.discover_database(&connector).await?;
@@ -52,6 +53,10 @@ impl ReaderOptions {
             });
             bail!(Vec::from_iter(reasons).join("; "));
         };
+
+        let serving_infos = infos.clone().filter(|info| info.is_serving());
+        let retained_lsns = serving_infos.filter_map(|info| info.get_u64("first_retained_lsn"));
+        let first_retained_lsn = retained_lsns.min().unwrap_or(0);
 
         let min_lsn;
         if self.allow_stale {
@@ -83,7 +88,7 @@ impl ReaderOptions {
         }
         let client = Client::connect_with_options(addresses, options).await?;
         client.observe_lsn(min_lsn);
-        Ok((client, find_initial_lsn(&nodes)))
+        Ok((client, find_initial_lsn(&nodes), first_retained_lsn))
     }
 }
 

@@ -555,6 +555,37 @@ fn tail_starts_between_the_commits_before_and_after_its_launch() {
 }
 
 #[test]
+fn tail_finds_the_commits_since_its_launch_before_a_jump() {
+    let mut primary = Node::create_primary("");
+    let follower = Node::create_follower(&primary.address);
+    let listener = TcpListener::bind(generate_listen_address()).unwrap();
+    let proxy = Proxy::start(&follower.address);
+    proxy.pause();
+    let addresses = format!("{},{}", listener.local_addr().unwrap(), proxy.address);
+    let mut command = build_command(&format!("tail --once --address {addresses}"));
+    let tail = command.stdout(Stdio::piped()).spawn().unwrap();
+    drop((listener.accept().unwrap(), listener));
+    let first_lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+    follower.assert_same_data(&primary);
+    primary.kill();
+    let mut connection = follower.connect();
+    wait_until("the follower is promoted", || {
+        connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+        connection.get_info("role") == "primary"
+    });
+    follower.wait_for_info("state", "serving");
+    let second_lsn = connection.execute_for_number("COMMIT - PUT t b 0");
+    proxy.resume();
+
+    let output = Output::from(tail.wait_with_output().unwrap());
+    let lines = output.expect_status(0).parse_json_lines();
+    assert_eq!(
+        Vec::from_iter(lines.iter().map(|line| &line["lsn"])),
+        [first_lsn, second_lsn]
+    );
+}
+
+#[test]
 fn tail_prints_every_commit_after_its_reported_start() {
     let primary = Node::create_primary("");
     let mut connection = primary.connect();

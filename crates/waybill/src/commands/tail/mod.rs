@@ -64,7 +64,7 @@ pub async fn run(options: Options) -> Result<ExitCode> {
 
 async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Result<()> {
     let start_search = StartSearch::new();
-    let (client, initial_lsn) = tokio::select! {
+    let (client, initial_lsn, first_retained_lsn) = tokio::select! {
         result = options.nodes.connect_with_initial_lsn() => result?,
         _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
     };
@@ -80,7 +80,9 @@ async fn print_changes(options: Options, mut stop: watch::Receiver<bool>) -> Res
     let start = match options.after {
         Some(cursor) => cursor,
         None => tokio::select! {
-            lsn = start_search.find_start_lsn(&client, initial_lsn) => Cursor::after_transaction(lsn),
+            lsn = start_search.find_start_lsn(&client, first_retained_lsn, initial_lsn) => {
+                Cursor::after_transaction(lsn)
+            }
             _ = stop.wait_for(|&is_stopping| is_stopping) => return Ok(()),
         },
     };

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use tokio::time::timeout;
-use waybill_client::{Client, FeedTransaction, Lsn, Result};
+use waybill_client::{Client, Error, ErrorCode, FeedTransaction, Lsn, Result};
 
 use super::CATCH_UP_TIMEOUT;
 
@@ -30,11 +30,16 @@ impl StartSearch {
     }
 
     /// Returns the LSN before the first commit since the launch, or `end_lsn` if that is lower.
-    pub async fn find_start_lsn(mut self, client: &Client, end_lsn: Lsn) -> Lsn {
+    pub async fn find_start_lsn(
+        mut self,
+        client: &Client,
+        first_retained_lsn: Lsn,
+        end_lsn: Lsn,
+    ) -> Lsn {
         let mut start_lsn = end_lsn;
         let search = async {
             // The start is in `low..=high`. Steps double until one has passed it.
-            let (mut low, mut high, mut step) = (0, end_lsn, 1);
+            let (mut low, mut high, mut step) = (first_retained_lsn.saturating_sub(1), end_lsn, 1);
             while low < high {
                 let lsn = high.saturating_sub(step).max(low.midpoint(high));
                 match read_next_commit(client, lsn, end_lsn).await {
@@ -42,8 +47,13 @@ impl StartSearch {
                     Ok(Some(commit)) if self.is_after_launch(&commit) => {
                         (high, start_lsn) = (lsn, commit.lsn - 1);
                     }
-                    // The log after `lsn` may be truncated, or `lsn` discarded.
-                    Ok(Some(_)) | Err(_) => low = lsn + 1,
+                    Ok(Some(_)) => low = lsn + 1,
+                    Err(error) => {
+                        if error.get_code() != Some(ErrorCode::Truncated) {
+                            tracing::warn!("cannot search the log after LSN {lsn}: {error}");
+                        }
+                        low = lsn + 1;
+                    }
                 }
                 step = step.saturating_mul(2);
             }
@@ -64,12 +74,21 @@ impl StartSearch {
 /// Returns the first commit after `lsn`, unless that follows `end_lsn`.
 async fn read_next_commit(
     client: &Client,
-    lsn: Lsn,
+    mut lsn: Lsn,
     end_lsn: Lsn,
 ) -> Result<Option<FeedTransaction>> {
     let mut feed = client.open_feed(lsn);
     while (feed.get_cursor().parse::<Lsn>()).is_ok_and(|cursor| cursor < end_lsn) {
-        let page = feed.read_encoded_page(CATCH_UP_TIMEOUT).await?;
+        let page = match feed.read_encoded_page(CATCH_UP_TIMEOUT).await {
+            Err(Error::Server(error)) => {
+                // `lsn` may lie in a jump.
+                let next_lsn = error.get_lsn_after_discarded().filter(|&next| next > lsn);
+                lsn = next_lsn.ok_or(Error::Server(error))?;
+                feed = client.open_feed(lsn);
+                continue;
+            }
+            result => result?,
+        };
         if let Some(commit) = page.decode_transactions().next().transpose()? {
             return Ok(Some(commit).filter(|commit| commit.lsn <= end_lsn));
         }
