@@ -23,5 +23,14 @@ An ordinary commit id does not suffice, because a repeated definition logs no fr
 
 **Cost.** One more command, and one more commit after a lost attempt.
 
-**Limits.** The fence lasts as long as commit ids are retained. A call that fails at its retry timeout, or is cancelled, sets none, and can still take effect.
-A primary of an earlier release lacks the command, and gets the plain one without a fence.
+**Calls that time out or are cancelled.** They set no fence, so their attempt could still undo a later change. So could a `TABLE.DROP` with an unknown
+outcome, which removed a table that had been created again. Fencing before the client's next change would not cover other processes.
+
+The id of each such command now names a schema version, which the client learns from a first refusal. The sequencer counts, per table name, the
+commands that each kind could undo, also a repeated definition and the drop of an absent table, which log nothing. An abandoned attempt has nobody to renew its
+version. The version is part of the id, so that an earlier primary still accepts the command, and the fence remains for those.
+
+The tests are `test_abandoned_*`, `schema_version_ends_with_a_drop_or_a_restart` and `concurrent_schema_changes_of_one_table_succeed`.
+It costs one more round trip per change. A command that others contradict without a pause, such as a drop beside a loop of creates, can fail at its retry timeout.
+
+**Limits.** A primary of release 0.1.0 gets the plain command, with neither a fence nor a version.

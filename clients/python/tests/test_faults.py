@@ -369,6 +369,62 @@ def test_delayed_attempt_does_not_recreate_a_dropped_table(proxy, shipments):
     assert reply.startswith(b"-") or int(reply[1:]) < drop_lsn
 
 
+def abandon_schema_change(
+    proxy: Proxy, name: bytes, change: Callable[[Client], int]
+) -> Callable[[], bytes]:
+    """Fails `change` at its first attempt that could apply. Returns a function that delivers it."""
+    deliver_request = delay_first_request(proxy, name)
+    delay_request = proxy.intercept_request
+    proxy.intercept_request = lambda chunk: (
+        None if b"@schema_version=0" in chunk else delay_request(chunk)
+    )
+    with Client(proxy.address, retry_timeout=0) as sender, pytest.raises(WaybillError) as caught:
+        change(sender)
+    assert caught.value.is_ambiguous
+    return deliver_request
+
+
+def test_abandoned_schema_change_applies_without_a_later_one(proxy, client, shipments):
+    deliver_request = abandon_schema_change(
+        proxy, b"TABLE.DROP", lambda sender: sender.drop_table(shipments)
+    )
+    assert deliver_request().startswith(b":")
+
+
+@pytest.mark.parametrize("is_created", [False, True])
+def test_abandoned_create_does_not_undo_a_drop(proxy, client, shipments, is_created):
+    client.drop_table(shipments)
+    deliver_request = abandon_schema_change(
+        proxy, b"TABLE.CREATE", lambda sender: sender.create_table(shipments)
+    )
+    if is_created:
+        client.create_table(shipments)
+        client.drop_table(shipments)
+    else:
+        with pytest.raises(ServerError):
+            client.drop_table(shipments)
+    assert deliver_request().startswith(b"-CONFLICT")
+
+
+def test_abandoned_log_mode_does_not_undo_a_later_one(proxy, client, shipments):
+    deliver_request = abandon_schema_change(
+        proxy, b"TABLE.SETLOG", lambda sender: sender.set_log_mode(shipments, "ROWS")
+    )
+    client.set_log_mode(shipments, "CHANGES")
+    assert deliver_request().startswith(b"-CONFLICT")
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_abandoned_drop_does_not_undo_a_create(proxy, client, shipments, is_dropped):
+    deliver_request = abandon_schema_change(
+        proxy, b"TABLE.DROP", lambda sender: sender.drop_table(shipments)
+    )
+    if is_dropped:
+        client.drop_table(shipments)
+    client.create_table(shipments)
+    assert deliver_request().startswith(b"-CONFLICT")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejected id stays usable")
 def test_conflict_stops_the_delayed_attempt_of_another_client(proxy, client, shipments):
     update = Transaction().update(shipments, "a", status="sorted")

@@ -11,6 +11,8 @@ use std::collections::HashMap;
 use std::io;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
+use waybill_protocol::SCHEMA_VERSION_FIELD;
 
 use crate::{Client, Command, Error, ErrorCode, Lsn, Result, Transaction, Value};
 
@@ -58,9 +60,9 @@ impl UnsettledIds {
     }
 }
 
-fn generate_commit_id(after_lsn: Lsn) -> String {
+fn generate_commit_id(tag: &str, after_lsn: Lsn) -> String {
     let random = rand::random::<u128>() >> 32;
-    format!("{random:024x}{LSN_MARKER}{after_lsn}")
+    format!("{random:024x}{tag}{LSN_MARKER}{after_lsn}")
 }
 
 fn parse_embedded_lsn(commit_id: &[u8]) -> Option<Lsn> {
@@ -99,7 +101,7 @@ impl Client {
     /// process can resend or resolve that commit later without mistaking an expired id for a new one.
     pub async fn create_commit_id(&self) -> Result<String> {
         let after_lsn = self.get_router().get_recent_primary_lsn().await?;
-        Ok(generate_commit_id(after_lsn))
+        Ok(generate_commit_id("", after_lsn))
     }
 
     /// As [`Self::commit`], under the caller's id of 1 to 128 bytes. While the primary remembers
@@ -139,9 +141,7 @@ impl Client {
         arguments: &Command,
     ) -> Result<Lsn> {
         let Some(commit_id) = commit_id else {
-            let after_lsn = self.get_router().get_recent_primary_lsn().await?;
-            let commit_id = generate_commit_id(after_lsn).into_bytes();
-            return (self.commit_after(name, &commit_id, after_lsn, arguments, false)).await;
+            return self.commit_with_new_id(name, "", arguments).await;
         };
         if commit_id == b"-" {
             let reason = "the commit id - disables deduplication, which makes a resend unsafe";
@@ -164,9 +164,54 @@ impl Client {
         result
     }
 
-    /// Sends the idempotent schema `change`, and then fences its attempts that may be in transit.
+    async fn commit_with_new_id(&self, name: &str, tag: &str, arguments: &Command) -> Result<Lsn> {
+        let after_lsn = self.get_router().get_recent_primary_lsn().await?;
+        let commit_id = generate_commit_id(tag, after_lsn).into_bytes();
+        (self.commit_after(name, &commit_id, after_lsn, arguments, false)).await
+    }
+
+    /// Sends `TABLE.DROP` with `arguments`.
+    pub(crate) async fn execute_drop(&self, arguments: &Command) -> Result<Lsn> {
+        self.retry_with_schema_version(|tag| async move {
+            self.commit_with_new_id("TABLE.DROP", &tag, arguments).await
+        })
+        .await
+    }
+
+    /// Sends the idempotent schema `change`.
     pub(crate) async fn execute_schema_change(&self, change: &Command) -> Result<Lsn> {
-        let guard_id = format!("{:032x}", rand::random::<u128>());
+        let result = self.retry_with_schema_version(|tag| self.execute_guarded_change(tag, change));
+        result.await.map_err(|error| match error.get_code() {
+            // A lost attempt may have applied before the change that has caused the conflict.
+            Some(ErrorCode::Conflict) => report_unfenced_change(&error),
+            _ => error,
+        })
+    }
+
+    /// Calls `execute` with a tag for its id, until that names the table's current schema version.
+    /// An attempt that outlives this call then cannot undo a later schema command of any client.
+    async fn retry_with_schema_version<F>(&self, execute: impl Fn(String) -> F) -> Result<Lsn>
+    where
+        F: Future<Output = Result<Lsn>>,
+    {
+        let (start_time, mut version) = (Instant::now(), 0);
+        let retry_timeout = self.get_router().get_options().retry_timeout;
+        loop {
+            let result = execute(format!("@{SCHEMA_VERSION_FIELD}{version}")).await;
+            let can_retry = version == 0 || start_time.elapsed() < retry_timeout;
+            match &result {
+                Err(Error::Server(error)) if can_retry => match error.get_schema_version() {
+                    Some(current_version) => version = current_version,
+                    None => return result,
+                },
+                _ => return result,
+            }
+        }
+    }
+
+    /// Sends `change`, and then fences its attempts that may be in transit.
+    async fn execute_guarded_change(&self, tag: String, change: &Command) -> Result<Lsn> {
+        let guard_id = format!("{:032x}{tag}", rand::random::<u128>());
         let mut command = Command::new("TABLE.GUARD");
         command.add(&guard_id).append(change);
         let outcome = self.get_router().execute_on_primary(&command).await;

@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use waybill_protocol::SCHEMA_VERSION_FIELD;
+
 use crate::{ErrorCode, Lsn};
 
 /// The result of a client operation.
@@ -130,6 +132,12 @@ impl ServerError {
     pub fn get_primary_address(&self) -> Option<&str> {
         self.get_field("primary=")
             .filter(|_| self.code == ErrorCode::ReadOnly)
+    }
+
+    /// Returns the schema version that the id of a refused schema command must name.
+    pub(crate) fn get_schema_version(&self) -> Option<u64> {
+        let version = self.get_field(SCHEMA_VERSION_FIELD)?.parse().ok();
+        version.filter(|_| self.code == ErrorCode::Conflict)
     }
 
     /// If the request named a discarded LSN, returns the one at which the history continues.

@@ -82,8 +82,7 @@ impl Client {
     /// Drops a table with its rows, and aborts the imports into it.
     pub async fn drop_table(&self, table: &str) -> Result<Lsn> {
         let mut arguments = Command::default();
-        self.execute_commit("TABLE.DROP", None, arguments.add(table))
-            .await
+        self.execute_drop(arguments.add(table)).await
     }
 
     /// Deletes the rows of `table` whose last write is at least `age` old.

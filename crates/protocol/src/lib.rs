@@ -24,3 +24,6 @@ pub use query::{KeyRange, Query, ReadOptions};
 pub use reply::{ProtocolVersion, ReplyWriter, UnsizedArray};
 pub use request::{FramingError, Parsed, RequestParser, encode_command, encode_request};
 pub use schema::{Column, ColumnType, LogMode, TableDefinition};
+
+/// Precedes a schema version: after an `@` in the id of a schema command, and in its `CONFLICT`.
+pub const SCHEMA_VERSION_FIELD: &str = "schema_version=";

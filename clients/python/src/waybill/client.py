@@ -107,7 +107,7 @@ class Client:
 
     def drop_table(self, table: Table[Any]) -> int:
         """Drops `table` with its rows, and aborts the imports into it."""
-        lsn = self._session.execute_commit(b"TABLE.DROP", None, [table.encoded_name])
+        lsn = self._session.execute_drop(table.encoded_name)
         self._session.schemas.clear()
         return lsn
 

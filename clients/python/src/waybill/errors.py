@@ -34,6 +34,12 @@ class ServerError(WaybillError):
         return match[1] if match else None
 
     @property
+    def schema_version(self) -> int | None:
+        """The schema version that the id of a refused schema command must name."""
+        match = re.fullmatch(r"CONFLICT the id must name schema_version=(\d+)", str(self))
+        return int(match[1]) if match else None
+
+    @property
     def is_reply_too_large(self) -> bool:
         """Whether the reply exceeds the size limit or the node's free memory."""
         return bool(re.search("the reply exceeds|no memory for another large reply", str(self)))

@@ -102,6 +102,9 @@ class Session:
     def execute_schema_change(self, change: Sequence[bytes]) -> int:
         return self.observe_commit(self.committer.execute_schema_change(change))
 
+    def execute_drop(self, table_name: bytes) -> int:
+        return self.observe_commit(self.committer.execute_drop(table_name))
+
     def execute_commits(self, name: bytes, commits: Sequence[Commit]) -> list[int | WaybillError]:
         results = self.committer.execute_commits(name, commits)
         if lsns := [result for result in results if isinstance(result, int)]:

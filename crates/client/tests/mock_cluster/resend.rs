@@ -42,6 +42,19 @@ async fn schema_change_whose_fence_fails_is_ambiguous() {
 }
 
 #[tokio::test]
+async fn schema_commands_name_the_version_of_their_refusal() {
+    let script = ["-CONFLICT the id must name schema_version=5", ":7"].repeat(2);
+    let primary = MockNode::start("primary", &script).await;
+    let client = Client::connect([&primary.address]).await.unwrap();
+    assert_eq!(client.create_table("t", &[], None).await.unwrap(), 7);
+    assert_eq!(client.drop_table("t").await.unwrap(), 7);
+    for (request, version) in primary.get_requests().iter().zip([0, 5, 0, 5]) {
+        let tag = format!("@schema_version={version}");
+        assert!(request.contains(&tag), "{request}");
+    }
+}
+
+#[tokio::test]
 async fn conflict_is_not_resent() {
     let primary = MockNode::start("primary", &["-CONFLICT operation=0"]).await;
     let client = Client::connect([&primary.address]).await.unwrap();

@@ -15,6 +15,7 @@ mod imports;
 mod prefetch;
 mod recent_rows;
 mod recent_writes;
+mod schema_versions;
 mod sequencer;
 mod speculation;
 mod submission;

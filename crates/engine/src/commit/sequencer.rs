@@ -14,6 +14,7 @@ use super::completion::Outcomes;
 use super::executor::{ExecutionContext, Executor, LaterWrites, MAX_WORK_BYTES};
 use super::imports::OpenImports;
 use super::recent_writes::{PrefetchPins, RecentWrites};
+use super::schema_versions::SchemaVersions;
 use super::uptime::UptimeClock;
 use super::{Completion, Outcome, Submission, WriteRequest};
 use crate::DatabaseOptions;
@@ -73,6 +74,7 @@ pub struct Sequencer {
     log_offset: u64,
     /// The catalog after the last sequenced commit, which may not be applied yet.
     catalog: Arc<Catalog>,
+    schema_versions: SchemaVersions,
     recent_writes: RecentWrites,
     executor: Executor,
     imports: OpenImports,
@@ -101,6 +103,7 @@ impl Sequencer {
             builder: BatchBuilder::new(position),
             log_offset: 0,
             catalog: state.catalog.clone(),
+            schema_versions: SchemaVersions::new(position.lsn, now),
             recent_writes: RecentWrites::new(
                 state.commit_lsn,
                 options.get_memory_plan().get_recent_writes_bytes(),
@@ -428,6 +431,10 @@ impl Sequencer {
         {
             input.check_disk_space()?;
         }
+        if let Some(id) = &commit.id {
+            let id = id.text.get_bytes(&batch.arena);
+            (self.schema_versions).check_command(&self.catalog, body, id, &batch.arena)?;
+        }
         // The id of `TABLE.GUARD` is only looked up, as a repeated definition has no frame for it.
         let logged_id = match body {
             CommitBody::CreateTable(_) | CommitBody::AddColumn(..) | CommitBody::SetLogMode(..) => {
@@ -461,11 +468,14 @@ impl Sequencer {
                 self.commit_log_mode(table.get_bytes(&batch.arena), *mode, header)?
             }
             CommitBody::DropTable(table) => {
-                let table = self.catalog.find_table(table.get_bytes(&batch.arena))?.id;
+                let table = (self.catalog.find_table(table.get_bytes(&batch.arena)))
+                    .inspect_err(|_| self.schema_versions.record_command(body, &batch.arena))?
+                    .id;
                 self.imports.abort_imports_into(&mut self.builder, table);
                 self.commit_schema_plan(SchemaPlan::Change(SchemaChange::DropTable(table)), header)
             }
         };
+        self.schema_versions.record_command(body, &batch.arena);
         if let Some(CommitId {
             row, fingerprint, ..
         }) = logged_id

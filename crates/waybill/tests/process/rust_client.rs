@@ -5,11 +5,11 @@ use std::time::Instant;
 use rustix::process::Signal;
 use tempfile::tempdir;
 use waybill_client::{
-    Client, ColumnType, Comparison, Error, ErrorCode, ExpectedVersion, Result, Row, Scan,
+    Client, ColumnType, Comparison, Error, ErrorCode, ExpectedVersion, LogMode, Result, Row, Scan,
     Transaction,
 };
 
-use crate::harness::{TIMEOUT, TestCluster, send_signal};
+use crate::harness::{Node, TIMEOUT, TestCluster, send_signal};
 
 async fn get_row(client: &Client, key: &str) -> Result<Row> {
     Ok(client.get("t", key).await?.expect("the row exists"))
@@ -158,4 +158,44 @@ async fn feed_from_now_has_the_commits_before_its_first_read() -> Result<()> {
         }
         assert!(Instant::now() < deadline, "the feed has skipped LSN {lsn}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_schema_changes_of_one_table_succeed() {
+    let primary = Node::create_primary("");
+    let tasks = Vec::from_iter((0..30).map(|index| {
+        let address = primary.address.clone();
+        tokio::spawn(async move {
+            let client = Client::connect([address]).await?;
+            client.create_table("u", &[], None).await?;
+            client.set_log_mode("u", LogMode::Rows).await?;
+            let column = format!("column_{index}");
+            client.add_column("u", &column, ColumnType::Int).await
+        })
+    }));
+    for task in tasks {
+        task.await.unwrap().unwrap();
+    }
+}
+
+#[test]
+fn schema_version_ends_with_a_drop_or_a_restart() {
+    let mut primary = Node::create_primary("");
+    let add_column = |primary: &Node, version: &str| {
+        let command = format!("TABLE.GUARD a@schema_version={version} TABLE.ADDCOLUMN t m INT");
+        primary.connect().execute(&command)
+    };
+    let expect_conflict = |reply: String| {
+        let version = reply.strip_prefix("CONFLICT the id must name schema_version=");
+        version.expect(&reply).to_owned()
+    };
+    let mut version = expect_conflict(add_column(&primary, "0"));
+    for command in ["TABLE.DROP - t", "TABLE.CREATE t n INT"] {
+        primary.connect().execute_for_number(command);
+    }
+    version = expect_conflict(add_column(&primary, &version));
+    primary.kill();
+    primary.start();
+    version = expect_conflict(add_column(&primary, &version));
+    add_column(&primary, &version).parse::<u64>().unwrap();
 }
