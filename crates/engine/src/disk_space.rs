@@ -213,7 +213,7 @@ impl Database {
         let flush_bytes = unflushed_bytes + unflushed_bytes / 2;
         let critical_bytes = reserve_bytes / CRITICAL_RESERVE_DIVISOR + flush_bytes;
         let low_bytes = reserve_bytes.max(critical_bytes);
-        if self.probe_quota(low_bytes.max(MAX_RESERVE_FILE_BYTES))? {
+        if self.probe_quota(low_bytes.max(MAX_RESERVE_FILE_BYTES), available_bytes)? {
             available_bytes = 0;
         }
         let get_limit = |required_bytes: u64| {

@@ -89,13 +89,18 @@ impl Database {
     }
 
     /// Returns whether a quota was reached, and has not allowed `required_bytes` since.
-    pub(crate) fn probe_quota(&self, required_bytes: u64) -> Result<bool, StorageError> {
+    pub(crate) fn probe_quota(
+        &self,
+        required_bytes: u64,
+        available_bytes: u64,
+    ) -> Result<bool, StorageError> {
         if !self.exhaustion.is_over_quota.load(Relaxed) {
             return Ok(false);
         }
         let now = self.clock.get_monotonic_time();
         let mut next_probe_time = self.exhaustion.next_probe_time.lock();
-        if now < *next_probe_time {
+        // An allocation that fails has first taken all free space, also that of other programs.
+        if now < *next_probe_time || available_bytes < required_bytes {
             return Ok(true);
         }
         *next_probe_time = now + QUOTA_PROBE_INTERVAL;

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use waybill_engine::{DatabaseOptions, DiskLevel, Stage};
-use waybill_faultfs::FaultFileSystem;
+use waybill_faultfs::{Fault, FaultFileSystem, Operation};
 use waybill_vfs::OpenMode;
 
 use crate::harness::{Primary, create_disk, generate_puts};
@@ -453,6 +453,31 @@ fn drop_frees_space_although_the_unflushed_rows_of_its_table_do_not_fit() {
 #[should_panic(expected = "TABLE.DROP - t has freed no space")]
 fn drop_frees_space_although_the_unflushed_rows_of_another_table_do_not_fit() {
     assert_frees_space(&fill_disk_before_flush("u"), "TABLE.DROP - t");
+}
+
+#[test]
+fn quota_is_not_probed_while_the_disk_lacks_the_space() {
+    let primary = create_primary();
+    primary.commit("COMMIT - PUT t a 0");
+    let used_bytes = primary.disk.get_used_bytes();
+    primary.disk.set_quota(Some(used_bytes));
+    drop(primary.database.request_checkpoint());
+    run_failing_stages(&primary, 5);
+    primary.disk.set_quota(None);
+    primary
+        .disk
+        .set_capacity(Some(used_bytes + RESERVE_BYTES / 2));
+
+    primary
+        .disk
+        .inject_fault(Fault::new(Operation::Create, "reserve.tmp"));
+    run_failing_stages(&primary, 5);
+    assert_eq!(primary.disk.get_injected_failure_count(), 0);
+
+    primary.disk.clear_faults();
+    primary.disk.set_capacity(None);
+    run_failing_stages(&primary, 5);
+    assert_eq!(primary.database.get_disk_level(), DiskLevel::Normal);
 }
 
 #[test]
