@@ -183,7 +183,9 @@ impl Wait {
         let has_new_frames = cluster.world.model.get_last_entry().position.lsn > self.last_lsn;
         let mut primaries = statuses.iter().filter(|it| it.role == Role::Primary);
         match (kind, &self.primary) {
-            (WaitKind::NewFollower, _) => primaries.all(|status| status.followers.is_empty()),
+            // The connection of a destroyed follower can stay open until its timeout.
+            (WaitKind::NewFollower, _) => (primaries.flat_map(|status| &status.followers))
+                .all(|follower| self.lost_ids.contains(&follower.peer.node_id)),
             (WaitKind::VoterChange, Some(initial)) => primaries.all(|status| {
                 list_voter_ids(status) == list_voter_ids(initial)
                     && status.lag >= cluster.world.get_time() - self.started_at
