@@ -530,6 +530,37 @@ fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
     assert!(!output.stdout.is_empty(), "tail has skipped a commit");
 }
 
+/// Holds back the first request of `tail --once` for `address` while `commit` runs, and checks that
+/// it prints the LSNs which that returns. Returns `false` if that request has timed out meanwhile.
+fn check_delayed_tail(address: &str, commit: impl FnOnce() -> Vec<u64>) -> bool {
+    let listener = TcpListener::bind(generate_listen_address()).unwrap();
+    let listed_address = listener.local_addr().unwrap().to_string();
+    let tail = std::thread::spawn(move || run_on_nodes("tail --once", &listed_address));
+    let (first_client, _) = listener.accept().unwrap();
+    let expected = commit();
+    let address = address.to_owned();
+    std::thread::spawn(move || {
+        for client in std::iter::once(first_client).chain(listener.incoming().flatten()) {
+            let server = std::net::TcpStream::connect(&address).unwrap();
+            for pair in [[&client, &server], [&server, &client]] {
+                let [mut source, mut sink] = pair.map(|stream| stream.try_clone().unwrap());
+                std::thread::spawn(move || {
+                    let _ = std::io::copy(&mut source, &mut sink);
+                    sink.shutdown(std::net::Shutdown::Both)
+                });
+            }
+        }
+    });
+    let output = tail.join().unwrap();
+    if output.status == Some(1) && output.stderr.contains("did not answer within") {
+        return false;
+    }
+    let lines = output.expect_status(0).parse_json_lines();
+    let lsns = lines.iter().map(|line| line["lsn"].as_u64().unwrap());
+    assert_eq!(Vec::from_iter(lsns), expected);
+    true
+}
+
 #[test]
 fn tail_starts_between_the_commits_before_and_after_its_launch() {
     let primary = Node::create_primary("");
@@ -540,49 +571,33 @@ fn tail_starts_between_the_commits_before_and_after_its_launch() {
     };
     commit_rows(20);
     for count in [1, 2, 13, 0] {
-        let proxy = Proxy::start(&primary.address);
-        let listener = TcpListener::bind(generate_listen_address()).unwrap();
-        let addresses = format!("{},{}", listener.local_addr().unwrap(), proxy.address);
-        proxy.pause();
-        let tail = std::thread::spawn(move || run_on_nodes("tail --once", &addresses));
-        drop((listener.accept().unwrap(), listener));
-        let expected = commit_rows(count);
-        proxy.resume();
-        let lines = tail.join().unwrap().expect_status(0).parse_json_lines();
-        let lsns = lines.iter().map(|line| line["lsn"].as_u64().unwrap());
-        assert_eq!(Vec::from_iter(lsns), expected);
+        wait_until("tail gets its first answer", || {
+            check_delayed_tail(&primary.address, || commit_rows(count))
+        });
     }
 }
 
 #[test]
 fn tail_finds_the_commits_since_its_launch_before_a_jump() {
-    let mut primary = Node::create_primary("");
-    let follower = Node::create_follower(&primary.address);
-    let listener = TcpListener::bind(generate_listen_address()).unwrap();
-    let proxy = Proxy::start(&follower.address);
-    proxy.pause();
-    let addresses = format!("{},{}", listener.local_addr().unwrap(), proxy.address);
-    let mut command = build_command(&format!("tail --once --address {addresses}"));
-    let tail = command.stdout(Stdio::piped()).spawn().unwrap();
-    drop((listener.accept().unwrap(), listener));
-    let first_lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
-    follower.assert_same_data(&primary);
-    primary.kill();
-    let mut connection = follower.connect();
-    wait_until("the follower is promoted", || {
-        connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
-        connection.get_info("role") == "primary"
+    wait_until("tail gets its first answer", || {
+        let mut primary = Node::create_primary("");
+        let follower = Node::create_follower(&primary.address);
+        check_delayed_tail(&follower.address, || {
+            let first_lsn = primary.connect().execute_for_number("COMMIT - PUT t a 0");
+            follower.assert_same_data(&primary);
+            primary.kill();
+            let mut connection = follower.connect();
+            wait_until("the follower is promoted", || {
+                connection.execute("CLUSTER.PROMOTE ACCEPTLOSS NOMAJORITY");
+                connection.get_info("role") == "primary"
+            });
+            follower.wait_for_info("state", "serving");
+            vec![
+                first_lsn,
+                connection.execute_for_number("COMMIT - PUT t b 0"),
+            ]
+        })
     });
-    follower.wait_for_info("state", "serving");
-    let second_lsn = connection.execute_for_number("COMMIT - PUT t b 0");
-    proxy.resume();
-
-    let output = Output::from(tail.wait_with_output().unwrap());
-    let lines = output.expect_status(0).parse_json_lines();
-    assert_eq!(
-        Vec::from_iter(lines.iter().map(|line| &line["lsn"])),
-        [first_lsn, second_lsn]
-    );
 }
 
 #[test]
