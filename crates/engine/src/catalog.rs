@@ -95,6 +95,19 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Returns whether a decoded catalog has the invariants that [`Self::apply_change`] keeps.
+    pub(crate) fn is_consistent(&self) -> bool {
+        let is_indexed = |(id, table): (&TableId, &Arc<Table>)| {
+            table.id == *id && self.ids_by_name.get(table.definition.name.as_bytes()) == Some(id)
+        };
+        self.ids_by_name.len() == self.tables.len()
+            && self.tables.iter().all(is_indexed)
+            && (self.tables.values().chain(&self.dropped_tables)).all(|table| {
+                table.id <= self.last_table_id
+                    && table.added_column_lsns.len() <= table.definition.columns.len()
+            })
+    }
+
     /// Returns the table called `name`.
     #[inline]
     pub fn find_table(&self, name: &[u8]) -> Result<&Table, Error> {
@@ -296,4 +309,45 @@ impl Catalog {
 
 fn count_columns<'a>(tables: impl Iterator<Item = &'a Arc<Table>>) -> usize {
     tables.map(|table| table.definition.columns.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replay::CheckpointMetadata;
+
+    #[test]
+    fn checkpoint_with_an_inconsistent_catalog_is_refused() {
+        let forgeries: [fn(&mut Catalog); 5] = [
+            |catalog| catalog.tables.clear(),
+            |catalog| catalog.ids_by_name.clear(),
+            |catalog| catalog.last_table_id = 0,
+            |catalog| get_first_table(catalog).id = 0,
+            |catalog| get_first_table(catalog).added_column_lsns.push(2),
+        ];
+        assert!(is_accepted(|_| {}));
+        for (index, forge) in forgeries.into_iter().enumerate() {
+            assert!(!is_accepted(forge), "index={index}");
+        }
+    }
+
+    fn get_first_table(catalog: &mut Catalog) -> &mut Table {
+        Arc::make_mut(catalog.tables.get_mut(&1).unwrap())
+    }
+
+    fn is_accepted(forge: fn(&mut Catalog)) -> bool {
+        let definition = TableDefinition {
+            name: "t".into(),
+            columns: Vec::new(),
+            key_prefix_length: Default::default(),
+        };
+        let mut metadata = CheckpointMetadata::new(waybill_wal::LogPosition {
+            lsn: 0,
+            checksum: 0,
+        });
+        let catalog = Arc::make_mut(&mut metadata.state.catalog);
+        (catalog.apply_change(&SchemaChange::CreateTable(1, definition), 1)).unwrap();
+        forge(catalog);
+        CheckpointMetadata::decode_bytes(&metadata.encode()).is_ok()
+    }
 }

@@ -98,8 +98,11 @@ impl CheckpointMetadata {
     }
 
     /// Format version 1 ends after the first part.
-    fn decode_bytes(bytes: &[u8]) -> postcard::Result<Self> {
+    pub(crate) fn decode_bytes(bytes: &[u8]) -> postcard::Result<Self> {
         let (mut metadata, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !metadata.state.catalog.is_consistent() {
+            return Err(postcard::Error::DeserializeBadEncoding);
+        }
         if !rest.is_empty() {
             (metadata.state.commit_times, rest) = postcard::take_from_bytes(rest)?;
             (
