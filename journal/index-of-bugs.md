@@ -20,6 +20,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [An earlier release restored a newer backup, and then expired rows early](bug-backup-version-not-raised.md)
 - [A checkpoint's upload paused the log's](bug-checkpoint-upload-pauses-log.md)
 - [A client kept the database of the only node that answered at its start](bug-client-pins-minority-database.md)
+- [A clone voted in place of its original, and a switchover lost commits](bug-clone-votes-for-its-original.md)
 - [`cluster` waited silently for a node that it would never start](bug-cluster-waits-silently.md)
 - [A burst of cold reads made cached reads fail](bug-cold-reads-refuse-cached-reads.md)
 - [A burst of cold reads took the log's descriptors](bug-cold-reads-take-descriptors.md)
@@ -66,6 +67,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [The survivor of two voters waited for the primary that it had deposed](bug-forced-promotion-keeps-lost-primary.md)
 - [A node with later commits blocked a forced promotion](bug-forced-promotion-refused-beside-later-commits.md)
 - [A forced promotion gave the LSNs of discarded commits another meaning](bug-forced-promotion-reuses-lsns.md)
+- [A manifest with an inconsistent catalog aborted the node](bug-forged-catalog.md)
 - [A forged table file aborted the node that read it](bug-forged-table-files.md)
 - [A formula after `;` or a line break was not escaped](bug-formulas-inside-cells.md)
 - [A primary with a full disk rejected a restarted follower](bug-full-disk-blocks-node-file.md)
@@ -137,6 +139,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [An exception from a signal handler shifted later replies](bug-python-signal-shifts-replies.md)
 - [Python lost the outcome of a commit if no thread could start](bug-python-thread-limit.md)
 - [Queued reads kept flushed memtables beyond the memory limit](bug-queued-reads-keep-memtables.md)
+- [The probe of a quota filled the disk once per second](bug-quota-probe-fills-disk.md)
 - [Range tombstones were outside the memory limit](bug-range-tombstones-exceed-memory.md)
 - [A read lacked what the same client's feed had delivered](bug-read-misses-own-feed.md)
 - [Reads never reached the primary](bug-reads-never-reach-primary.md)
