@@ -30,4 +30,16 @@ and the trailer. Nothing after it needs to fail. Every file from a backup, a see
 **Cost.** An uncached read of such a file decompresses and decodes every row of its block. This was not measured.
 
 **Limits.** A restore or a seed accepts the file, and the first read or scrub of the block reports it. The files that a process has written itself are trusted until it restarts:
-whoever can change them can also kill it. The hidden tables of commit ids have no validator.
+whoever can change them can also kill it.
+
+## Forged rows of commit ids
+
+**Found by** a developer (a model), by reading.
+
+**Symptom.** In the hidden tables of commit ids, a segment count of 0, a row without a record and an operand each caused a panic. A short key made the start loop forever.
+
+**Fix.** These tables have validators too, and the start checks the keys that list the generations. All four are reported as corruption.
+
+**Tests.** `commit_ids::tests::forged_*` in the engine.
+
+**Cost.** An uncached read of such a file from before the start visits every row of its block. This was not measured.

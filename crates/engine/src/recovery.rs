@@ -11,7 +11,7 @@ use waybill_wal::{
     open_log,
 };
 
-use crate::commit_ids::{CommitIdWriter, CommitIds};
+use crate::commit_ids::{CommitIdWriter, CommitIds, create_id_validators};
 use crate::disk_space::remove_reserve_file;
 use crate::exhausted_disk::is_out_of_space;
 use crate::format::operand::RowMerger;
@@ -75,6 +75,7 @@ pub(crate) fn recover(
     let catalog = metadata.state.catalog.clone();
     let mut store_options = options.get_store_options();
     store_options.value_validators = create_row_validators(&catalog);
+    (store_options.value_validators).extend(create_id_validators());
     let (store, writer) = Store::open(
         file_system,
         &store_directory,
@@ -85,6 +86,7 @@ pub(crate) fn recover(
     )?;
     let id_writer = CommitIdWriter::open(
         &store,
+        &store_directory,
         metadata.state.commit_ids.expiry_lsn,
         options.get_memory_plan().get_commit_id_bytes(),
     )?;

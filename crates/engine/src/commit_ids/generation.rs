@@ -9,6 +9,7 @@
 //! generation without one are ignored. A row that is missing after that has expired.
 
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::Arc;
 
 use waybill_prefetch::issue_deferred_prefetches;
@@ -76,13 +77,17 @@ impl Generation {
     }
 
     /// Returns the complete generations of `view`, oldest first, with no part in memory.
-    pub fn list_stored(view: &View) -> Result<Vec<Self>, StorageError> {
+    /// `directory` names the store in errors.
+    pub fn list_stored(view: &View, directory: &Path) -> Result<Vec<Self>, StorageError> {
         let (mut generations, mut upper_key) = (Vec::new(), None::<RowKey>);
         loop {
-            let mut first_lsn = None;
+            let (mut first_lsn, mut is_valid) = (None, true);
             let visit_last_row = |key: &[u8], last_lsn, value: &[u8]| {
                 first_lsn = decode_key(key).map(|(first_lsn, _)| first_lsn);
-                generations.extend(Self::decode_summary(key, last_lsn, value));
+                let generation = Self::decode_summary(key, last_lsn, value);
+                is_valid = key.len() == size_of::<RowKey>()
+                    && (generation.as_ref()).is_none_or(|summary| summary.segment_count > 0);
+                generations.extend(generation);
                 ControlFlow::Break(())
             };
             let scan = ScanOptions {
@@ -92,6 +97,11 @@ impl Generation {
             };
             view.scan(GENERATION_TABLE, scan, IoMode::Blocking, visit_last_row)
                 .map_err(ReadError::into_storage_error)?;
+            if !is_valid {
+                let reason = "the index of commit ids has a key of an invalid length, \
+                              or a segment count of 0";
+                return Err(StorageError::corrupt(directory, 0, reason));
+            }
             let Some(first_lsn) = first_lsn else {
                 generations.reverse();
                 return Ok(generations);

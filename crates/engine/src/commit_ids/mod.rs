@@ -18,6 +18,7 @@ mod index;
 mod record;
 #[cfg(test)]
 mod tests;
+mod validator;
 mod words;
 mod writer;
 
@@ -34,6 +35,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use self::generation::Generation;
 use self::index::Slots;
 pub(crate) use self::record::IdRecord;
+pub(crate) use self::validator::create_id_validators;
 pub(crate) use self::writer::CommitIdWriter;
 use crate::{Catalog, View};
 

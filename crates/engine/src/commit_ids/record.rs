@@ -12,7 +12,7 @@ use waybill_wal::Lsn;
 use super::{ID_TABLE, IdKey, RECORD_TABLE};
 use crate::View;
 
-const RECORD_BYTES: usize = size_of::<IdKey>() + size_of::<Fingerprint>() + 1;
+pub const RECORD_BYTES: usize = size_of::<IdKey>() + size_of::<Fingerprint>() + 1;
 /// Five such rows would just exceed a page of a table file.
 const MAX_ROW_RECORD_COUNT: usize = 31;
 pub const MAX_ROW_LSN_OFFSET: Lsn = u8::MAX as Lsn;

@@ -33,11 +33,16 @@ impl Fixture {
     }
 
     fn open(disk: FaultFileSystem, budget_bytes: u64) -> Self {
+        Self::try_open(disk, budget_bytes).unwrap()
+    }
+
+    fn try_open(disk: FaultFileSystem, budget_bytes: u64) -> Result<Self, StorageError> {
         let (file_system, directory) = (disk.to_shared(), Path::new(DIRECTORY));
         let checkpoint = read_checkpoint(&file_system, directory).unwrap();
         let expiry_lsn = (checkpoint.metadata.as_array()).map_or(0, |&lsn| Lsn::from_le_bytes(lsn));
         let (last_lsn, schema) = (checkpoint.lsn, Arc::default());
-        let options = StoreOptions::with_memory_limit(1 << 20);
+        let mut options = StoreOptions::with_memory_limit(1 << 20);
+        options.value_validators.extend(create_id_validators());
         let (store, store_writer) = Store::open(
             &file_system,
             directory,
@@ -48,15 +53,15 @@ impl Fixture {
         )
         .unwrap();
         store.remove_unreferenced_files().unwrap();
-        let writer = CommitIdWriter::open(&store, expiry_lsn, budget_bytes).unwrap();
-        Self {
+        let writer = CommitIdWriter::open(&store, directory, expiry_lsn, budget_bytes)?;
+        Ok(Self {
             disk,
             store_writer,
             ids: writer.get_shared().clone(),
             writer,
             commits: Vec::new(),
             last_lsn,
-        }
+        })
     }
 
     fn restart_after_power_loss(self, budget_bytes: u64) -> Self {
@@ -253,4 +258,52 @@ fn ids_of_format_version_1_are_found_until_they_expire() {
         assert_eq!(fixture.find_lsn(7, IoMode::Blocking).unwrap(), expected_lsn);
     }
     assert!(!fixture.ids.store.get_view().has_table(ID_TABLE));
+}
+
+/// Stores a row that the writer cannot produce, restarts, and looks up an id.
+#[track_caller]
+fn assert_forged_row_is_corrupt(table: TableId, key: &[u8], value: EntryValue<&[u8]>) {
+    let mut fixture = Fixture::create(50_000);
+    fixture.commit([1], 1);
+    fixture.store_writer.write_rows(&[RowWrite {
+        table,
+        key,
+        value,
+        version: 1,
+        commit_lsn: 2,
+    }]);
+    fixture.commit([2], 1);
+    fixture.take_checkpoint();
+
+    let result =
+        Fixture::try_open(fixture.disk.simulate_power_loss(), 50_000).and_then(|fixture| {
+            fixture.maintain(true);
+            (fixture.find_lsn(3, IoMode::Blocking)).map_err(ReadError::into_storage_error)
+        });
+
+    let error = result.expect_err("the forged row was accepted");
+    assert!(error.is_corruption(), "{error}");
+}
+
+#[test]
+fn forged_generation_without_segments_is_reported_as_corrupt() {
+    let summary_key = b"\0\0\0\0\0\0\0\x01\x02\0\0\0\0";
+    assert_forged_row_is_corrupt(GENERATION_TABLE, summary_key, EntryValue::Put(&[0; 8]));
+}
+
+#[test]
+fn forged_generation_with_a_short_key_is_reported_as_corrupt() {
+    let key = 1_u64.to_be_bytes();
+    assert_forged_row_is_corrupt(GENERATION_TABLE, &key, EntryValue::Put(&[0; 8]));
+}
+
+#[test]
+fn forged_row_without_records_is_reported_as_corrupt() {
+    assert_forged_row_is_corrupt(RECORD_TABLE, &9_u64.to_be_bytes(), EntryValue::Put(&[0]));
+}
+
+#[test]
+fn forged_operand_among_records_is_reported_as_corrupt() {
+    let key = 9_u64.to_be_bytes();
+    assert_forged_row_is_corrupt(RECORD_TABLE, &key, EntryValue::Merge(&[0xff; 25]));
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -47,11 +48,12 @@ impl CommitIdWriter {
     /// Continues from the checkpoint of `store`, at which the ids below `expiry_lsn` had expired.
     pub fn open(
         store: &Arc<Store<Catalog>>,
+        store_directory: &Path,
         expiry_lsn: Lsn,
         budget_bytes: u64,
     ) -> Result<Self, StorageError> {
         let view = store.get_view();
-        let generations = Generation::list_stored(&view)?;
+        let generations = Generation::list_stored(&view, store_directory)?;
         let unindexed_lsn = generations.last().map_or(0, |last| last.last_lsn + 1);
         let shared = CommitIds {
             store: store.clone(),
