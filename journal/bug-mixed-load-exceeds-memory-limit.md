@@ -45,5 +45,9 @@ Snapshots kept up to 200 MiB of memtables, and the commits of 9 MB allocate with
 **Change.** Near the limit, snapshots and [slow reads](bug-queued-reads-keep-memtables.md) end once memtables exceed 1/4 of it instead of 3/8. Six runs then peaked at 483 to 510 MiB.
 In them, a quarter of the scans and exports lost their snapshot, against under a tenth before.
 
+**Test.** The server's `memtables_get_less_memory_once_the_process_is_near_its_limit` checks the threshold.
+
 **Still open.** That is a measured margin of 2 MiB, not a bound: memtables, the commit path, merges, feed pages and small replies have their own budgets, but no charge.
-We found no deterministic trigger, so neither this change nor the remainder has a test.
+A second developer (a model) could not reproduce an excess, so the remainder has no test. Four more runs of the second load peaked at 468 to 489 MiB, and three with
+parts of it at 423 to 454 MiB. Bursts of 16, 32 and 48 commits of 12 MB beside full caches peaked at 430 to 446 MiB, and each got its reply.
+The machine was overloaded; in one run of the second load, one of 105 large commits timed out in the client after 30 s.

@@ -11,4 +11,12 @@ Giving it a newer view was rejected: it could then see a later write of its own 
 
 **Test.** `memory::queued_reads_beside_large_commits_keep_the_memory_limit`.
 
-**Cost.** Slow reads also fail while a flush backlog alone takes that much. A read that hangs on the disk, and `DB.DIGEST`, keep their views.
+**Cost.** Slow reads also fail while a flush backlog alone takes that much. A read that hangs on the disk keeps its view.
+
+## Queued digests
+
+**Symptom.** Forty `DB.DIGEST` requests that waited for a permit beside large commits took the node to 827 MiB of 512, for the same reason.
+
+**Fix.** The same rule ends a digest that waits. The two that run keep their views, because a digest of a large database could otherwise never finish under load.
+
+**Test.** `memory::queued_digests_beside_large_commits_keep_the_memory_limit`.

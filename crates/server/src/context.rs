@@ -203,15 +203,9 @@ impl ServerContext {
         Ok(())
     }
 
-    /// Memtables may take 3/8 of the limit, or 1/4 once the process has almost no room left.
     fn has_excess_memtables(&self, database: &Database) -> bool {
-        let limit_bytes = self.limits.memory_bytes;
-        let has_room = self
-            .process_memory
-            .try_charge(limit_bytes as usize / 32)
-            .is_some();
         database.get_store_statistics().memtable_bytes
-            > limit_bytes / 8 * if has_room { 3 } else { 2 }
+            > get_max_memtable_bytes(self.limits.memory_bytes, &self.process_memory)
     }
 
     /// Closes idle snapshots, and the older half while snapshots keep too much memory alive.
@@ -225,8 +219,10 @@ impl ServerContext {
                     .as_ref()
                     .is_some_and(|database| self.has_excess_memtables(database))
             };
+            let has_waiting_reads = self.waiting_read_budget.get_used_bytes() > 0
+                || self.digest_permits.available_permits() == 0;
             let min_lsn = (database.as_ref())
-                .filter(|_| self.waiting_read_budget.get_used_bytes() > 0 && is_memory_low())
+                .filter(|_| has_waiting_reads && is_memory_low())
                 .map_or(0, |database| database.get_applied_lsn());
             self.min_read_lsn.store(min_lsn, Relaxed);
             self.snapshots.expire(
@@ -238,6 +234,12 @@ impl ServerContext {
     }
 }
 
+/// Memtables may take 3/8 of `limit_bytes`, or 1/4 once the process has almost no room left.
+fn get_max_memtable_bytes(limit_bytes: u64, memory: &Arc<ProcessMemory>) -> u64 {
+    let has_room = memory.try_charge(limit_bytes as usize / 32).is_some();
+    limit_bytes / 8 * if has_room { 3 } else { 2 }
+}
+
 pub fn convert_unavailable(cause: Unavailable) -> Error {
     match cause {
         Unavailable::Loading(reason) => Error::new(ErrorCode::Loading, reason),
@@ -247,5 +249,26 @@ pub fn convert_unavailable(cause: Unavailable) -> Error {
         ),
         Unavailable::Corrupt(reason) => Error::new(ErrorCode::Corrupt, reason),
         Unavailable::Refused(reason) => Error::new(ErrorCode::Diverged, reason),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memtables_get_less_memory_once_the_process_is_near_its_limit() {
+        // The resident memory of the test is negligible against this limit.
+        const LIMIT_BYTES: u64 = 1 << 50;
+        let memory = ProcessMemory::new(LIMIT_BYTES);
+        let get_max_bytes_with_free = |free_bytes: u64| {
+            let _charge = (memory.try_charge((LIMIT_BYTES - free_bytes) as usize)).unwrap();
+            get_max_memtable_bytes(LIMIT_BYTES, &memory)
+        };
+        assert_eq!(
+            get_max_bytes_with_free(LIMIT_BYTES / 30),
+            LIMIT_BYTES / 8 * 3
+        );
+        assert_eq!(get_max_bytes_with_free(LIMIT_BYTES / 34), LIMIT_BYTES / 4);
     }
 }

@@ -10,6 +10,7 @@ use waybill_engine::{Database, View, compute_cancellable_digest, convert_storage
 use waybill_protocol::{Arguments, Error, ErrorCode, OwnedArguments, ReadOptions, ReplyWriter};
 
 use super::feed::write_column_definition;
+use super::waits::run_with_check;
 use super::{Failure, Session};
 use crate::budget::SMALL_BUFFER_BYTES;
 use crate::counters;
@@ -280,12 +281,12 @@ impl Session<'_> {
             },
         };
         let lsn = view.get_lsn();
-        let permit = self
-            .wait_on_database(
-                &database,
-                self.context.digest_permits.clone().acquire_owned(),
-            )
-            .await?;
+        // The permits bound the views of running digests, but not those of the queue.
+        let (context, start_time) = (self.context, Instant::now());
+        let permit = run_with_check(context.digest_permits.clone().acquire_owned(), || {
+            context.check_read_view(&view, start_time)
+        });
+        let permit = self.wait_on_database(&database, permit).await??;
         let task = run_cancellable(move |cancellation| {
             let _permit = permit;
             compute_cancellable_digest(&view, || cancellation.is_cancelled())

@@ -51,7 +51,7 @@ impl Session<'_> {
 }
 
 /// Calls `check` periodically while `future` is pending, and returns its first error.
-async fn run_with_check<T>(
+pub(super) async fn run_with_check<T>(
     future: impl Future<Output = T>,
     check: impl Fn() -> Result<(), Error>,
 ) -> Result<T, Error> {

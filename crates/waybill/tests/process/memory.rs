@@ -151,3 +151,36 @@ fn queued_reads_beside_large_commits_keep_the_memory_limit() {
     let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
     assert!(peak_mib <= 512, "peak_mib={peak_mib}");
 }
+
+#[test]
+fn queued_digests_beside_large_commits_keep_the_memory_limit() {
+    let primary = Node::create_primary("--memory-limit 512MiB --log-retention 64MiB");
+    let mut client = primary.connect();
+    let request_digest = || {
+        let mut reader = primary.connect();
+        reader.send(&["DB.DIGEST"]);
+        reader
+    };
+    for group_index in 0..10 {
+        let puts = (0..100_000).map(|index| format!(" PUT t {group_index}/{index} 1 s x"));
+        client.execute_for_number(&format!("COMMIT -{}", String::from_iter(puts)));
+    }
+    client.execute_for_number("DB.CHECKPOINT");
+    let queue = [(); 500].map(|()| request_digest());
+
+    // Each of these waits with a view of other memtables.
+    let value = generate_filler("value", 3_000_000);
+    let readers = [(); 40].map(|()| {
+        for key in 0..6 {
+            client.execute_for_number(&format!("COMMIT - PUT t large/{key} 1 s {value}"));
+        }
+        request_digest()
+    });
+
+    let peak_mib = primary.get_peak_memory_bytes().div_ceil(MIB);
+    assert!(peak_mib <= 512, "peak_mib={peak_mib}");
+    drop((queue, readers));
+    wait_until("a digest succeeds", || {
+        client.execute("DB.DIGEST").starts_with('[')
+    });
+}
