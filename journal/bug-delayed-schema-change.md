@@ -33,4 +33,7 @@ version. The version is part of the id, so that an earlier primary still accepts
 The tests are `test_abandoned_*`, `schema_version_ends_with_a_drop_or_a_restart` and `concurrent_schema_changes_of_one_table_succeed`.
 It costs one more round trip per change. A command that others contradict without a pause, such as a drop beside a loop of creates, can fail at its retry timeout.
 
+**Regression.** All counts were at first kept per hash slot. An independent tester (a model) showed that a loop of creates of one table starved the drop of
+another in its slot. Now only drops count per slot, as absent tables need bounded memory (`schema_version_of_a_drop_ignores_other_tables_and_never_repeats`).
+
 **Limits.** A primary of release 0.1.0 gets the plain command, with neither a fence nor a version.

@@ -4,6 +4,7 @@
 //! the current one, so a client that still waits sends the command again, and an abandoned attempt
 //! ends there. The versions are not stored: each sequencer starts with new ones.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use waybill_protocol::{Error, ErrorCode, SCHEMA_VERSION_FIELD};
@@ -13,21 +14,23 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::batch::CommitBody;
 use crate::catalog::Catalog;
 
-/// Tables whose names share a slot only cause further refusals.
+/// The drop of a table whose name shares a slot only causes a further refusal.
 const SLOT_COUNT: usize = 1024;
 
-/// The numbers of commands for the tables of one slot.
+/// The numbers of commands for one table since its last drop.
 #[derive(Clone, Copy, Default)]
 struct CommandCounts {
-    /// Includes the drops of absent tables, which an earlier `TABLE.CREATE` must not follow either.
-    drop_count: u64,
     log_mode_count: u64,
     definition_count: u64,
 }
 
 pub(super) struct SchemaVersions {
     initial_version: u64,
-    slots: Vec<CommandCounts>,
+    /// By slot, the number of drops and of the commands for the dropped tables. It includes the
+    /// drops of absent tables, which an earlier `TABLE.CREATE` must not follow either.
+    slots: Vec<u64>,
+    /// By name. It has only existing tables.
+    tables: HashMap<Vec<u8>, CommandCounts>,
 }
 
 fn get_slot_index(table: &[u8]) -> usize {
@@ -45,7 +48,8 @@ impl SchemaVersions {
         Self {
             // Counting cannot overflow it.
             initial_version: xxh3_64_with_seed(&start_time.as_nanos().to_le_bytes(), start_lsn) / 4,
-            slots: vec![CommandCounts::default(); SLOT_COUNT],
+            slots: vec![0; SLOT_COUNT],
+            tables: HashMap::new(),
         }
     }
 
@@ -62,7 +66,7 @@ impl SchemaVersions {
         let Some(name) = get_table_name(body, arena) else {
             return Ok(());
         };
-        let counts = self.slots[get_slot_index(name)];
+        let counts = self.tables.get(name).copied().unwrap_or_default();
         let other_count = match (body, catalog.find_table(name)) {
             (CommitBody::CreateTable(_), Err(_)) => 0,
             (CommitBody::AddColumn(_, column), Ok(table))
@@ -78,7 +82,7 @@ impl SchemaVersions {
             (CommitBody::DropTable(_), Ok(_)) => counts.log_mode_count + counts.definition_count,
             _ => return Ok(()),
         };
-        let version = self.initial_version + counts.drop_count + other_count;
+        let version = self.initial_version + self.slots[get_slot_index(name)] + other_count;
         if parse_schema_version(id).is_some_and(|expected| expected != version) {
             let message = format_args!("the id must name {SCHEMA_VERSION_FIELD}{version}");
             return Err(Error::new(ErrorCode::Conflict, message));
@@ -90,9 +94,14 @@ impl SchemaVersions {
     #[inline]
     pub fn record_command(&mut self, body: &CommitBody, arena: &[u8]) {
         if let Some(name) = get_table_name(body, arena) {
-            let counts = &mut self.slots[get_slot_index(name)];
+            let counts = self.tables.entry(name.to_vec()).or_default();
             match body {
-                CommitBody::DropTable(_) => counts.drop_count += 1,
+                CommitBody::DropTable(_) => {
+                    // All later versions of this name exceed its earlier ones.
+                    self.slots[get_slot_index(name)] +=
+                        counts.log_mode_count + counts.definition_count + 1;
+                    self.tables.remove(name);
+                }
                 CommitBody::SetLogMode(..) => counts.log_mode_count += 1,
                 _ => counts.definition_count += 1,
             }

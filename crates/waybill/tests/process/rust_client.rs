@@ -199,3 +199,21 @@ fn schema_version_ends_with_a_drop_or_a_restart() {
     version = expect_conflict(add_column(&primary, &version));
     add_column(&primary, &version).parse::<u64>().unwrap();
 }
+
+#[test]
+fn schema_version_of_a_drop_ignores_other_tables_and_never_repeats() {
+    let primary = Node::create_primary("");
+    let mut connection = primary.connect();
+    let mut refusals = std::collections::HashSet::new();
+    for definition_count in (1..=3).rev() {
+        // The hashes of these two names select the same slot.
+        for _ in 0..definition_count {
+            connection.execute_for_number("TABLE.CREATE tmp_367 n INT");
+        }
+        let refusal = connection.execute("TABLE.DROP a@schema_version=0 tmp_367");
+        let (_, version) = refusal.split_once("schema_version=").expect(&refusal);
+        connection.execute_for_number("TABLE.CREATE events n INT");
+        connection.execute_for_number(&format!("TABLE.DROP a@schema_version={version} tmp_367"));
+        assert!(refusals.insert(refusal), "a version has repeated");
+    }
+}
