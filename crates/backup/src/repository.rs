@@ -105,7 +105,8 @@ impl Repository {
         planner.list_ranges().await
     }
 
-    pub(crate) async fn read_database_id(&self) -> Result<Option<DatabaseId>> {
+    /// Returns the id of the archived database, or `None` before the first backup.
+    pub async fn read_database_id(&self) -> Result<Option<DatabaseId>> {
         self.read_record(&DATABASE.into(), |id| id).await
     }
 

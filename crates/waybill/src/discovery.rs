@@ -146,11 +146,11 @@ impl AddressOptions {
         Ok(sources.borrow().clone())
     }
 
-    /// As [`Self::discover_sources`]. Also returns a task that repeats the discovery, and appends its
-    /// results.
+    /// As [`Self::discover_sources`]. Also returns a task that repeats the discovery, and appends the
+    /// nodes with the database id that it is given, or else with that of the first serving node.
     pub async fn watch_sources(
         &self,
-    ) -> Result<(watch::Receiver<Sources>, impl Future<Output = ()>)> {
+    ) -> Result<(watch::Receiver<Sources>, impl AsyncFnOnce(Option<String>))> {
         let connector = self.load_connector()?;
         let nodes = self.discover_database(&connector).await?;
         let (sender, sources) = watch::channel(Sources {
@@ -158,8 +158,9 @@ impl AddressOptions {
             listed_count: self.addresses.len(),
             connector: connector.clone(),
         });
-        let mut database_id = append_sources(&sender, &nodes);
-        let rediscovery = async move {
+        let first_id = append_sources(&sender, &nodes);
+        let rediscovery = async move |expected_id: Option<String>| {
+            let mut database_id = expected_id.or(first_id);
             while self.is_discovery_enabled() {
                 tokio::time::sleep(REDISCOVERY_INTERVAL).await;
                 if let Some(id) = &database_id {

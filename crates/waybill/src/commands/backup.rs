@@ -46,8 +46,13 @@ pub async fn run(options: Options) -> Result<ExitCode> {
     // The object store creates its files with the default mode.
     umask(Mode::RWXG | Mode::RWXO);
     reject_other_owner(options.repository.as_ref(), "database")?;
-    let (sources, rediscovery) = options.nodes.watch_sources().await?;
+    let (sources, rediscover_nodes) = options.nodes.watch_sources().await?;
     let repository = Repository::create(&options.repository).await?;
+    let rediscovery = async {
+        // The backup itself retries or reports a failure of this read.
+        let database_id = repository.read_database_id().await.ok().flatten();
+        rediscover_nodes(database_id.map(|id| id.to_string())).await;
+    };
     let settings = BackupOptions {
         is_continuous: options.continuous,
         log_interval: options.log_interval,

@@ -5,8 +5,8 @@ use std::io::{BufRead, BufReader};
 use rustix::process::Signal;
 
 use crate::harness::{
-    Disk, Node, Proxy, Repository, Secrets, assert_contains, generate_listen_address, run_command,
-    wait_until,
+    BackgroundProcess, Disk, Node, Proxy, Repository, Secrets, assert_contains,
+    generate_listen_address, run_command, wait_until,
 };
 
 #[test]
@@ -150,9 +150,35 @@ fn continuous_backup_discovers_nodes_after_failed_first_attempt() {
 
 #[test]
 fn continuous_backup_uses_a_follower_that_joins_later() {
-    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    let (repository, primary) = (Repository::create(), Node::create_primary(""));
     let archiver = repository.start_backup(&format!("--continuous --address {}", primary.address));
     repository.wait_for_lsn(primary.connect().put_rows("a/", 1));
+    check_failover_to_new_follower(&repository, primary, archiver);
+}
+
+#[test]
+fn continuous_backup_discovers_its_nodes_although_a_foreign_one_answers_first() {
+    let (repository, mut primary) = (Repository::create(), Node::create_primary(""));
+    repository.back_up(&primary, "");
+    primary.kill();
+    let foreign = Node::create_primary("");
+    let proxy = Proxy::start(&foreign.address);
+    proxy.start_recording();
+    let archiver = repository.start_backup(&format!(
+        "--continuous --address {},{}",
+        primary.address, proxy.address
+    ));
+    wait_until("the foreign node answers", || proxy.has_received("run_id"));
+    primary.start();
+    check_failover_to_new_follower(&repository, primary, archiver);
+}
+
+/// Checks that a running backup discovers a new follower of `primary`, and uses it after a failover.
+fn check_failover_to_new_follower(
+    repository: &Repository,
+    mut primary: Node,
+    archiver: BackgroundProcess,
+) {
     let mut follower = Node::create_follower(&primary.address);
     let proxy = Proxy::start(&follower.address);
     follower.kill();
