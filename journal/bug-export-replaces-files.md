@@ -28,7 +28,8 @@ the undoing too, which a tester showed with an unreadable directory (`previous_f
 
 The cost is that these files are absent for two syncs, and after a kill in that time until the next export. An export of one
 file is unchanged. Switching all names through one symbolic link would avoid the absence, but a kill would leave links
-where consumers expect files, and some file systems have none.
+where consumers expect files, and some file systems have none. That was not built. The expected failure is
+`every_file_exists_throughout_the_renames`.
 
 ## Test
 

@@ -11,6 +11,7 @@ use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use rustix::io::Errno;
 use tempfile::TempPath;
 
+use super::lock::lock_directories;
 use crate::STANDARD_STREAM;
 
 const OWNER_MODE: u32 = 0o600;
@@ -133,8 +134,11 @@ pub fn publish_files(destinations: Vec<Destination>) -> Result<()> {
             Destination::File { temporary, path } => Some((temporary, path)),
             Destination::Stream => None,
         });
+    let files = Vec::from_iter(files);
+    let directories = files.iter().map(|(_, path)| get_directory(path));
+    let _locks = (files.len() > 1).then(|| lock_directories(directories));
     let mut replacements = Vec::new();
-    let Err(error) = rename_files(files.collect(), &mut replacements) else {
+    let Err(error) = rename_files(files, &mut replacements) else {
         return Ok(());
     };
     let Err(restore_error) = restore_files(&mut replacements) else {
@@ -251,7 +255,9 @@ fn get_directory(absolute_path: &Path) -> &Path {
 #[cfg(test)]
 mod tests {
     use std::collections::{HashMap, HashSet};
+    use std::io::Write;
     use std::mem::MaybeUninit;
+    use std::sync::Barrier;
 
     use rustix::fs::inotify;
 
@@ -281,8 +287,9 @@ mod tests {
     }
 
     /// Replaces three files, of which the rename at `failing_index` fails. Replays the changes of
-    /// their directory, and checks each state in which a kill could leave it.
-    fn check_intermediate_states(failing_index: Option<usize>) {
+    /// their directory, and checks each state in which a kill could leave it. Returns the lowest
+    /// number of the three names that exist in such a state.
+    fn check_intermediate_states(failing_index: Option<usize>) -> usize {
         let directory = tempfile::tempdir().unwrap();
         let paths = ["a", "b", "c"].map(|name| directory.path().join(name));
         let (mut versions, mut destinations) = (HashMap::new(), Vec::new());
@@ -306,6 +313,7 @@ mod tests {
 
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let (mut events, mut moved_version) = (inotify::Reader::new(&watcher, &mut buffer), None);
+        let mut min_file_count = paths.len();
         while let Ok(event) = events.next() {
             let name = event.file_name().unwrap().to_str().unwrap();
             let path = directory.path().join(name);
@@ -317,6 +325,8 @@ mod tests {
             }
             let present: HashSet<_> = paths.iter().filter_map(|path| versions.get(path)).collect();
             assert_eq!(present.len(), 1, "files of two exports: {versions:?}");
+            let existing = paths.iter().filter(|path| versions.contains_key(*path));
+            min_file_count = min_file_count.min(existing.count());
         }
         let (version, contents) = failing_index.map_or(("new", ""), |_| ("previous", "previous"));
         for path in &paths {
@@ -324,6 +334,42 @@ mod tests {
             assert_eq!(fs::read_to_string(path).unwrap(), contents);
         }
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 3);
+        min_file_count
+    }
+
+    #[test]
+    #[should_panic(expected = "a kill can leave a file absent")]
+    fn every_file_exists_throughout_the_renames() {
+        let min_file_count = check_intermediate_states(None);
+        assert_eq!(min_file_count, 3, "a kill can leave a file absent");
+    }
+
+    #[test]
+    fn concurrent_exports_leave_the_files_of_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["a", "b", "c"].map(|name| directory.path().join(name));
+        for _ in 0..20 {
+            let barrier = Barrier::new(paths.len());
+            let export = |export_index: usize| {
+                let mut destinations = Vec::from_iter(paths.iter().map(|path| {
+                    let (destination, mut file) = Destination::open(path).unwrap();
+                    write!(file, "{export_index}").unwrap();
+                    destination
+                }));
+                destinations.rotate_left(export_index);
+                barrier.wait();
+                publish_files(destinations).unwrap();
+            };
+            std::thread::scope(|scope| {
+                for export_index in 0..paths.len() {
+                    scope.spawn(move || export(export_index));
+                }
+            });
+            let contents = paths.iter().map(|path| fs::read_to_string(path).unwrap());
+            let contents: HashSet<_> = contents.collect();
+            assert_eq!(contents.len(), 1, "files of exports {contents:?}");
+            assert_eq!(fs::read_dir(&directory).unwrap().count(), 3);
+        }
     }
 
     #[test]

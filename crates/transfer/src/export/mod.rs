@@ -3,6 +3,7 @@
 
 mod chunks;
 mod destination;
+mod lock;
 mod rows;
 
 use std::fmt;

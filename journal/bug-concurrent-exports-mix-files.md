@@ -1,0 +1,10 @@
+# Concurrent exports left files of two snapshots
+
+- **Found by:** an independent tester (a model), by reading. `strace --inject` with a delay of one export's syncs reproduced it.
+- **Symptom:** two exports of the same two tables to the same files exited with 0, and left one file of each.
+- **Cause:** nothing ordered their renames.
+- **Fix:** an export of several files locks `.waybill-export-lock` in each directory during its renames, and then removes it.
+  A lock on the directory itself would deadlock under `flock DIRECTORY waybill export`.
+- **Test:** `concurrent_exports_leave_the_files_of_one`.
+- **Cost:** an export that is paused during its renames blocks the other exports of several files into that directory. The last to rename wins,
+  even with the older snapshot. Where the lock cannot be taken, as on a file system without locks, the export warns and proceeds without it.
