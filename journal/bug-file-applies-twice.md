@@ -48,4 +48,4 @@ The rule for old receipts was at first off with these options, so a corrected re
 - If every differing row was updated after an old receipt, a retry and a correction leave the same state. The retry must succeed, and a
   refusal would advise a new run id, which undoes the updates. The run succeeds, and warns that it cannot verify the options.
 
-The tests are `receipt_without_rows_hash_*`.
+The tests are `receipt_without_rows_hash_*`. That of the last case, `receipt_without_rows_hash_reveals_other_options_after_an_update`, is an expected failure.

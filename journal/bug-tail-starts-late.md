@@ -25,7 +25,8 @@ frozen at its start. A limit on the first answer's delay would only narrow the w
 passed, so a wrong clock cannot replay a long history. That costs one more read of the feed, or about 2 log n after n commits.
 
 Only clocks can order a commit and a launch: a commit just before it, and one between it and the first answer, leave the same log. So `tail` also writes
-`started at cursor N` to standard error, and every commit that is sent after that line is printed, whatever the clocks say.
+`started at cursor N` to standard error, and every commit that is sent after that line is printed, whatever the clocks say. With a local clock that is ahead,
+the earlier ones are still skipped: `tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead` is an expected failure.
 
 The tests are `tail_prints_what_commits_while_its_only_listed_node_is_silent`, which was an expected failure,
 `tail_starts_between_the_commits_before_and_after_its_launch` and `tail_prints_every_commit_after_its_reported_start`.

@@ -14,7 +14,8 @@ use waybill_testkit::Process;
 
 use crate::harness::{
     Connection, Disk, Load, Node, Output, Proxy, assert_contains, build_command,
-    generate_listen_address, generate_puts, run_command, send_signal, wait_until,
+    generate_listen_address, generate_puts, overwrite_bytes, preload_clock_library, run_command,
+    send_signal, wait_until,
 };
 
 /// The tables that the changes so far produce.
@@ -530,9 +531,9 @@ fn tail_prints_what_commits_while_its_only_listed_node_is_silent() {
     assert!(!output.stdout.is_empty(), "tail has skipped a commit");
 }
 
-/// Holds back the first request of `tail --once` for `address` while `commit` runs, and checks that
-/// it prints the LSNs which that returns. Returns `false` if that request has timed out meanwhile.
-fn check_delayed_tail(address: &str, commit: impl FnOnce() -> Vec<u64>) -> bool {
+/// Holds back the first request of `tail --once` for `address` while `commit` runs. Returns the
+/// results of both, or `None` if that request has timed out meanwhile.
+fn run_delayed_tail<T>(address: &str, commit: impl FnOnce() -> T) -> Option<(Output, T)> {
     let listener = TcpListener::bind(generate_listen_address()).unwrap();
     let listed_address = listener.local_addr().unwrap().to_string();
     let tail = std::thread::spawn(move || run_on_nodes("tail --once", &listed_address));
@@ -552,12 +553,19 @@ fn check_delayed_tail(address: &str, commit: impl FnOnce() -> Vec<u64>) -> bool 
         }
     });
     let output = tail.join().unwrap();
-    if output.status == Some(1) && output.stderr.contains("did not answer within") {
+    let is_timeout = output.status == Some(1) && output.stderr.contains("did not answer within");
+    (!is_timeout).then_some((output, expected))
+}
+
+/// Checks that [`run_delayed_tail`] prints the LSNs which `commit` returns. Returns `false` after a
+/// timeout.
+fn check_delayed_tail(address: &str, commit: impl FnOnce() -> Vec<u64>) -> bool {
+    let Some((output, expected)) = run_delayed_tail(address, commit) else {
         return false;
-    }
+    };
     let lines = output.expect_status(0).parse_json_lines();
     let lsns = lines.iter().map(|line| line["lsn"].as_u64().unwrap());
-    assert_eq!(Vec::from_iter(lsns), expected);
+    assert_eq!(Vec::from_iter(lsns), expected, "tail has started elsewhere");
     true
 }
 
@@ -597,6 +605,54 @@ fn tail_finds_the_commits_since_its_launch_before_a_jump() {
                 connection.execute_for_number("COMMIT - PUT t b 0"),
             ]
         })
+    });
+}
+
+#[test]
+#[should_panic(expected = "tail has started elsewhere")]
+fn tail_finds_the_commits_since_its_launch_although_its_clock_is_ahead() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut primary = Node::create_primary("");
+    primary.kill();
+    let offset_path = preload_clock_library(&mut primary, &directory);
+    overwrite_bytes(&offset_path, 0, &(-3600_i64).to_ne_bytes());
+    primary.start();
+    let mut connection = primary.connect();
+    wait_until("tail gets its first answer", || {
+        check_delayed_tail(&primary.address, || {
+            vec![connection.execute_for_number("COMMIT - PUT t a 0")]
+        })
+    });
+}
+
+#[test]
+#[should_panic(expected = "tail has skipped a truncated import")]
+fn tail_fails_if_a_commit_since_its_launch_is_truncated() {
+    // A truncation that is still in progress can make a run fail by chance.
+    let mut run_count = 0;
+    wait_until("tail has run 20 times", || {
+        let primary = Node::create_primary("--log-retention 0");
+        let mut connection = primary.connect();
+        // The open import retains its log, so that little is left to do during the delay.
+        let import_id = connection.execute_for_number("IMPORT.BEGIN");
+        for part_index in 0..10 {
+            connection.add_import_part(import_id, part_index, 1000);
+        }
+        let result = run_delayed_tail(&primary.address, || {
+            let lsn = connection.execute_for_number(&format!("COMMIT - IMPORT {import_id} 10"));
+            connection.truncate_log_past(import_id + 1);
+            lsn
+        });
+        let Some((output, lsn)) = result else {
+            return false;
+        };
+        assert!(
+            output.status == Some(1) || output.stdout.contains(&format!("{{\"lsn\":{lsn},")),
+            "tail has skipped a truncated import: {}",
+            output.stderr
+        );
+        run_count += 1;
+        run_count == 20
     });
 }
 

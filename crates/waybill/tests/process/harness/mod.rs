@@ -1,6 +1,7 @@
 //! Starts, observes and injects faults into processes of the binary under test.
 
 mod browser;
+mod clock;
 mod cluster;
 mod command;
 mod connection;
@@ -16,6 +17,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 pub use browser::Browser;
+pub use clock::preload_clock_library;
 pub use cluster::TestCluster;
 pub use command::{
     Output, build_command, dump_frames, is_running, run_command, run_in_directory, send_signal,

@@ -224,6 +224,22 @@ async fn receipt_without_rows_hash_reveals_other_options_beside_duplicate_keys()
 }
 
 #[tokio::test]
+#[should_panic(expected = "the rerun succeeds and keeps the text NULL")]
+async fn receipt_without_rows_hash_reveals_other_options_after_an_update() {
+    let fixture = Fixture::start().await;
+    import_without_rows_hash(&fixture, "a,NULL\n", "--run-id r").await;
+    // As any update of another column, this keeps the value and raises the row's version.
+    Connection::connect(&fixture.cluster.addresses[0])
+        .execute_for_number("COMMIT - PUT u a 1 s NULL");
+    let rerun = fixture.run("import u u.csv --run-id r --null NULL");
+    let rows = fixture.run("export u").expect_status(0).stdout;
+    assert!(
+        rerun.status != Some(0) || !rows.contains("NULL"),
+        "the rerun succeeds and keeps the text NULL"
+    );
+}
+
+#[tokio::test]
 async fn combined_receipt_is_found_among_many_others() {
     let fixture = Fixture::start().await;
     fs::write(fixture.get_path("t.csv"), "key,n\na,1\n").unwrap();
