@@ -101,6 +101,20 @@ fn node_restarts_on_a_disk_without_any_space() {
     primary.commit("TABLE.DROP - t");
 }
 
+/// Open bug: `journal/bug-repeated-fills-exhaust-reserve-file.md`.
+#[test]
+#[should_panic(expected = ".spare\", cause: Os { code: 28")]
+fn node_restarts_although_the_disk_fills_during_each_stop() {
+    let mut primary = create_primary();
+    primary.commit("COMMIT - PUT t a 1 n 1");
+    for _ in 0..20 {
+        primary.disk.sync_all();
+        leave_free_bytes(&primary.disk, 0);
+        primary = primary.restart_after_power_loss();
+        assert_eq!(primary.list_rows(), ["a=1"]);
+    }
+}
+
 #[test]
 fn follower_uses_its_reserve_to_reach_a_remedy() {
     let primary = create_primary();
