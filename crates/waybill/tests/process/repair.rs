@@ -468,9 +468,13 @@ fn repair_without_witness(survivor: &Node) {
     run_repair(survivor, survivor, "--accept-data-loss").expect_status(0);
 }
 
-/// The `repair` of format version 2 writes segments of that version, and no `repaired-end`.
 fn restart_after_legacy_repair(survivor: &mut Node) {
     repair_without_witness(survivor);
+    restart_with_legacy_log(survivor);
+}
+
+/// The `repair` of format version 2 writes segments of that version, and no `repaired-end`.
+fn restart_with_legacy_log(survivor: &mut Node) {
     fs::remove_file(survivor.disk.get_data_directory().join("repaired-end")).unwrap();
     let [legacy, current] = [2, 3].map(|version| SealedFormat {
         magic: *b"WBSEGMNT",
@@ -538,6 +542,47 @@ fn forced_promotion_keeps_the_frames_of_a_supporter_that_an_earlier_release_repa
 #[test]
 fn forced_promotion_keeps_the_frames_of_a_log_that_an_earlier_release_repaired() {
     check_repaired_survivor(restart_after_legacy_repair);
+}
+
+#[test]
+fn forced_promotion_keeps_the_frames_that_a_legacy_repair_has_fetched() {
+    let mut nodes = start_cluster::<3>(1, NO_ELECTION);
+    nodes[1].connect().execute_for_number("DB.CHECKPOINT");
+    nodes[0].connect().put_rows("a/", 1);
+    nodes[1].assert_same_data(&nodes[0]);
+    nodes[1].kill();
+    fs::remove_dir_all(nodes[1].disk.get_data_directory().join("wal")).unwrap();
+    run_repair(&nodes[1], &nodes[0], "--accept-data-loss").expect_status(0);
+    nodes[0].kill();
+    nodes[2].kill();
+    restart_with_legacy_log(&mut nodes[1]);
+    assert_forced_promotion_keeps_row(&nodes[1]);
+}
+
+#[test]
+fn forced_promotion_discards_uncommitted_frames_from_after_a_legacy_repair() {
+    let [mut former, mut repaired, mut follower] = start_cluster::<3>(1, NO_ELECTION);
+    repaired.kill();
+    restart_without_witness(&mut repaired);
+    repaired.assert_same_data(&former);
+    wait_until("the repaired node is the primary", || {
+        repaired.connect().execute("CLUSTER.PROMOTE");
+        repaired.connect().get_info("role") == "primary"
+    });
+    repaired.wait_for_info("state", "serving");
+    let mut connection = repaired.connect();
+    let lsn = connection.put_rows("a/", 1);
+    former.kill();
+    follower.kill();
+    connection.send(&["COMMIT - INCR t unacknowledged n 1"; 30]);
+    wait_until("the commits are durable", || {
+        repaired.connect().get_info_number("durable_lsn") >= lsn + 30
+    });
+    repaired.kill();
+
+    restart_with_legacy_log(&mut repaired);
+    assert_forced_promotion_keeps_row(&repaired);
+    assert_eq!(repaired.connect().count_rows("unacknowledged"), 0);
 }
 
 /// Open bug: `journal/bug-promotion-after-witness-repair.md`.
