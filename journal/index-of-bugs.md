@@ -28,6 +28,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A commit hid that the session's earlier commits were discarded](bug-commit-hides-discarded-commits.md)
 - [Generations of commit ids stayed in memory if ids were rare](bug-commit-id-generations-leak.md)
 - [Commits were acknowledged behind reported log damage](bug-commits-behind-reported-log-damage.md)
+- [Concurrent exports left files of two snapshots](bug-concurrent-exports-mix-files.md)
 - [A damaged segment hid all later log from the scrub](bug-damaged-segment-hides-later-damage.md)
 - [Three flipped bits trimmed acknowledged commits](bug-damaged-witness-block-hides-damage.md)
 - [Delayed frames forked a follower after it had confirmed a rolled-back primary](bug-delayed-frames-fork-follower.md)
@@ -59,6 +60,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [A new feed got `TRUNCATED` after a large aborted import](bug-feed-truncated-after-aborted-import.md)
 - [A file applied twice under one run id](bug-file-applies-twice.md)
 - [The check for deleted segments raced with a cut of the log](bug-file-check-races-with-cut.md)
+- [The old files of a finished repair made a forced promotion keep uncommitted frames](bug-finished-legacy-repair-keeps-uncommitted-frames.md)
 - [A node that had started on a full disk exited at its first frame](bug-first-frame-finds-no-segment.md)
 - [A synchronous primary accepted its first voter without a record](bug-first-voter-is-not-recorded.md)
 - [A follower never connected to a primary that had changed its address](bug-follower-ignores-moved-primary.md)
@@ -155,6 +157,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`repair` salvaged frames that a rejoin had discarded](bug-repair-salvages-discarded-frames.md)
 - [A repair without a witness dropped frames that a follower had](bug-repair-stops-early.md)
 - [A repeated commit was reported as not applied](bug-repeated-commit-reported-as-not-applied.md)
+- [A node does not start after its disk was filled during several successive stops](bug-repeated-fills-exhaust-reserve-file.md)
 - [A repeated header in another order swapped columns](bug-repeated-header-swaps-columns.md)
 - [Replay of patches to large rows took gigabytes](bug-replay-of-patches-exceeds-memory.md)
 - [After `repair --reseed`, the first primary never seeded itself](bug-reseeded-first-primary-has-no-upstream.md)
@@ -211,6 +214,7 @@ and [bugs.md](bugs.md) has those from before `154fe1c`.
 - [`tail` ignored a signal until its first page arrived](bug-tail-ignores-signal-before-first-page.md)
 - [`tail --once` failed forever after a selected table was dropped](bug-tail-once-dropped-table.md)
 - [`tail --once` did not end while imports followed each other](bug-tail-once-never-ends.md)
+- [`tail` skips commits since its launch that are truncated before its start](bug-tail-skips-truncated-start.md)
 - [`tail` missed its first 5 s of commits beside a frozen follower](bug-tail-starts-late.md)
 - [A deposed primary's acknowledgements passed through a moved address](bug-term-of-a-moved-address.md)
 - [Unfinished TLS handshakes exceeded the memory limit](bug-tls-handshakes-exceed-memory-limit.md)
