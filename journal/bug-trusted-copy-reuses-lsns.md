@@ -8,6 +8,7 @@
   - It retires the earlier memberships. Now a jump that keeps the term, the voters and k does not. A synchronous copy logs that one, and then any change.
   - It makes the log outrank others in an election. A synchronous copy therefore logs it only after the voters have reported that it needs to commit anyway.
 - **Elections:** copies of followers elected a primary without a jump. The node file (version 4) now marks each trusted copy until a primary has confirmed it, and a trailing field reports that. A promotion jumps unless it has a serving primary, or its proof holds with at most one such copy, untrusted.
+- **Regression:** that jump also removed an absent old primary from the voters, so a later election could lack it. An independent tester (a model) found that. A lossless synchronous election now keeps it.
 - **Tests:** `trusted_copies.rs` of the replication crate.
 - **Wrong guess:** that a jump makes a follower of the same term discard its frames. The handshake reports a fork.
 - **Failed attempt:** an epoch frame without a jump, and a second one after its commit. The first took the LSN of the first lost commit.

@@ -197,6 +197,10 @@ fn election_that_relies_on_trusted_copies_jumps_once() {
         assert!(result.is_err(), "{copied:?} have reused the LSN");
 
         cluster.run_for(Duration::from_secs(3));
+        if !copied.contains(&PRIMARY) {
+            // Two restarted voters of three cannot elect a primary.
+            cluster.declare_lost(primary, PRIMARY);
+        }
         for &index in copied.iter().chain(others) {
             cluster.machines[index].options.trust_copied_directory = false;
             cluster.restart_node(index, None);
@@ -226,4 +230,23 @@ fn trusted_copy_of_a_follower_causes_no_jump_if_the_other_disks_suffice() {
         let primary = cluster.wait_for_primary();
         assert_eq!(count_jumps_of(&cluster, primary), 0);
     }
+}
+
+#[test]
+fn election_that_relies_on_trusted_copies_keeps_the_absent_primary_as_a_voter() {
+    let mut cluster = create_cluster(4, 2);
+    (0..5).for_each(|index| cluster.crash_node(index));
+    for index in 1..=3 {
+        let copy = cluster.machines[index].disk.copy_disk();
+        cluster.machines[index].options.trust_copied_directory = true;
+        cluster.restart_node(index, Some(copy));
+    }
+    let primary = cluster.wait_for_primary();
+    assert_eq!(count_jumps_of(&cluster, primary), 1);
+    cluster.run_for(Duration::from_secs(3));
+
+    cluster.crash_node(primary);
+    cluster.start_node(PRIMARY).unwrap();
+    cluster.start_node(4).unwrap();
+    cluster.wait_for_primary();
 }

@@ -19,6 +19,8 @@ pub(super) struct Plan {
     pub term: u64,
     pub proof: Proof,
     pub jump_lsn: Option<Lsn>,
+    /// Whether an old primary that does not vote remains a voter despite a jump.
+    pub keeps_old_primary: bool,
     /// The live primary, until it has paused its writes.
     pub primary: Option<Peer>,
     /// The nodes whose votes are expected, including the candidate.
@@ -174,10 +176,11 @@ impl Campaign {
         let has_lost_frames = (supporters.iter())
             .any(|state| state.is_resuming && was_asynchronous(state))
             || (self.node.get_record().resumption == Some(Resumption::LostFrames)
-                && !lost_ids.is_empty())
-            || support.relies_on_trusted_copies();
+                && !lost_ids.is_empty());
+        let is_lossless =
+            matches!(proof, Proof::Lossless) && !(has_lost_frames || lacks_known_commits);
         let jump_lsn = match proof {
-            Proof::Lossless if !(has_lost_frames || lacks_known_commits) => None,
+            _ if is_lossless && !support.relies_on_trusted_copies() => None,
             Proof::Exclusive => Some(self.node.choose_unique_jump_lsn(highest_lsn)),
             // The missing voters may have jumped from about the same LSN.
             _ => Some(self.node.choose_unique_jump_lsn(highest_lsn + JUMP_LENGTH)),
@@ -193,6 +196,7 @@ impl Campaign {
             source_id: source.map(|state| state.process.id),
             proof,
             jump_lsn,
+            keeps_old_primary: is_lossless && is_synchronous,
             primary: primary.map(|state| state.peer.clone()),
             supporters: supporters.into_iter().cloned().collect(),
         };

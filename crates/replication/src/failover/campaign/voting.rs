@@ -146,6 +146,7 @@ impl Campaign {
                     database.advance_quorum_lsn(state.applied_lsn.min(end_lsn.unwrap_or(0)));
                 }
             }
+            _ if plan.keeps_old_primary => {}
             // It enrolls again if it returns. Until then, no commit or lease of its successor needs it.
             _ => (membership.voters).retain(|peer| Some(peer.node_id) != deposed_id),
         }
