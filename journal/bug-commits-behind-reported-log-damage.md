@@ -30,6 +30,8 @@ A follower takes the same steps, but cannot abort an import. A synchronous one a
 
 If it restarts before then, it halts and does not vote, as if its disk had failed. The primary still has those commits. After a promotion, the epoch frame aborts the imports, and the node withholds replies like any primary.
 
+An independent tester (a model) saw a follower whose checkpoint kept failing win an election, and block all commits. Such a voter now stands for election last (`voter_that_cannot_checkpoint_past_log_damage_stands_for_election_last`).
+
 ## Test
 
 `log_damage::*` in the engine. `commits_survive_reported_damage_in_open_segment`, `stop_waits_for_the_checkpoint_past_reported_damage` and `stopping_follower_receives_the_end_of_an_import_that_pins_damaged_log` with processes.

@@ -154,7 +154,10 @@ impl NodeState {
             is_synchronous: shared.is_synchronous(),
             declines_role: shared.is_stopping
                 || now < shared.declines_role_until
-                || database.is_some_and(|database| database.get_disk_level() > DiskLevel::Normal),
+                || database.is_some_and(|database| {
+                    database.get_disk_level() > DiskLevel::Normal
+                        || database.has_required_log_damage()
+                }),
             moved_peers: shared.moved_peers.list_announced(),
             has_live_primary: match &shared.tracker {
                 Some(tracker) => tracker.has_quorum(now, timeout),

@@ -117,7 +117,8 @@ pub struct MemberState {
     /// Whether it is, or has recently heard from, a primary that can commit, or expects one from
     /// an election in progress.
     pub has_live_primary: bool,
-    /// Whether it would be a poor primary: it is stopping, its disk is low, or it has just resigned.
+    /// Whether it would be a poor primary: it is stopping, its disk is low, it awaits a checkpoint
+    /// past log damage, or it has just resigned.
     pub declines_role: bool,
     /// The members that have given it another address than its log names.
     pub moved_peers: Vec<Peer>,

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use waybill_engine::DiskLevel;
-use waybill_replication::AdminCommand;
+use waybill_engine::{DiskLevel, Stage};
+use waybill_faultfs::{Fault, Operation};
+use waybill_replication::{AdminCommand, Role};
 
 use crate::cluster::PRIMARY;
 use crate::failover::create_cluster;
@@ -73,6 +74,34 @@ fn primary_with_a_low_disk_hands_over_once_to_a_voter_with_room() {
         );
         let has_room = cluster.get_database(primary).get_disk_level() == DiskLevel::Normal;
         assert_eq!(has_room, expected_term == 2, "{low_indexes:?}");
+    }
+}
+
+#[test]
+fn voter_that_cannot_checkpoint_past_log_damage_stands_for_election_last() {
+    for (damaged, intact) in [(1, 2), (2, 1)] {
+        let mut cluster = create_cluster(2, 1);
+        (cluster.machines[damaged].options.database).scrub_interval = Duration::from_secs(1);
+        cluster.restart_node(damaged, None);
+        cluster.run_for(Duration::from_secs(3));
+        let (disk, database) = (
+            &cluster.machines[damaged].disk,
+            cluster.get_database(damaged),
+        );
+        disk.inject_fault(Fault::new(Operation::Write, "manifest").with_failure_count(u64::MAX));
+        let mut paths = disk.list_files().into_keys();
+        let segment = paths.find(|path| path.extension() == Some("wal".as_ref()));
+        disk.flip_bit(segment.unwrap(), (4096 + 10) * 8);
+        cluster.wait_until(|_| database.run_stage(Stage::Scrub).is_err());
+        cluster.run_for(Duration::from_secs(1));
+
+        cluster.crash_node(PRIMARY);
+        cluster
+            .wait_until(|cluster| (1..=2).any(|it| cluster.get_status(it).role == Role::Primary));
+        assert!(database.has_required_log_damage());
+        cluster.start_node(PRIMARY).unwrap();
+
+        assert_eq!(cluster.wait_for_primary(), intact);
     }
 }
 
